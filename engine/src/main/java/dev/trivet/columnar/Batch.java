@@ -1,0 +1,24 @@
+package dev.trivet.columnar;
+
+/**
+ * Rows in columnar form. A batch may have no columns.
+ *
+ * <p>Batches are borrowed: a producer reuses the arrays after {@link BatchSink#accept} returns, and
+ * a consumer never writes to them. To keep rows, copy them with a {@link BatchBuilder}.
+ */
+public record Batch(int rowCount, Vector... columns) {
+  public static final int DEFAULT_ROW_COUNT = 2048;
+
+  public Vector getColumn(int index) {
+    return columns[index];
+  }
+
+  /** Returns a view of the columns at {@code indexes}. */
+  public Batch selectColumns(int[] indexes) {
+    Vector[] selected = new Vector[indexes.length];
+    for (int i = 0; i < indexes.length; i++) {
+      selected[i] = columns[indexes[i]];
+    }
+    return new Batch(rowCount, selected);
+  }
+}

@@ -1,0 +1,53 @@
+package dev.trivet.columnar;
+
+import java.util.Arrays;
+
+/** Builds a {@link BytesVector}. */
+public final class BytesVectorBuilder extends VectorBuilder {
+  private byte[] data = new byte[32];
+  private int[] offsets = new int[8];
+
+  public void append(byte[] value) {
+    append(value, 0, value.length);
+  }
+
+  /** Appends the bytes of {@code source} from {@code start} up to {@code end} as one row. */
+  public void append(byte[] source, int start, int end) {
+    if (rowCount + 1 == offsets.length) {
+      offsets = Arrays.copyOf(offsets, offsets.length * 2);
+    }
+    int offset = offsets[rowCount];
+    int nextOffset = Math.addExact(offset, end - start);
+    if (nextOffset > data.length) {
+      data = Arrays.copyOf(data, Math.max(nextOffset, data.length * 2));
+    }
+    System.arraycopy(source, start, data, offset, end - start);
+    offsets[++rowCount] = nextOffset;
+  }
+
+  @Override
+  public void appendNull() {
+    markNull(rowCount);
+    append(data, 0, 0);
+  }
+
+  @Override
+  public void appendRow(Vector source, int row) {
+    if (source.isNull(row)) {
+      appendNull();
+    } else {
+      ByteStringVector strings = (ByteStringVector) source;
+      append(strings.data(), strings.getStart(row), strings.getEnd(row));
+    }
+  }
+
+  @Override
+  public BytesVector build() {
+    return new BytesVector(data, offsets, buildNulls());
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return data.length + (long) offsets.length * (Integer.BYTES + 1);
+  }
+}

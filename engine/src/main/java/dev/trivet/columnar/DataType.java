@@ -1,0 +1,143 @@
+package dev.trivet.columnar;
+
+import java.util.Locale;
+
+/**
+ * A SQL type. The type alone decides whether its values are longs or byte strings.
+ *
+ * @param precision the digit count of a DECIMAL, the maximum length of a CHAR or VARCHAR (0 for
+ *     unlimited), and otherwise 0
+ * @param scale the fraction digit count of a DECIMAL, and otherwise 0
+ */
+public record DataType(Kind kind, int precision, int scale) {
+  public static final int MAX_LONG_PRECISION = 18;
+  public static final int MAX_PRECISION = 38;
+
+  public static final DataType BOOLEAN = of(Kind.BOOLEAN);
+  public static final DataType SMALLINT = of(Kind.SMALLINT);
+  public static final DataType INTEGER = of(Kind.INTEGER);
+  public static final DataType BIGINT = of(Kind.BIGINT);
+  public static final DataType NUMERIC = of(Kind.NUMERIC);
+  public static final DataType REAL = of(Kind.REAL);
+  public static final DataType DOUBLE = of(Kind.DOUBLE);
+  public static final DataType VARCHAR = of(Kind.VARCHAR);
+  public static final DataType TEXT = of(Kind.TEXT);
+  public static final DataType DATE = of(Kind.DATE);
+  public static final DataType TIMESTAMP = of(Kind.TIMESTAMP);
+  public static final DataType TIMESTAMPTZ = of(Kind.TIMESTAMPTZ);
+  public static final DataType INTERVAL = of(Kind.INTERVAL);
+  public static final DataType UNKNOWN = of(Kind.UNKNOWN);
+
+  /** The type families, each with its physical form. */
+  public enum Kind {
+    /** A long: 0 or 1. */
+    BOOLEAN,
+    /** A long. */
+    SMALLINT,
+    /** A long. */
+    INTEGER,
+    /** A long. */
+    BIGINT,
+    /**
+     * The unscaled value at the type's scale: a long up to 18 digits of precision, and above that
+     * the bytes of {@code BigInteger.toByteArray()}, which are unique for each value.
+     */
+    DECIMAL,
+    /**
+     * A decimal whose scale varies by value. Bytes: the scale as one unsigned byte, then the
+     * unscaled value as for a wide DECIMAL.
+     */
+    NUMERIC,
+    /** A long: the bits of the value widened to a double. */
+    REAL,
+    /** A long: the bits of the double. */
+    DOUBLE,
+    /** UTF-8 bytes without trailing spaces. Output adds the padding. */
+    CHAR,
+    /** UTF-8 bytes. */
+    VARCHAR,
+    /** UTF-8 bytes. */
+    TEXT,
+    /** A long: days since 1970-01-01. */
+    DATE,
+    /** A long: microseconds since 1970-01-01 00:00. */
+    TIMESTAMP,
+    /** A long: microseconds since 1970-01-01 00:00 UTC. */
+    TIMESTAMPTZ,
+    /** 16 big-endian bytes: months (4), days (4), microseconds (8). */
+    INTERVAL,
+    /** A quoted literal, NULL or parameter that has no type yet. UTF-8 bytes; never in a plan. */
+    UNKNOWN
+  }
+
+  public static DataType of(Kind kind) {
+    return new DataType(kind, 0, 0);
+  }
+
+  public static DataType decimal(int precision, int scale) {
+    if (precision < 1 || precision > MAX_PRECISION || scale < 0 || scale > precision) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "numeric(%d,%d) needs a precision from 1 to %d and a scale from 0 to the precision"
+              .formatted(precision, scale, MAX_PRECISION));
+    }
+    return new DataType(Kind.DECIMAL, precision, scale);
+  }
+
+  /** Returns whether values are held in a {@link LongVector}. */
+  public boolean isLong() {
+    return switch (kind) {
+      case DECIMAL -> precision <= MAX_LONG_PRECISION;
+      case NUMERIC, CHAR, VARCHAR, TEXT, INTERVAL, UNKNOWN -> false;
+      default -> true;
+    };
+  }
+
+  public boolean isInteger() {
+    return kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
+  }
+
+  public boolean isFloatingPoint() {
+    return kind == Kind.REAL || kind == Kind.DOUBLE;
+  }
+
+  public boolean isString() {
+    return kind == Kind.CHAR || kind == Kind.VARCHAR || kind == Kind.TEXT;
+  }
+
+  /** Returns whether values are longs whose signed order is the SQL order. */
+  public boolean isOrderedLong() {
+    return isLong() && !isFloatingPoint();
+  }
+
+  /** Returns whether equal values always have the same physical form; 0.0 and -0.0 do not. */
+  public boolean isCanonical() {
+    return !isFloatingPoint() && kind != Kind.NUMERIC && kind != Kind.INTERVAL;
+  }
+
+  /** Returns whether both types give equal values the same key, so a join needs no cast. */
+  public boolean isKeyCompatible(DataType other) {
+    if (kind == Kind.DECIMAL && other.kind == Kind.DECIMAL) {
+      return scale == other.scale && isLong() == other.isLong();
+    }
+    return kind == other.kind
+        || (isInteger() && other.isInteger())
+        || (isString() && other.isString())
+        || (isFloatingPoint() && other.isFloatingPoint());
+  }
+
+  /** Returns PostgreSQL's name for the type. */
+  @Override
+  public String toString() {
+    String length = precision == 0 ? "" : "(" + precision + ")";
+    return switch (kind) {
+      case DECIMAL -> "numeric(" + precision + "," + scale + ")";
+      case DOUBLE -> "double precision";
+      case CHAR -> "character" + length;
+      case VARCHAR -> "character varying" + length;
+      case TIMESTAMP -> "timestamp without time zone";
+      case TIMESTAMPTZ -> "timestamp with time zone";
+      default -> kind.name().toLowerCase(Locale.ROOT);
+    };
+  }
+}

@@ -1,0 +1,52 @@
+package dev.trivet.columnar;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+
+/** Converts exact numbers to and from the physical forms that {@link DataType.Kind} defines. */
+public final class Decimals {
+  private Decimals() {}
+
+  /** Returns a non-NULL row of an integer, DECIMAL or NUMERIC vector. */
+  public static BigDecimal read(DataType type, Vector vector, int row) {
+    if (vector instanceof LongVector longs) {
+      return BigDecimal.valueOf(longs.values()[row], type.scale());
+    }
+    ByteStringVector strings = (ByteStringVector) vector;
+    byte[] data = strings.data();
+    int start = strings.getStart(row);
+    int length = strings.getEnd(row) - start;
+    int scale = type.scale();
+    if (type.kind() == DataType.Kind.NUMERIC) {
+      scale = Byte.toUnsignedInt(data[start++]);
+      length--;
+    }
+    return length <= Long.BYTES
+        ? BigDecimal.valueOf(readLong(data, start, length), scale)
+        : new BigDecimal(new BigInteger(data, start, length), scale);
+  }
+
+  /** Returns a big-endian two's complement value of one to eight bytes. */
+  public static long readLong(byte[] data, int start, int length) {
+    long value = data[start];
+    for (int i = 1; i < length; i++) {
+      value = value << Byte.SIZE | Byte.toUnsignedLong(data[start + i]);
+    }
+    return value;
+  }
+
+  /** Returns the NUMERIC form of {@code value}, whose scale must be at most 255. */
+  public static byte[] encodeNumeric(BigDecimal value) {
+    BigDecimal scaled = value.scale() < 0 ? value.setScale(0) : value;
+    if (scaled.scale() > 255) {
+      throw new TrivetException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "numeric scale " + scaled.scale() + " exceeds the limit of 255");
+    }
+    byte[] unscaled = scaled.unscaledValue().toByteArray();
+    byte[] encoded = new byte[unscaled.length + 1];
+    encoded[0] = (byte) scaled.scale();
+    System.arraycopy(unscaled, 0, encoded, 1, unscaled.length);
+    return encoded;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.trivet.columnar;
+
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A guarantee, not an estimate, of the values that a column can hold. Packed rows take their field
+ * widths from it.
+ *
+ * @param minimum the lower bound of a type for which {@link DataType#isOrderedLong} holds, and
+ *     otherwise {@code Long.MIN_VALUE}
+ * @param maximum the matching upper bound, never below {@code minimum}
+ * @param values for a byte string type, all possible values in ascending order, or null if they are
+ *     unknown or exceed {@link #MAX_VALUE_COUNT} or {@link #MAX_VALUE_BYTES}
+ */
+public record Domain(boolean nullable, long minimum, long maximum, @Nullable List<Bytes> values) {
+  public static final int MAX_VALUE_COUNT = 256;
+  public static final int MAX_VALUE_BYTES = 8192;
+  public static final Domain ANY = new Domain(true, Long.MIN_VALUE, Long.MAX_VALUE, null);
+
+  public Domain {
+    if (minimum > maximum) {
+      throw new IllegalArgumentException("minimum " + minimum + " exceeds maximum " + maximum);
+    }
+  }
+
+  public static Domain ofRange(boolean nullable, long minimum, long maximum) {
+    return new Domain(nullable, minimum, maximum, null);
+  }
+
+  /** Returns the domain of distinct, ascending {@code values}, unbounded if there are too many. */
+  public static Domain ofValues(boolean nullable, List<Bytes> values) {
+    boolean fits =
+        values.size() <= MAX_VALUE_COUNT
+            && values.stream().mapToLong(value -> value.data().length).sum() <= MAX_VALUE_BYTES;
+    return new Domain(nullable, Long.MIN_VALUE, Long.MAX_VALUE, fits ? values : null);
+  }
+
+  public Domain withNullable(boolean newNullable) {
+    return new Domain(newNullable, minimum, maximum, values);
+  }
+
+  /** Returns a domain that contains this one and {@code other}. */
+  public Domain union(Domain other) {
+    boolean anyNullable = nullable || other.nullable;
+    if (values != null && other.values != null) {
+      TreeSet<Bytes> merged = new TreeSet<>(values);
+      merged.addAll(other.values);
+      return ofValues(anyNullable, List.copyOf(merged));
+    }
+    return ofRange(anyNullable, Math.min(minimum, other.minimum), Math.max(maximum, other.maximum));
+  }
+}

@@ -1,0 +1,66 @@
+package dev.trivet.columnar;
+
+import java.util.Arrays;
+
+/** SQL equality and order over physical values. */
+public final class Keys {
+  private Keys() {}
+
+  /**
+   * Returns a vector in which equal SQL values are physically equal. For a type that is not {@link
+   * DataType#isCanonical}, the result serves only for hashing and equality.
+   */
+  public static Vector normalize(DataType type, Vector vector, int rowCount) {
+    if (type.isCanonical()) {
+      return vector;
+    }
+    if (vector instanceof LongVector longs) {
+      long[] values = new long[rowCount];
+      for (int row = 0; row < rowCount; row++) {
+        // Adding 0.0 turns -0.0 into 0.0, and doubleToLongBits collapses all NaNs.
+        values[row] = Double.doubleToLongBits(Double.longBitsToDouble(longs.values()[row]) + 0.0);
+      }
+      return new LongVector(values, vector.nulls());
+    }
+    BytesVectorBuilder builder = new BytesVectorBuilder();
+    for (int row = 0; row < rowCount; row++) {
+      if (vector.isNull(row)) {
+        builder.appendNull();
+      } else if (type.kind() == DataType.Kind.NUMERIC) {
+        builder.append(
+            Decimals.encodeNumeric(Decimals.read(type, vector, row).stripTrailingZeros()));
+      } else {
+        builder.append(Interval.read((ByteStringVector) vector, row).encodeKey());
+      }
+    }
+    return builder.build();
+  }
+
+  /** Compares two non-NULL values of {@code type}. NaN is equal to itself and above all numbers. */
+  public static int compare(DataType type, Vector left, int leftRow, Vector right, int rightRow) {
+    if (left instanceof LongVector leftLongs) {
+      long a = leftLongs.values()[leftRow];
+      long b = ((LongVector) right).values()[rightRow];
+      return type.isFloatingPoint()
+          ? Double.compare(Double.longBitsToDouble(a) + 0.0, Double.longBitsToDouble(b) + 0.0)
+          : Long.compare(a, b);
+    }
+    ByteStringVector a = (ByteStringVector) left;
+    ByteStringVector b = (ByteStringVector) right;
+    return switch (type.kind()) {
+      case DECIMAL, NUMERIC ->
+          Decimals.read(type, a, leftRow).compareTo(Decimals.read(type, b, rightRow));
+      case INTERVAL ->
+          Arrays.compareUnsigned(
+              Interval.read(a, leftRow).encodeKey(), Interval.read(b, rightRow).encodeKey());
+      default ->
+          Arrays.compareUnsigned(
+              a.data(),
+              a.getStart(leftRow),
+              a.getEnd(leftRow),
+              b.data(),
+              b.getStart(rightRow),
+              b.getEnd(rightRow));
+    };
+  }
+}

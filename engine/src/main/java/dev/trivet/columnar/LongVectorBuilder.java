@@ -1,0 +1,75 @@
+package dev.trivet.columnar;
+
+import java.util.Arrays;
+
+/** Builds a {@link LongVector}. */
+public final class LongVectorBuilder extends VectorBuilder {
+  private long[] values = new long[8];
+
+  public void append(long value) {
+    reserveRows(1);
+    values[rowCount++] = value;
+  }
+
+  @Override
+  public void appendNull() {
+    markNull(rowCount);
+    append(0);
+  }
+
+  @Override
+  public void appendRow(Vector source, int row) {
+    if (source.isNull(row)) {
+      appendNull();
+    } else {
+      append(((LongVector) source).values()[row]);
+    }
+  }
+
+  @Override
+  public void appendRange(Vector source, int start, int end) {
+    reserveRows(end - start);
+    System.arraycopy(((LongVector) source).values(), start, values, rowCount, end - start);
+    boolean[] nulls = source.nulls();
+    for (int row = start; nulls != null && row < end; row++) {
+      if (nulls[row]) {
+        markNull(rowCount + row - start);
+      }
+    }
+    rowCount += end - start;
+  }
+
+  @Override
+  public void appendRows(Vector source, int[] rows, int start, int end) {
+    reserveRows(end - start);
+    long[] input = ((LongVector) source).values();
+    long[] output = values;
+    int offset = rowCount - start;
+    for (int i = start; i < end; i++) {
+      output[offset + i] = input[rows[i]];
+    }
+    boolean[] nulls = source.nulls();
+    for (int i = start; nulls != null && i < end; i++) {
+      if (nulls[rows[i]]) {
+        markNull(offset + i);
+      }
+    }
+    rowCount += end - start;
+  }
+
+  @Override
+  public LongVector build() {
+    return new LongVector(values, buildNulls());
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return (long) values.length * (Long.BYTES + 1);
+  }
+
+  private void reserveRows(int count) {
+    if (rowCount + count > values.length) {
+      values = Arrays.copyOf(values, Math.max(rowCount + count, values.length * 2));
+    }
+  }
+}

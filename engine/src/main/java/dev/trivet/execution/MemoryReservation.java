@@ -1,0 +1,20 @@
+package dev.trivet.execution;
+
+/** One operator's share of a worker's memory pool. */
+public interface MemoryReservation extends AutoCloseable {
+  /** Sets the size if the query's grant allows it. On false, the operator must spill or flush. */
+  boolean tryResize(long bytes);
+
+  /**
+   * Sets the size of a working set that cannot spill, using the pool's headroom if necessary.
+   *
+   * @throws dev.trivet.columnar.TrivetException with OUT_OF_MEMORY if the pool is exhausted
+   */
+  void resize(long bytes);
+
+  long getBytes();
+
+  /** Releases the memory. The reservation may be resized again. */
+  @Override
+  void close();
+}

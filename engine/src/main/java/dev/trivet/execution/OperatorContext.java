@@ -1,0 +1,25 @@
+package dev.trivet.execution;
+
+import dev.trivet.columnar.DataType;
+import java.util.List;
+
+/**
+ * An operator's access to its worker. Operators close reservations and spill files as soon as they
+ * are done with them; whatever a failure leaves open is released when the fragment ends.
+ */
+public interface OperatorContext {
+  /**
+   * Returns the maximum row count of a batch that an operator creates. Tests set it as low as 1.
+   */
+  int getBatchRowCount();
+
+  MemoryReservation createReservation();
+
+  SpillFile createSpillFile(List<DataType> types);
+
+  /**
+   * Throws if the query was canceled, and lets other threads run. Call it about once per batch in
+   * any loop that does not block.
+   */
+  void checkpoint();
+}

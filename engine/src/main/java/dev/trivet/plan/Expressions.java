@@ -1,0 +1,104 @@
+package dev.trivet.plan;
+
+import dev.trivet.plan.Expression.And;
+import dev.trivet.plan.Expression.Call;
+import dev.trivet.plan.Expression.Case;
+import dev.trivet.plan.Expression.Cast;
+import dev.trivet.plan.Expression.Coalesce;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expression.InList;
+import dev.trivet.plan.Expression.Or;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/** Traversal and construction of expressions. */
+public final class Expressions {
+  private Expressions() {}
+
+  public static List<Expression> getChildren(Expression expression) {
+    return switch (expression) {
+      case Column _, Constant _ -> List.of();
+      case Call call -> call.arguments();
+      case Cast cast -> List.of(cast.argument());
+      case And and -> and.arguments();
+      case Or or -> or.arguments();
+      case Coalesce coalesce -> coalesce.arguments();
+      case InList in -> List.of(in.argument());
+      case Case choice -> {
+        List<Expression> children = new ArrayList<>(choice.conditions());
+        children.addAll(choice.results());
+        children.add(choice.otherwise());
+        yield children;
+      }
+    };
+  }
+
+  /** Returns {@code expression} with {@code mapper} applied to each direct child. */
+  public static Expression mapChildren(Expression expression, UnaryOperator<Expression> mapper) {
+    return switch (expression) {
+      case Column _, Constant _ -> expression;
+      case Call call -> new Call(call.function(), mapAll(call.arguments(), mapper), call.type());
+      case Cast cast -> new Cast(mapper.apply(cast.argument()), cast.type());
+      case And and -> new And(mapAll(and.arguments(), mapper));
+      case Or or -> new Or(mapAll(or.arguments(), mapper));
+      case Coalesce coalesce -> new Coalesce(mapAll(coalesce.arguments(), mapper));
+      case InList in -> new InList(mapper.apply(in.argument()), in.values());
+      case Case choice ->
+          new Case(
+              mapAll(choice.conditions(), mapper),
+              mapAll(choice.results(), mapper),
+              mapper.apply(choice.otherwise()));
+    };
+  }
+
+  /** Replaces each column that is a key of {@code replacements}. */
+  public static Expression substitute(
+      Expression expression, Map<Column, ? extends Expression> replacements) {
+    if (expression instanceof Column column) {
+      Expression replacement = replacements.get(column);
+      return replacement == null ? column : replacement;
+    }
+    return mapChildren(expression, child -> substitute(child, replacements));
+  }
+
+  /** Returns the columns that {@code expression} reads, in order of first use. */
+  public static Set<Column> findColumns(Expression expression) {
+    Set<Column> columns = new LinkedHashSet<>();
+    collectColumns(expression, columns);
+    return columns;
+  }
+
+  /** Returns the terms of a conjunction. TRUE has none. */
+  public static List<Expression> splitConjuncts(Expression predicate) {
+    if (predicate instanceof And and) {
+      return and.arguments().stream().flatMap(term -> splitConjuncts(term).stream()).toList();
+    }
+    return predicate.equals(Constant.TRUE) ? List.of() : List.of(predicate);
+  }
+
+  /** Returns the conjunction of {@code conjuncts}, or TRUE if there are none. */
+  public static Expression combineConjuncts(List<Expression> conjuncts) {
+    return switch (conjuncts.size()) {
+      case 0 -> Constant.TRUE;
+      case 1 -> conjuncts.getFirst();
+      default -> new And(List.copyOf(conjuncts));
+    };
+  }
+
+  private static void collectColumns(Expression expression, Set<Column> columns) {
+    if (expression instanceof Column column) {
+      columns.add(column);
+    }
+    for (Expression child : getChildren(expression)) {
+      collectColumns(child, columns);
+    }
+  }
+
+  private static List<Expression> mapAll(List<Expression> list, UnaryOperator<Expression> mapper) {
+    return list.stream().map(mapper).toList();
+  }
+}

@@ -1,0 +1,12 @@
+package dev.trivet.plan;
+
+/**
+ * The unit that a coordinator starts, commits and restarts: segments that run without a barrier
+ * between them, and whose output each lane stores. A join whose right input contains other joins is
+ * a memory boundary within a fragment.
+ *
+ * @param residentFraction the part of the output that stays in memory while memory lasts: 1 for a
+ *     memory boundary, 0 for a disk boundary, and between them for a hybrid one
+ * @param mirrored whether each lane's output is also written to another worker's disk
+ */
+public record Fragment(int id, PlanNode root, double residentFraction, boolean mirrored) {}

@@ -1,0 +1,163 @@
+package dev.trivet.plan;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.trivet.columnar.Domain;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A relational operator. In a {@link Fragment}, every lane runs the whole tree on its own rows, and
+ * rows change lanes only in an {@link Exchange}.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface PlanNode {
+  /** Returns the output columns in batch order. */
+  List<Column> outputs();
+
+  List<PlanNode> children();
+
+  /** A node without inputs. */
+  sealed interface Leaf extends PlanNode {
+    @Override
+    default List<PlanNode> children() {
+      return List.of();
+    }
+  }
+
+  /** A node with one input, whose columns it emits unless it overrides {@link #outputs}. */
+  sealed interface Unary extends PlanNode {
+    PlanNode input();
+
+    @Override
+    default List<Column> outputs() {
+      return input().outputs();
+    }
+
+    @Override
+    default List<PlanNode> children() {
+      return List.of(input());
+    }
+  }
+
+  /**
+   * Reads the buckets that {@link LaneLayout#scanLanes} gives the lane.
+   *
+   * @param columns the columns that the outputs and filters need
+   * @param filter a predicate over {@code columns}; TRUE for none
+   */
+  record Scan(
+      long tableId,
+      String tableName,
+      List<ScanColumn> columns,
+      Expression filter,
+      List<RuntimeFilter.Target> runtimeFilters,
+      List<Column> outputs)
+      implements Leaf {}
+
+  /** Binds a plan column to a table's column, with the column's domain in the query's snapshot. */
+  record ScanColumn(Column column, int storageIndex, Domain domain) {}
+
+  /** Rows of expressions that read no column. Only lane 0 emits them. */
+  record Values(List<Column> outputs, List<List<Expression>> rows) implements Leaf {}
+
+  /** Reads the lane's stored output of an earlier fragment, all columns, by position. */
+  record ReadOutput(int fragmentId, List<Column> outputs, List<Domain> domains) implements Leaf {}
+
+  /** Keeps the rows for which {@code predicate} is true. */
+  record Filter(PlanNode input, Expression predicate) implements Unary {}
+
+  /** Computes one expression per output. A column passes through as its own expression. */
+  record Project(PlanNode input, List<Column> outputs, List<Expression> expressions)
+      implements Unary {}
+
+  /** Emits each input row once per projection, for grouping sets and distinct aggregates. */
+  record Expand(PlanNode input, List<Column> outputs, List<List<Expression>> projections)
+      implements Unary {}
+
+  /**
+   * A hash join, or a nested loop if there are no keys. The binder puts the whole condition in
+   * {@code residual}, and the optimizer extracts the keys.
+   *
+   * @param id unique among the query's joins and exchanges; the binder leaves it 0
+   * @param residual the rest of the join condition; TRUE for none
+   * @param outputs any of the columns that the join type makes visible, in any order
+   * @param mark the column that a MARK join defines
+   */
+  record Join(
+      int id,
+      JoinType type,
+      PlanNode left,
+      PlanNode right,
+      List<JoinKey> keys,
+      Expression residual,
+      List<Column> outputs,
+      @Nullable Column mark,
+      List<RuntimeFilter> runtimeFilters)
+      implements PlanNode {
+    @Override
+    public List<PlanNode> children() {
+      return List.of(left, right);
+    }
+
+    /** Returns whether each worker builds one table from all right rows, shared by its lanes. */
+    public boolean isReplicated() {
+      return right instanceof Exchange exchange && exchange.routing() instanceof Routing.Broadcast;
+    }
+  }
+
+  /** An equality of two key-compatible columns. If {@code nullSafe}, NULL equals NULL. */
+  record JoinKey(Column left, Column right, boolean nullSafe) {}
+
+  /**
+   * Groups rows, and emits the keys and then the calls' outputs.
+   *
+   * @param partial whether a group may be emitted several times, because a later aggregate merges
+   *     them. A final aggregate without keys emits exactly one row, on lane 0.
+   */
+  record Aggregate(PlanNode input, List<Column> keys, List<AggregateCall> calls, boolean partial)
+      implements Unary {
+    @Override
+    public List<Column> outputs() {
+      return Stream.concat(keys.stream(), calls.stream().map(AggregateCall::output)).toList();
+    }
+  }
+
+  /** Sorts its input, and emits the input columns and then the calls' outputs. */
+  record Window(
+      PlanNode input, List<Column> partitionKeys, List<SortKey> order, List<WindowCall> calls)
+      implements Unary {
+    @Override
+    public List<Column> outputs() {
+      return Stream.concat(input.outputs().stream(), calls.stream().map(WindowCall::output))
+          .toList();
+    }
+  }
+
+  /**
+   * Sorts by {@code keys}, which may be empty, skips {@code offset} rows and emits up to {@code
+   * limit}. In a fragment it applies to each lane separately.
+   */
+  record Sort(PlanNode input, List<SortKey> keys, long offset, long limit) implements Unary {
+    public static final long NO_LIMIT = Long.MAX_VALUE;
+  }
+
+  /** UNION ALL. Each input's columns match {@code outputs} by position and type. */
+  record Union(List<PlanNode> children, List<Column> outputs) implements PlanNode {}
+
+  /**
+   * One use of a common table expression, in logical plans only. Inputs with the same {@code id}
+   * return the same rows by position, so the optimizer may compute them once.
+   */
+  record Shared(int id, PlanNode input) implements Unary {}
+
+  /**
+   * Runs its input once for each of the lane's buckets, with scans restricted to that bucket, so
+   * that co-located joins and aggregates hold one bucket at a time. The only exchanges below it are
+   * the right inputs of replicated joins, which are built once and from all buckets.
+   */
+  record PerBucket(PlanNode input) implements Unary {}
+
+  /** Moves rows between lanes. {@code id} is unique among the query's joins and exchanges. */
+  record Exchange(int id, PlanNode input, Routing routing) implements Unary {}
+}

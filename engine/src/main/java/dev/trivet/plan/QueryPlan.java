@@ -1,0 +1,19 @@
+package dev.trivet.plan;
+
+import java.util.List;
+
+/**
+ * A distributed plan. The coordinator runs the fragments in order, merges the lanes' outputs of the
+ * last one by {@code resultOrder}, and applies {@code offset} and {@code limit}.
+ *
+ * @param resultColumns the client's columns, each an output of the last fragment
+ * @param memoryBytes the memory that the plan needs on its busiest worker to run without spilling
+ */
+public record QueryPlan(
+    List<Fragment> fragments,
+    LaneLayout layout,
+    List<Column> resultColumns,
+    List<SortKey> resultOrder,
+    long offset,
+    long limit,
+    long memoryBytes) {}

@@ -1,0 +1,25 @@
+package dev.trivet.plan;
+
+import java.util.List;
+import java.util.Map;
+
+/** What a coordinator measured while it ran a {@link QueryPlan}, for EXPLAIN ANALYZE. */
+public record QueryStatistics(
+    double planningSeconds,
+    double queuedSeconds,
+    double elapsedSeconds,
+    long resultRowCount,
+    List<FragmentRun> fragments) {
+  /**
+   * The committed attempt of one fragment.
+   *
+   * @param startSeconds the attempt's start, from the query's start
+   * @param workers each worker's measurements, by node identifier
+   */
+  public record FragmentRun(
+      int fragmentId,
+      int attemptCount,
+      double startSeconds,
+      double elapsedSeconds,
+      Map<String, FragmentStatistics> workers) {}
+}

@@ -1,0 +1,17 @@
+package dev.trivet.plan;
+
+import java.util.List;
+
+/**
+ * A summary of a join's build keys, which scans of the same fragment wait for and then use to skip
+ * pages and rows. It may pass rows that have no match, and never drops a row that has one.
+ *
+ * @param keyIndexes the join keys that it covers, none of them null-safe
+ * @param global whether all lanes' parts are sent to every worker. A replicated join never needs
+ *     that. Otherwise a filter that is not global covers only the lane's (or bucket's) build rows,
+ *     so no exchange may lie between its targets and the join.
+ */
+public record RuntimeFilter(int id, List<Integer> keyIndexes, boolean global) {
+  /** Applies filter {@code id} to a scan's columns, one for each of the filter's keys. */
+  public record Target(int id, List<Column> columns) {}
+}

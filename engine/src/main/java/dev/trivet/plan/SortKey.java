@@ -1,0 +1,4 @@
+package dev.trivet.plan;
+
+/** One key of an ordering. */
+public record SortKey(Column column, boolean descending, boolean nullsFirst) {}
