@@ -30,7 +30,7 @@ public final class Decimals {
   public static long readLong(byte[] data, int start, int length) {
     long value = data[start];
     for (int i = 1; i < length; i++) {
-      value = value << Byte.SIZE | Byte.toUnsignedLong(data[start + i]);
+      value = (value << Byte.SIZE) | Byte.toUnsignedLong(data[start + i]);
     }
     return value;
   }

@@ -36,27 +36,27 @@ public final class KeyHasher {
 
   /** Returns the bucket of a hash. Buckets are hash ranges: doubling the count splits each one. */
   public static int getBucket(long hash, int bucketCount) {
-    return (int) ((hash >>> 32) * bucketCount >>> 32);
+    return (int) (((hash >>> 32) * bucketCount) >>> 32);
   }
 
   /**
    * Returns a bijective scramble of {@code value} in which every bit depends on every input bit.
    */
   public static long mix(long value) {
-    long mixed = (value ^ value >>> 32) * 0xD6E8FEB86659FD93L;
-    mixed = (mixed ^ mixed >>> 32) * 0xD6E8FEB86659FD93L;
-    return mixed ^ mixed >>> 32;
+    long mixed = (value ^ (value >>> 32)) * 0xD6E8FEB86659FD93L;
+    mixed = (mixed ^ (mixed >>> 32)) * 0xD6E8FEB86659FD93L;
+    return mixed ^ (mixed >>> 32);
   }
 
   public static long hashBytes(byte[] data, int start, int end) {
-    long hash = end - start;
+    long hash = (long) end - start;
     int offset = start;
     for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
       hash = mix(hash * MULTIPLIER + (long) LONG_VIEW.get(data, offset));
     }
     long tail = 0;
     for (; offset < end; offset++) {
-      tail = tail << Byte.SIZE | Byte.toUnsignedLong(data[offset]);
+      tail = (tail << Byte.SIZE) | Byte.toUnsignedLong(data[offset]);
     }
     return mix(hash * MULTIPLIER + tail);
   }
