@@ -1,0 +1,34 @@
+package dev.trivet.optimizer;
+
+import java.util.List;
+
+/** The workers that may run a query, with what each can give it. */
+public record ClusterResources(List<Worker> workers) {
+  /**
+   * One usable worker. Every rate is measured and positive.
+   *
+   * @param diskBytesPerSecond the sum over the worker's disks
+   * @param linkBytesPerSecond the rate of each direction
+   * @param cpuCores the CPU seconds per second that the worker gets while all workers are busy
+   * @param memoryBytes the memory that one query may use
+   */
+  public record Worker(
+      String nodeId,
+      int laneCount,
+      double diskBytesPerSecond,
+      double linkBytesPerSecond,
+      double cpuCores,
+      long memoryBytes) {}
+
+  public ClusterResources {
+    if (workers.isEmpty()) {
+      throw new IllegalArgumentException("workers is empty");
+    }
+    workers = List.copyOf(workers);
+  }
+
+  /** Returns one lane on {@code nodeId}, for plans that scan no table. */
+  public static ClusterResources ofSingleLane(String nodeId, long memoryBytes) {
+    return new ClusterResources(List.of(new Worker(nodeId, 1, 1e9, 1e9, 1, memoryBytes)));
+  }
+}

@@ -1,0 +1,4 @@
+package dev.trivet.optimizer;
+
+/** What the cost model expects of a plan. */
+public record Prediction(double seconds) {}
