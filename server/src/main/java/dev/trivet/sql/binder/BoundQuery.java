@@ -1,0 +1,22 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.plan.Column;
+import dev.trivet.plan.ColumnAllocator;
+import dev.trivet.plan.PlanNode;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A logical plan without subqueries.
+ *
+ * @param root a Sort at the root, or directly under a root Project, gives the result's order
+ * @param resultColumns the client's columns: distinct outputs of {@code root}
+ * @param names the client's name for each result column
+ * @param relationNames the tables and views that the text names directly, on which a view depends
+ */
+public record BoundQuery(
+    PlanNode root,
+    List<Column> resultColumns,
+    List<String> names,
+    ColumnAllocator allocator,
+    Set<String> relationNames) {}

@@ -1,0 +1,49 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.sql.SqlException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code $n} parameters of one binding: their values, or only their types. */
+public final class Parameters {
+  private final List<DataType> types;
+  private final @Nullable List<Constant> values;
+
+  private Parameters(List<DataType> types, @Nullable List<Constant> values) {
+    this.types = new ArrayList<>(types);
+    this.values = values;
+  }
+
+  /** Returns parameters for execution. A value of type UNKNOWN acts as a quoted literal. */
+  public static Parameters ofValues(List<Constant> values) {
+    return new Parameters(values.stream().map(Constant::type).toList(), values);
+  }
+
+  /**
+   * Returns parameters for describing a statement; its plan must not be run. The binder infers each
+   * type that is UNKNOWN in {@code declaredTypes} or missing from it.
+   */
+  public static Parameters ofTypes(List<DataType> declaredTypes) {
+    return new Parameters(declaredTypes, null);
+  }
+
+  /** Returns each parameter's type after binding. One that nothing determined is TEXT. */
+  public List<DataType> getTypes() {
+    return types.stream()
+        .map(type -> type.equals(DataType.UNKNOWN) ? DataType.TEXT : type)
+        .toList();
+  }
+
+  Expression bindParameter(int number, int position) {
+    if (values == null || number > values.size()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number, position);
+    }
+    return values.get(number - 1);
+  }
+}

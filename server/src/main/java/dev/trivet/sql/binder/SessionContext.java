@@ -1,0 +1,25 @@
+package dev.trivet.sql.binder;
+
+import java.time.Instant;
+import java.util.Optional;
+
+/** The session values that a statement can read. The binder turns each into a constant. */
+public interface SessionContext {
+  String getUserName();
+
+  String getDatabaseName();
+
+  /** Returns the value of {@code version()}. */
+  String getVersion();
+
+  /** Returns the value of {@code pg_backend_pid()}. */
+  int getProcessId();
+
+  /** Returns the value of {@code now()}. */
+  Instant getTransactionStartTime();
+
+  /** Returns the value that SHOW gives for {@code name}, if there is such a setting. */
+  Optional<String> findSetting(String name);
+
+  VirtualTables getVirtualTables();
+}

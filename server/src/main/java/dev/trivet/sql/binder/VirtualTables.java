@@ -1,0 +1,28 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.plan.Expression;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** The system tables, whose rows the coordinator computes, and the functions that read them. */
+public interface VirtualTables {
+  /** Returns a table outside schema {@code public}. Unqualified names try {@code pg_catalog}. */
+  Optional<VirtualTable> findTable(String schema, String name);
+
+  /**
+   * Returns the body of a catalog function as a SQL expression over {@code $1}, {@code $2} and so
+   * on, such as {@code (SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1)}. A cast to {@code
+   * regclass}, {@code regtype} and the like calls the function with the type's name.
+   */
+  default Optional<String> findFunctionBody(String name, int argumentCount) {
+    return Optional.empty();
+  }
+
+  /** {@code rows} gives constants of exactly {@code columnTypes}, and is called once per use. */
+  record VirtualTable(
+      List<String> columnNames,
+      List<DataType> columnTypes,
+      Supplier<List<List<Expression>>> rows) {}
+}
