@@ -10,8 +10,8 @@ public final class SqlParser {
   /** Returns the statements of {@code text}, which semicolons separate. There may be none. */
   public static List<ParsedStatement> parse(String text) {
     if (text.isBlank()) {
- return List.of();
-}
+      return List.of();
+    }
     throw SqlException.unsupported(text, 1);
   }
 }
