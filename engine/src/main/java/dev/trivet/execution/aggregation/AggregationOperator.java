@@ -11,6 +11,7 @@ public final class AggregationOperator {
   private AggregationOperator() {}
 
   /** A final aggregate without keys always emits one row, so only lane 0 may run it. */
+  @SuppressWarnings("DoNotCallSuggester")
   public static BatchSink create(
       PlanNode.Aggregate node,
       List<Field> inputFields,

@@ -10,6 +10,7 @@ import java.util.List;
 public final class SortOperator {
   private SortOperator() {}
 
+  @SuppressWarnings("DoNotCallSuggester")
   public static BatchSink create(
       PlanNode.Sort node, List<Field> inputFields, OperatorContext context, BatchSink downstream) {
     throw new UnsupportedOperationException("sort");

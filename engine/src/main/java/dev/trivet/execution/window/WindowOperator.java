@@ -10,6 +10,7 @@ import java.util.List;
 public final class WindowOperator {
   private WindowOperator() {}
 
+  @SuppressWarnings("DoNotCallSuggester")
   public static BatchSink create(
       PlanNode.Window node,
       List<Field> inputFields,
