@@ -6,6 +6,7 @@ import java.time.ZoneId;
 import java.util.List;
 
 /** Resolves conversions between types. */
+@SuppressWarnings("DoNotCallSuggester") // The bodies follow in the next commit.
 public final class Casts {
   private Casts() {}
 

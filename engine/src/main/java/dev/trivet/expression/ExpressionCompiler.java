@@ -5,6 +5,7 @@ import dev.trivet.plan.Expression;
 import java.util.List;
 
 /** Builds the evaluator of an expression over batches whose columns are {@code input}. */
+@SuppressWarnings("DoNotCallSuggester") // The bodies follow in the next commit.
 public final class ExpressionCompiler {
   private ExpressionCompiler() {}
 

@@ -5,6 +5,7 @@ import java.time.ZoneId;
 import java.util.List;
 
 /** Resolves functions, operators and conditionals to typed expressions. */
+@SuppressWarnings("DoNotCallSuggester") // The bodies follow in the next commit.
 public final class Functions {
   private Functions() {}
 

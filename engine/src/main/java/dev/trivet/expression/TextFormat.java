@@ -7,6 +7,7 @@ import dev.trivet.plan.Expression.Constant;
 import java.time.ZoneId;
 
 /** PostgreSQL's text input and output functions for one type. Thread-safe. */
+@SuppressWarnings("DoNotCallSuggester") // The bodies follow in the next commit.
 public record TextFormat(DataType type, ZoneId zone) {
   /** Parses the UTF-8 text from {@code start} up to {@code end} and appends the value. */
   public void parse(byte[] data, int start, int end, VectorBuilder builder) {
