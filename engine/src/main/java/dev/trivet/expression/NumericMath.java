@@ -96,7 +96,7 @@ public final class NumericMath {
     return value.scale() < 0 ? value.setScale(0) : value;
   }
 
-  static void checkMagnitude(double integerDigits) {
+  static void checkMagnitude(long integerDigits) {
     if (integerDigits > MAX_INTEGER_DIGITS) {
       throw createFormatOverflow();
     }
