@@ -1,0 +1,79 @@
+package dev.trivet.columnar.encoding;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** Fixed-width bit fields. One unaligned load per value keeps the kernel small for every width. */
+final class BitPacking {
+  static final int PADDING_BYTES = Long.BYTES;
+
+  /** The widest field that one load covers at every bit offset. */
+  static final int MAX_SINGLE_LOAD_WIDTH = 57;
+
+  static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private BitPacking() {}
+
+  /** Returns the bit count of an unsigned value; 0 for 0. */
+  static int getWidth(long value) {
+    return Long.SIZE - Long.numberOfLeadingZeros(value);
+  }
+
+  /** Returns at least 57 valid bits that start {@code bitOffset} bits after {@code start}. */
+  static long loadBits(byte[] data, int start, int bitOffset) {
+    return (long) LONG_VIEW.get(data, start + (bitOffset >>> 3)) >>> (bitOffset & 7);
+  }
+
+  /** Returns a field of 0 to 64 bits. */
+  static long readField(byte[] data, int start, int bitOffset, int width) {
+    long bits = loadBits(data, start, bitOffset);
+    if (width <= MAX_SINGLE_LOAD_WIDTH) {
+      return bits & ((1L << width) - 1);
+    }
+    long nextByte = Byte.toUnsignedLong(data[start + (bitOffset >>> 3) + Long.BYTES]);
+    bits |= (nextByte << 1) << (Long.SIZE - 1 - (bitOffset & 7));
+    return bits & (-1L >>> (Long.SIZE - width));
+  }
+
+  /** Writes the first {@code count} values as their minimum, a width and the differences. */
+  static void writeFrame(long[] values, int count, ByteOutput output) {
+    long minimum = count == 0 ? 0 : values[0];
+    long maximum = minimum;
+    for (int i = 1; i < count; i++) {
+      minimum = Math.min(minimum, values[i]);
+      maximum = Math.max(maximum, values[i]);
+    }
+    int width = getWidth(maximum - minimum);
+    output.writeSignedVarLong(minimum);
+    output.writeByte(width);
+    for (int i = 0; width > 0 && i < count; i++) {
+      output.writeBits(values[i] - minimum, width);
+    }
+    output.flushBits();
+  }
+
+  /** Reads what {@link #writeFrame} wrote into {@code values}, from index {@code offset}. */
+  static void readFrame(ByteInput input, long[] values, int offset, int count) {
+    long minimum = input.readSignedVarLong();
+    unpack(input, input.readByte(), minimum, values, offset, count);
+  }
+
+  /** Reads {@code count} fields of {@code width} bits and adds {@code base} to each. */
+  static void unpack(ByteInput input, int width, long base, long[] values, int offset, int count) {
+    byte[] data = input.data;
+    int start = input.position;
+    input.position += Math.ceilDiv(Math.multiplyExact(count, width), Byte.SIZE);
+    if (width == 0) {
+      Arrays.fill(values, offset, offset + count, base);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      values[offset + i] = base + readField(data, start, i * width, width);
+    }
+  }
+}

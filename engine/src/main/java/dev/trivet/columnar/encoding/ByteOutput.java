@@ -1,0 +1,109 @@
+package dev.trivet.columnar.encoding;
+
+import java.util.Arrays;
+
+/** A growable buffer of little-endian bytes and bit fields, read back by {@link ByteInput}. */
+public final class ByteOutput {
+  private byte[] data = new byte[64];
+  private int size;
+  private long pendingBits;
+  private int pendingBitCount;
+
+  public int getSize() {
+    return size;
+  }
+
+  /** Returns the backing array, which is valid until the next write. */
+  public byte[] getData() {
+    return data;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(data, size);
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  public void writeByte(int value) {
+    reserveBytes(1);
+    data[size++] = (byte) value;
+  }
+
+  public void writeInt(int value) {
+    reserveBytes(Integer.BYTES);
+    setInt(size, value);
+    size += Integer.BYTES;
+  }
+
+  /** Overwrites four bytes at {@code position}. */
+  public void setInt(int position, int value) {
+    BitPacking.INT_VIEW.set(data, position, value);
+  }
+
+  public void writeBytes(byte[] source, int start, int length) {
+    reserveBytes(length);
+    System.arraycopy(source, start, data, size, length);
+    size += length;
+  }
+
+  /** Writes an unsigned value in groups of seven bits. */
+  public void writeVarLong(long value) {
+    long remaining = value;
+    for (; (remaining & ~0x7FL) != 0; remaining >>>= 7) {
+      writeByte((int) remaining | 0x80);
+    }
+    writeByte((int) remaining);
+  }
+
+  /** Writes a value of small magnitude in few bytes (zigzag). */
+  public void writeSignedVarLong(long value) {
+    writeVarLong((value << 1) ^ (value >> 63));
+  }
+
+  /** Writes the zero bytes that let a decoder load a whole word at the last bit field. */
+  public void writePadding() {
+    writeBytes(new byte[BitPacking.PADDING_BYTES], 0, BitPacking.PADDING_BYTES);
+  }
+
+  /** Appends {@code value}, which must fit {@code width} bits. End with {@link #flushBits}. */
+  void writeBits(long value, int width) {
+    pendingBits |= value << pendingBitCount;
+    int bitCount = pendingBitCount + width;
+    if (bitCount >= Long.SIZE) {
+      reserveBytes(Long.BYTES);
+      BitPacking.LONG_VIEW.set(data, size, pendingBits);
+      size += Long.BYTES;
+      // Two shifts, because a single shift by 64 would keep the value.
+      pendingBits = (value >>> 1) >>> (Long.SIZE - 1 - pendingBitCount);
+      bitCount -= Long.SIZE;
+    }
+    pendingBitCount = bitCount;
+  }
+
+  /** Appends an unsigned value in {@code 2 * width} bits, or one bit for zero (Elias gamma). */
+  void writeGamma(long value) {
+    int width = BitPacking.getWidth(value);
+    writeBits(0, width);
+    writeBits(1, 1);
+    if (width > 1) {
+      writeBits(value ^ Long.highestOneBit(value), width - 1);
+    }
+  }
+
+  /** Ends a sequence of bit fields at the next byte boundary. */
+  void flushBits() {
+    reserveBytes(Long.BYTES);
+    BitPacking.LONG_VIEW.set(data, size, pendingBits);
+    size += Math.ceilDiv(pendingBitCount, Byte.SIZE);
+    pendingBits = 0;
+    pendingBitCount = 0;
+  }
+
+  private void reserveBytes(int length) {
+    if (length > data.length - size) {
+      data = Arrays.copyOf(data, Math.max(Math.addExact(size, length), data.length * 2));
+    }
+  }
+}

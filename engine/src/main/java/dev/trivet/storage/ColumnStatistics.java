@@ -1,0 +1,82 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.Bytes;
+import dev.trivet.columnar.Domain;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * What loads observed in one column.
+ *
+ * @param domain exact: it contains every value
+ * @param frequentValues the most frequent values of a long column, by descending estimated count
+ * @param valueBytes the total length of a byte string column's values, and otherwise 0
+ * @param storedBytes the encoded size of one replica
+ */
+public record ColumnStatistics(
+    Domain domain,
+    long nullCount,
+    DistinctCount distinct,
+    List<FrequentValue> frequentValues,
+    long valueBytes,
+    long storedBytes) {
+  static final int MAX_FREQUENT_VALUE_COUNT = 16;
+
+  /** A value and an estimate of its row count. */
+  public record FrequentValue(long value, long rowCount) {}
+
+  /** Returns the statistics of a column without rows. */
+  static ColumnStatistics createEmpty(boolean isOrderedLong, boolean isLong) {
+    Domain domain =
+        isOrderedLong
+            ? Domain.ofRange(false, 0, 0)
+            : isLong ? Domain.ANY.withNullable(false) : Domain.ofValues(false, List.<Bytes>of());
+    return new ColumnStatistics(domain, 0, DistinctCount.EMPTY, List.of(), 0, 0);
+  }
+
+  /** Returns the estimated number of distinct non-NULL values. */
+  public long getDistinctCount() {
+    return domain.values() != null ? domain.values().size() : distinct.estimate();
+  }
+
+  ColumnStatistics withStoredBytes(long newStoredBytes) {
+    return new ColumnStatistics(
+        domain, nullCount, distinct, frequentValues, valueBytes, newStoredBytes);
+  }
+
+  ColumnStatistics merge(ColumnStatistics other) {
+    Map<Long, Long> rowCounts = new TreeMap<>();
+    Stream.concat(frequentValues.stream(), other.frequentValues.stream())
+        .forEach(frequent -> rowCounts.merge(frequent.value, frequent.rowCount, Long::sum));
+    return new ColumnStatistics(
+        mergeDomain(other),
+        nullCount + other.nullCount,
+        distinct.merge(other.distinct),
+        selectMostFrequent(
+            rowCounts.entrySet().stream()
+                .map(entry -> new FrequentValue(entry.getKey(), entry.getValue()))),
+        valueBytes + other.valueBytes,
+        storedBytes + other.storedBytes);
+  }
+
+  static List<FrequentValue> selectMostFrequent(Stream<FrequentValue> candidates) {
+    return candidates
+        .sorted(Comparator.comparingLong(FrequentValue::rowCount).reversed())
+        .limit(MAX_FREQUENT_VALUE_COUNT)
+        .toList();
+  }
+
+  /** The range of a column without values is a placeholder, which must not widen the other. */
+  private Domain mergeDomain(ColumnStatistics other) {
+    boolean nullable = domain.nullable() || other.domain.nullable();
+    if (distinct.estimate() == 0) {
+      return other.domain.withNullable(nullable);
+    }
+    return other.distinct.estimate() == 0
+        ? domain.withNullable(nullable)
+        : domain.union(other.domain);
+  }
+}

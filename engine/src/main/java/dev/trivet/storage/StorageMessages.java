@@ -1,0 +1,66 @@
+package dev.trivet.storage;
+
+import java.util.List;
+
+/** The requests by which coordinators manage a worker's sections, and their replies. */
+public final class StorageMessages {
+  private StorageMessages() {}
+
+  /**
+   * Sorts, encodes and syncs the staged rows of a load. Fails unless the worker staged exactly
+   * {@code rowCounts[i]} rows for {@code buckets[i]}. Idempotent. Reply: {@link SealedSections}.
+   */
+  public record SealLoad(long loadId, TableLayout layout, int[] buckets, long[] rowCounts) {}
+
+  /**
+   * Writes the rows that the loads of {@code source} have in {@code buckets} as the new load {@code
+   * loadId}, and syncs it. The source loads stay. Reply: {@link SealedSections}.
+   */
+  public record CompactLoads(long loadId, TableLayout layout, TableVersion source, int[] buckets) {}
+
+  /**
+   * Copies, verifies and syncs those of {@code sections} that the worker lacks or knows to be
+   * corrupt. Idempotent. Reply: {@link SealedSections}, for all of {@code sections}.
+   */
+  public record CopySections(long loadId, List<SectionSource> sections) {}
+
+  /** The nodes from which a bucket's section may be read, in order of preference. */
+  public record SectionSource(int bucket, List<String> nodeIds) {}
+
+  /** Sections that are durable on the replying worker. */
+  public record SealedSections(List<SectionSummary> sections) {}
+
+  /**
+   * One stored section.
+   *
+   * @param checksum covers all its bytes; equal on all replicas
+   * @param columnBytes the stored size of each column
+   */
+  public record SectionSummary(int bucket, long rowCount, int checksum, long[] columnBytes) {}
+
+  /**
+   * Discards the staged rows and all sections of loads that were aborted, dropped or compacted, and
+   * refuses later rows for them. Idempotent. Reply: {@link Deleted}.
+   */
+  public record DeleteLoads(List<Long> loadIds) {}
+
+  /** Deletes a live load's sections in buckets that moved away. Reply: {@link Deleted}. */
+  public record DeleteSections(long loadId, BucketSet buckets) {}
+
+  /** The acknowledgment of a deletion. */
+  public record Deleted() {}
+
+  /** Lists what the worker stores, without disk I/O. Reply: {@link Inventory}. */
+  public record ListInventory() {}
+
+  /**
+   * A worker's sections. One that a read found corrupt or unreadable is left out, so the repair of
+   * missing sections also replaces it.
+   *
+   * @param stagedLoadIds the loads with rows that are not sealed yet
+   */
+  public record Inventory(List<LoadInventory> loads, List<Long> stagedLoadIds) {}
+
+  /** The buckets in which a worker has an intact section of one load; possibly none. */
+  public record LoadInventory(long loadId, BucketSet buckets) {}
+}

@@ -1,0 +1,84 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchBuilder;
+import dev.trivet.columnar.Bytes;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.encoding.BatchCodec;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * What loads observed in one table. Merging is deterministic, so replicas of the catalog agree.
+ *
+ * @param distinctKeys the distinct distribution keys of a hash-distributed table, all key columns
+ *     together; otherwise empty
+ * @param sample up to {@link #SAMPLE_ROW_COUNT} uniformly drawn rows in random order, so that every
+ *     prefix is a uniform sample too; all rows of a smaller table
+ */
+public record TableStatistics(
+    List<DataType> types,
+    long rowCount,
+    List<ColumnStatistics> columns,
+    DistinctCount distinctKeys,
+    Bytes sample) {
+  public static final int SAMPLE_ROW_COUNT = 1200;
+
+  public static TableStatistics createEmpty(List<DataType> types) {
+    return new TableStatistics(
+        types,
+        0,
+        types.stream()
+            .map(type -> ColumnStatistics.createEmpty(type.isOrderedLong(), type.isLong()))
+            .toList(),
+        DistinctCount.EMPTY,
+        new Bytes(BatchCodec.encode(types, new BatchBuilder(types).build())));
+  }
+
+  /** Returns the sampled rows, with all columns. */
+  public Batch decodeSample() {
+    return BatchCodec.decode(types, sample.data());
+  }
+
+  /** Returns these statistics with the stored size of one replica of each column. */
+  public TableStatistics withStoredBytes(long[] columnBytes) {
+    List<ColumnStatistics> sized =
+        IntStream.range(0, columns.size())
+            .mapToObj(column -> columns.get(column).withStoredBytes(columnBytes[column]))
+            .toList();
+    return new TableStatistics(types, rowCount, sized, distinctKeys, sample);
+  }
+
+  /** Returns the statistics of this table's rows together with {@code other}'s. */
+  public TableStatistics merge(TableStatistics other) {
+    if (rowCount == 0 || other.rowCount == 0) {
+      return rowCount == 0 ? other : this;
+    }
+    return new TableStatistics(
+        types,
+        rowCount + other.rowCount,
+        IntStream.range(0, columns.size())
+            .mapToObj(column -> columns.get(column).merge(other.columns.get(column)))
+            .toList(),
+        distinctKeys.merge(other.distinctKeys),
+        mergeSample(other));
+  }
+
+  /** Draws without replacement: each row comes from a side in proportion to its undrawn rows. */
+  private Bytes mergeSample(TableStatistics other) {
+    Batch[] samples = {decodeSample(), other.decodeSample()};
+    int[] drawnCounts = new int[2];
+    long totalRowCount = rowCount + other.rowCount;
+    SplittableRandom random = new SplittableRandom(totalRowCount);
+    BatchBuilder merged = new BatchBuilder(types);
+    for (int drawn = 0; drawn < Math.min(SAMPLE_ROW_COUNT, totalRowCount); drawn++) {
+      int side = random.nextLong(totalRowCount - drawn) < rowCount - drawnCounts[0] ? 0 : 1;
+      int row = drawnCounts[side]++;
+      if (row < samples[side].rowCount()) {
+        merged.appendRange(samples[side], row, row + 1);
+      }
+    }
+    return new Bytes(BatchCodec.encode(types, merged.build()));
+  }
+}
