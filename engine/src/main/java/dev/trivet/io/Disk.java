@@ -1,0 +1,231 @@
+package dev.trivet.io;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * A data directory on its own device. Names are relative paths such as {@code loads/17.data}; the
+ * empty name is the root. Failures are UNDEFINED_FILE, DISK_FULL or IO_ERROR.
+ *
+ * <p>A file survives power loss after {@link DiskFile#sync} and {@link #syncDirectory}.
+ */
+public final class Disk {
+  private static final String IDENTITY_FILE_NAME = "identity";
+  private static final int SYNC_THREAD_COUNT = 2;
+
+  interface FileOperation<T> {
+    T run() throws IOException;
+  }
+
+  private final Path root;
+  private final Clock clock;
+  private final TokenBucket bucket;
+  private final ExecutorService syncExecutor = createSyncExecutor();
+  private final String identity;
+
+  /** Opens or creates an unthrottled disk. */
+  public Disk(Path root) {
+    this(root, Clock.getSystemClock(), TokenBucket.UNLIMITED, 0);
+  }
+
+  /** Opens or creates a disk whose reads and writes share {@code bytesPerSecond}. */
+  public Disk(Path root, Clock clock, long bytesPerSecond, long seekBytes) {
+    this.root = root.toAbsolutePath().normalize();
+    this.clock = clock;
+    bucket = new TokenBucket(TokenBucket.Resource.DISK, clock, TokenBucket.UNLIMITED, seekBytes);
+    runOperation("create", "", () -> Files.createDirectories(this.root));
+    if (!exists(IDENTITY_FILE_NAME)) {
+      replaceFile(
+          IDENTITY_FILE_NAME, UUID.randomUUID().toString().getBytes(UTF_8), new IoAccount());
+    }
+    identity = new String(readFile(IDENTITY_FILE_NAME, new IoAccount()), UTF_8);
+    bucket.setRate(bytesPerSecond);
+  }
+
+  /** Returns a random identifier that lasts until the directory is emptied. */
+  public String getIdentity() {
+    return identity;
+  }
+
+  public Path getRoot() {
+    return root;
+  }
+
+  public TokenBucket getBucket() {
+    return bucket;
+  }
+
+  /** Creates an empty file, and its directory if needed, in place of any file of that name. */
+  public DiskFile create(String name) {
+    createParentDirectory(name);
+    delete(name);
+    return runOperation("create", name, () -> new DiskFile(this, name, CREATE, READ, WRITE));
+  }
+
+  /** Opens an existing file for reading. */
+  public DiskFile open(String name) {
+    return runOperation("open", name, () -> new DiskFile(this, name, READ));
+  }
+
+  public boolean exists(String name) {
+    return Files.exists(resolve(name));
+  }
+
+  public long getFileSize(String name) {
+    return runOperation("inspect", name, () -> Files.size(resolve(name)));
+  }
+
+  /** Deletes a file if it exists. Handles that are open can still read it. */
+  public void delete(String name) {
+    runOperation("delete", name, () -> Files.deleteIfExists(resolve(name)));
+  }
+
+  /** Deletes a directory and its contents, if it exists. */
+  public void deleteDirectory(String name) {
+    if (exists(name)) {
+      runOperation(
+              "list",
+              name,
+              () -> {
+                try (Stream<Path> paths = Files.walk(resolve(name))) {
+                  return paths.sorted(Comparator.reverseOrder()).toList();
+                }
+              })
+          .forEach(path -> delete(root.relativize(path).toString()));
+    }
+  }
+
+  /** Renames a file atomically, in place of any file named {@code newName}. */
+  public void rename(String name, String newName) {
+    createParentDirectory(newName);
+    runOperation(
+        "rename",
+        name,
+        () -> Files.move(resolve(name), resolve(newName), StandardCopyOption.ATOMIC_MOVE));
+  }
+
+  /** Returns the sorted names, without {@code directory}, of its entries; none if it is absent. */
+  public List<String> list(String directory) {
+    if (!exists(directory)) {
+      return List.of();
+    }
+    return runOperation(
+        "list",
+        directory,
+        () -> {
+          try (Stream<Path> paths = Files.list(resolve(directory))) {
+            return paths.map(path -> path.getFileName().toString()).sorted().toList();
+          }
+        });
+  }
+
+  /** Makes the creations, renames and deletions in {@code directory} durable. */
+  public void syncDirectory(String directory) {
+    runSync(
+        directory,
+        () -> {
+          try (FileChannel channel = FileChannel.open(resolve(directory))) {
+            channel.force(true);
+            return channel;
+          }
+        });
+  }
+
+  /** Returns the contents of a small file. */
+  public byte[] readFile(String name, IoAccount account) {
+    try (DiskFile file = open(name)) {
+      return file.read(0, Math.toIntExact(file.getSize()), account);
+    }
+  }
+
+  /** Sets the contents of a small file, atomically and durably. One thread at a time per name. */
+  public void replaceFile(String name, byte[] contents, IoAccount account) {
+    String temporaryName = name + ".tmp";
+    try (DiskFile file = create(temporaryName)) {
+      file.append(contents, account);
+      file.sync();
+    }
+    rename(temporaryName, name);
+    syncDirectory(getParentName(name));
+  }
+
+  Clock getClock() {
+    return clock;
+  }
+
+  Path resolve(String name) {
+    Path path = root.resolve(name).normalize();
+    if (!path.startsWith(root)) {
+      throw new IllegalArgumentException("file name \"" + name + "\" is outside " + root);
+    }
+    return path;
+  }
+
+  <T> T runOperation(String verb, String name, FileOperation<T> operation) {
+    try {
+      return operation.run();
+    } catch (IOException e) {
+      SqlState state =
+          e instanceof NoSuchFileException
+              ? SqlState.UNDEFINED_FILE
+              : e.toString().contains("No space left") ? SqlState.DISK_FULL : SqlState.IO_ERROR;
+      throw new TrivetException(state, "could not " + verb + " " + resolve(name) + ": " + e, e);
+    }
+  }
+
+  /** Runs an fsync on a platform thread, because it would stall a virtual thread's carrier. */
+  void runSync(String name, FileOperation<?> operation) {
+    Futures.await(
+        CompletableFuture.runAsync(() -> runOperation("sync", name, operation), syncExecutor));
+  }
+
+  /** Synchronized so that no thread uses a new directory before its own entry is durable. */
+  private synchronized void createParentDirectory(String name) {
+    String directory = getParentName(name);
+    if (!exists(directory)) {
+      if (!directory.isEmpty()) {
+        createParentDirectory(directory);
+      }
+      runOperation("create", directory, () -> Files.createDirectory(resolve(directory)));
+      syncDirectory(getParentName(directory));
+    }
+  }
+
+  private static String getParentName(String name) {
+    return Objects.toString(Path.of(name).getParent(), "");
+  }
+
+  private static ExecutorService createSyncExecutor() {
+    ThreadPoolExecutor executor =
+        new ThreadPoolExecutor(
+            SYNC_THREAD_COUNT,
+            SYNC_THREAD_COUNT,
+            5,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("disk-sync").daemon().factory());
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
+}

@@ -1,0 +1,48 @@
+package dev.trivet.io;
+
+/**
+ * The unit of the wire protocol between nodes. {@link FrameCodec} has its encoding.
+ *
+ * @param id the call's identifier; in a handshake, the sender's incarnation
+ * @param accountId the sender's account; in a handshake, its {@link Peer} session
+ * @param name the request's class; in a handshake, the sender's node identifier and scope
+ * @param payload row data. A frame that has any is charged, with its whole size.
+ */
+record Frame(
+    Type type,
+    long id,
+    long accountId,
+    float prioritySeconds,
+    String name,
+    byte[] body,
+    byte[] payload) {
+
+  /** The length prefix, the fixed fields, and the lengths of name and body. */
+  static final int HEADER_BYTES = 4 + 1 + 8 + 8 + 4 + 2 + 4;
+
+  enum Type {
+    CHALLENGE,
+    HELLO,
+    WELCOME,
+    /** The sender writes nothing further on this connection, because the session has another. */
+    RETIRE,
+    REQUEST,
+    REPLY,
+    FAILURE,
+    /** A one-way message. */
+    MESSAGE
+  }
+
+  Frame(Type type, long id, byte[] body, byte[] payload) {
+    this(type, id, 0, 0, "", body, payload);
+  }
+
+  boolean hasPayload() {
+    return payload.length > 0;
+  }
+
+  /** Returns the encoded size, given that the name is ASCII. */
+  long getWireBytes() {
+    return (long) HEADER_BYTES + name.length() + body.length + payload.length;
+  }
+}

@@ -1,0 +1,90 @@
+package dev.trivet.io;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Blocking waits that report interruption and failure as a {@link TrivetException}. */
+public final class Futures {
+  private Futures() {}
+
+  /** Waits for a result. Interruption throws QUERY_CANCELED and leaves the interrupt flag set. */
+  public static <T> T await(Future<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException e) {
+      throw restoreInterrupt(e);
+    } catch (ExecutionException | CancellationException e) {
+      throw translateFailure(e);
+    }
+  }
+
+  /** Like {@link #await(Future)}; after {@code timeout}, cancels and throws CONNECTION_FAILURE. */
+  public static <T> T await(Future<T> future, Duration timeout) {
+    try {
+      return future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      throw restoreInterrupt(e);
+    } catch (ExecutionException | CancellationException e) {
+      throw translateFailure(e);
+    } catch (TimeoutException e) {
+      future.cancel(false);
+      throw new TrivetException(
+          SqlState.CONNECTION_FAILURE, "no reply within " + timeout.toMillis() + " ms", e);
+    }
+  }
+
+  /** Returns all results in order, or throws as soon as any future fails. */
+  public static <T> List<T> awaitAll(Collection<CompletableFuture<T>> futures) {
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
+    for (CompletableFuture<T> future : futures) {
+      var _ = future.whenComplete((_, error) -> failIfPresent(all, error));
+    }
+    await(all);
+    List<T> results = new ArrayList<>();
+    futures.forEach(future -> results.add(future.join()));
+    return results;
+  }
+
+  /** Runs {@code task} on a new virtual thread. */
+  public static <T> CompletableFuture<T> supplyAsync(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, Thread::startVirtualThread);
+  }
+
+  /** Throws QUERY_CANCELED if the current thread is interrupted. */
+  public static void checkInterrupted() {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new TrivetException(SqlState.QUERY_CANCELED, "canceling statement");
+    }
+  }
+
+  /** Sets the interrupt flag again and returns the QUERY_CANCELED error for the caller to throw. */
+  public static TrivetException restoreInterrupt(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    return new TrivetException(SqlState.QUERY_CANCELED, "canceling statement", cause);
+  }
+
+  static void failIfPresent(CompletableFuture<?> future, @Nullable Throwable error) {
+    if (error != null) {
+      future.completeExceptionally(error);
+    }
+  }
+
+  private static TrivetException translateFailure(Exception error) {
+    return error instanceof CancellationException
+        ? new TrivetException(SqlState.QUERY_CANCELED, "canceling statement", error)
+        : TrivetException.from(error.getCause() == null ? error : error.getCause());
+  }
+}

@@ -1,0 +1,82 @@
+package dev.trivet.io;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** The I/O of one query or load on one node: its counters, and its priority on every bucket. */
+public final class IoAccount {
+  private final long id;
+  private final Map<TokenBucket, Usage> usages = new ConcurrentHashMap<>(4);
+  private volatile double prioritySeconds;
+
+  /** Creates an account that no peer refers to. */
+  public IoAccount() {
+    this(0);
+  }
+
+  /**
+   * Creates an account whose {@code id} travels with its payloads, so that a peer charges them to
+   * its own account of that identifier (see {@link Transport#addAccount}).
+   */
+  public IoAccount(long id) {
+    this.id = id;
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  /**
+   * Sets how long this account's requests yield to others. A bucket serves the request with the
+   * lowest arrival time plus priority, so 0 (the default) is the most urgent and none starves.
+   */
+  public void setPrioritySeconds(double seconds) {
+    prioritySeconds = seconds;
+  }
+
+  public double getPrioritySeconds() {
+    return prioritySeconds;
+  }
+
+  /** Returns the bytes read plus the bytes written, without seek charges. */
+  public long getDiskBytes() {
+    return getBytes(TokenBucket.Resource.DISK);
+  }
+
+  public long getSentBytes() {
+    return getBytes(TokenBucket.Resource.LINK_SEND);
+  }
+
+  public long getReceivedBytes() {
+    return getBytes(TokenBucket.Resource.LINK_RECEIVE);
+  }
+
+  /** Returns how long the busiest disk worked for this account. */
+  public double getDiskBusySeconds() {
+    return getBusySeconds(TokenBucket.Resource.DISK);
+  }
+
+  /** Returns how long a throttled link was sending for this account. */
+  public double getSendBusySeconds() {
+    return getBusySeconds(TokenBucket.Resource.LINK_SEND);
+  }
+
+  void addUsage(TokenBucket bucket, Usage usage) {
+    usages.merge(bucket, usage, Usage::add);
+  }
+
+  private long getBytes(TokenBucket.Resource resource) {
+    return streamUsages(resource).mapToLong(Usage::bytes).sum();
+  }
+
+  private double getBusySeconds(TokenBucket.Resource resource) {
+    return streamUsages(resource).mapToDouble(Usage::busySeconds).max().orElse(0);
+  }
+
+  private Stream<Usage> streamUsages(TokenBucket.Resource resource) {
+    return usages.entrySet().stream()
+        .filter(entry -> entry.getKey().getResource() == resource)
+        .map(Map.Entry::getValue);
+  }
+}

@@ -1,0 +1,43 @@
+package dev.trivet.io;
+
+import java.util.concurrent.atomic.LongAdder;
+
+/** A node's full-duplex network interface. */
+public final class Link {
+  private final TokenBucket sendBucket;
+  private final TokenBucket receiveBucket;
+  private final LongAdder controlBytes = new LongAdder();
+
+  /** Creates a link with the rate of each direction, or {@link TokenBucket#UNLIMITED}. */
+  public Link(Clock clock, long bytesPerSecond) {
+    sendBucket = new TokenBucket(TokenBucket.Resource.LINK_SEND, clock, bytesPerSecond, 0);
+    receiveBucket = new TokenBucket(TokenBucket.Resource.LINK_RECEIVE, clock, bytesPerSecond, 0);
+  }
+
+  public void setRate(long bytesPerSecond) {
+    sendBucket.setRate(bytesPerSecond);
+    receiveBucket.setRate(bytesPerSecond);
+  }
+
+  public void setThrottled(boolean throttled) {
+    sendBucket.setEnabled(throttled);
+    receiveBucket.setEnabled(throttled);
+  }
+
+  public TokenBucket getSendBucket() {
+    return sendBucket;
+  }
+
+  public TokenBucket getReceiveBucket() {
+    return receiveBucket;
+  }
+
+  /** Returns the bytes sent without a charge: plans, heartbeats, credits. */
+  public long getControlBytes() {
+    return controlBytes.sum();
+  }
+
+  void addControlBytes(long bytes) {
+    controlBytes.add(bytes);
+  }
+}

@@ -1,0 +1,40 @@
+package dev.trivet.io;
+
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The operating system's clock, with timers on {@code timer}. */
+record SystemClock(ScheduledExecutorService timer) implements Clock {
+  private static final Logger LOG = LoggerFactory.getLogger(SystemClock.class);
+
+  static final SystemClock INSTANCE =
+      new SystemClock(
+          Executors.newSingleThreadScheduledExecutor(
+              Thread.ofPlatform().name("timer").daemon().factory()));
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getEpochMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    var _ = timer.schedule(() -> runAndLogFailure(task), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private static void runAndLogFailure(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      LOG.error("timer task failed", e);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package dev.trivet.io;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A device that serves one request at a time at a fixed rate.
+ *
+ * <p>Service happens in virtual time: a request starts when its predecessor ends, but no earlier
+ * than {@link #BURST_NANOS} before it arrived. A late timer therefore delays completions and costs
+ * no throughput, like a real device that works through its queue while the CPU is busy. Requests of
+ * one account are served in order; {@link IoAccount#setPrioritySeconds} orders the accounts.
+ */
+public final class TokenBucket {
+  /** The rate that stands for no throttle. */
+  public static final long UNLIMITED = 0;
+
+  static final long BURST_NANOS = 20_000_000;
+
+  /** Under a backlog, one wakeup completes several requests. */
+  private static final long BACKLOG_TIMER_NANOS = 4_000_000;
+
+  enum Resource {
+    DISK,
+    LINK_SEND,
+    LINK_RECEIVE
+  }
+
+  /** The start of a disk request. */
+  record Position(String fileName, long offset) {}
+
+  private record Entry(
+      IoAccount account,
+      long bytes,
+      @Nullable Position position,
+      long arrivalNanos,
+      Runnable onCompletion) {}
+
+  private final Resource resource;
+  private final Clock clock;
+  private final long seekBytes;
+  private final Map<IoAccount, ArrayDeque<Entry>> queues = new HashMap<>();
+  private long bytesPerSecond;
+  private boolean enabled = true;
+  private long busyUntilNanos;
+  private @Nullable Entry inService;
+  private @Nullable Position headPosition;
+  private Usage usage = Usage.NONE;
+
+  TokenBucket(Resource resource, Clock clock, long bytesPerSecond, long seekBytes) {
+    this.resource = resource;
+    this.clock = clock;
+    this.seekBytes = seekBytes;
+    this.bytesPerSecond = checkRate(bytesPerSecond);
+    busyUntilNanos = clock.getNanoTime() - BURST_NANOS;
+  }
+
+  /** Changes the rate, from the next request on. */
+  public synchronized void setRate(long newBytesPerSecond) {
+    bytesPerSecond = checkRate(newBytesPerSecond);
+  }
+
+  /** Switches the throttle, from the next request on, and keeps its rate. */
+  public synchronized void setEnabled(boolean newEnabled) {
+    enabled = newEnabled;
+  }
+
+  /** Returns the totals since the start. */
+  public synchronized Usage getUsage() {
+    return usage;
+  }
+
+  Resource getResource() {
+    return resource;
+  }
+
+  /** Queues a request. {@code onCompletion} runs on this thread or a timer and must not block. */
+  void submit(IoAccount account, long bytes, @Nullable Position position, Runnable onCompletion) {
+    Entry entry = new Entry(account, bytes, position, clock.getNanoTime(), onCompletion);
+    synchronized (this) {
+      if (inService != null) {
+        queues.computeIfAbsent(account, _ -> new ArrayDeque<>()).add(entry);
+        return;
+      }
+      startService(entry);
+      if (busyUntilNanos > entry.arrivalNanos) {
+        inService = entry;
+        scheduleTimer(entry.arrivalNanos);
+        return;
+      }
+    }
+    onCompletion.run();
+  }
+
+  /** Counts the real duration of an operation as busy time, unless a throttle determines that. */
+  synchronized void addRealTime(IoAccount account, double seconds) {
+    if (!isThrottled()) {
+      addUsage(account, new Usage(0, seconds));
+    }
+  }
+
+  private boolean isThrottled() {
+    return enabled && bytesPerSecond != UNLIMITED;
+  }
+
+  private void startService(Entry entry) {
+    long chargedBytes = entry.bytes;
+    if (entry.position != null) {
+      chargedBytes += entry.position.equals(headPosition) ? 0 : seekBytes;
+      headPosition = new Position(entry.position.fileName, entry.position.offset + entry.bytes);
+    }
+    double seconds = isThrottled() ? (double) chargedBytes / bytesPerSecond : 0;
+    busyUntilNanos =
+        Math.max(busyUntilNanos, entry.arrivalNanos - BURST_NANOS) + Math.round(seconds * 1e9);
+    addUsage(entry.account, new Usage(entry.bytes, seconds));
+  }
+
+  private void addUsage(IoAccount account, Usage increment) {
+    usage = usage.add(increment);
+    account.addUsage(this, increment);
+  }
+
+  private void scheduleTimer(long nowNanos) {
+    long minimumDelayNanos = queues.isEmpty() ? 0 : BACKLOG_TIMER_NANOS;
+    clock.schedule(Math.max(busyUntilNanos - nowNanos, minimumDelayNanos), this::completeRequests);
+  }
+
+  private void completeRequests() {
+    List<Entry> completed = new ArrayList<>();
+    synchronized (this) {
+      long nowNanos = clock.getNanoTime();
+      while (inService != null && busyUntilNanos <= nowNanos) {
+        completed.add(inService);
+        inService = pollMostUrgent();
+        if (inService != null) {
+          startService(inService);
+        }
+      }
+      if (inService != null) {
+        scheduleTimer(nowNanos);
+      }
+    }
+    completed.forEach(entry -> entry.onCompletion.run());
+  }
+
+  private @Nullable Entry pollMostUrgent() {
+    ArrayDeque<Entry> bestQueue = null;
+    double bestDeadlineSeconds = 0;
+    for (ArrayDeque<Entry> queue : queues.values()) {
+      Entry head = queue.element();
+      double deadlineSeconds = head.arrivalNanos / 1e9 + head.account.getPrioritySeconds();
+      if (bestQueue == null || deadlineSeconds < bestDeadlineSeconds) {
+        bestQueue = queue;
+        bestDeadlineSeconds = deadlineSeconds;
+      }
+    }
+    if (bestQueue == null) {
+      return null;
+    }
+    Entry entry = bestQueue.remove();
+    if (bestQueue.isEmpty()) {
+      queues.remove(entry.account);
+    }
+    return entry;
+  }
+
+  private static long checkRate(long bytesPerSecond) {
+    if (bytesPerSecond < 0) {
+      throw new IllegalArgumentException("bytesPerSecond is negative: " + bytesPerSecond);
+    }
+    return bytesPerSecond;
+  }
+}

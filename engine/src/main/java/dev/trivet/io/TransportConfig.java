@@ -1,0 +1,30 @@
+package dev.trivet.io;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The identity and endpoint of a {@link Transport}.
+ *
+ * @param incarnation a number that differs for every start of the node's process
+ * @param listenAddress null for a client that only calls; port 0 picks a free port
+ * @param eventLoopCount 1, unless the node moves more than about 1 GB/s
+ */
+public record TransportConfig(
+    String nodeId,
+    long incarnation,
+    @Nullable InetSocketAddress listenAddress,
+    Credential credential,
+    int eventLoopCount) {
+
+  /** Returns the configuration of a node on a free loopback port. */
+  public static TransportConfig forLoopback(String nodeId, String clusterSecret) {
+    return new TransportConfig(
+        nodeId,
+        System.nanoTime(),
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+        Credential.ofClusterSecret(clusterSecret),
+        1);
+  }
+}
