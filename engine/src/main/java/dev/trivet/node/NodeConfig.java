@@ -1,0 +1,180 @@
+package dev.trivet.node;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's configuration; docs/configuration.md lists the TOML keys.
+ *
+ * @param listenHost the interface to bind
+ * @param address what other nodes connect to; a worker's port may be 0, for an ephemeral one
+ * @param dataDirectories one for each disk; a coordinator uses the first
+ * @param memoryBytes the limit for hash tables, aggregates, sorts and caches
+ * @param coordinatorOptions null on a worker
+ */
+public record NodeConfig(
+    NodeAddress address,
+    String listenHost,
+    List<Path> dataDirectories,
+    Path secretFile,
+    List<NodeAddress> coordinators,
+    long memoryBytes,
+    int laneCount,
+    Throttles throttles,
+    boolean allowFaultInjection,
+    Timing timing,
+    @Nullable CoordinatorOptions coordinatorOptions) {
+  public static final String LOOPBACK = "127.0.0.1";
+
+  private static final int MAX_PORT = 65_535;
+  private static final long MIN_MEMORY_BYTES = 1 << 20;
+  private static final int MAX_LANE_COUNT = 256;
+  private static final int MAX_WORKER_COUNT = 4096;
+
+  /** Token bucket rates that stand in for hardware. A rate of 0 is unlimited. */
+  public record Throttles(long diskBytesPerSecond, long seekBytes, long linkBytesPerSecond) {
+    public static final Throttles NONE = new Throttles(0, 0, 0);
+
+    private static Throttles read(TomlTable table) {
+      return new Throttles(
+          table.getLong("disk_bytes_per_second", 0, Long.MAX_VALUE, 0),
+          table.getLong("seek_bytes", 0, Long.MAX_VALUE, 0),
+          table.getLong("link_bytes_per_second", 0, Long.MAX_VALUE, 0));
+    }
+  }
+
+  /**
+   * The intervals of failure detection and repair.
+   *
+   * @param failureTimeout the silence after which a worker is unreachable
+   * @param replacementDelay how long a worker may stay away before its buckets are copied elsewhere
+   * @param leaseTimeout how long the snapshots and open loads of an unreachable coordinator are
+   *     kept
+   */
+  public record Timing(
+      Duration heartbeatInterval,
+      Duration failureTimeout,
+      Duration maintenanceInterval,
+      Duration replacementDelay,
+      Duration leaseTimeout) {
+    public static final Timing DEFAULT =
+        new Timing(
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(6),
+            Duration.ofSeconds(1),
+            Duration.ofSeconds(60),
+            Duration.ofSeconds(60));
+
+    private static Timing read(TomlTable table) {
+      Timing timing =
+          new Timing(
+              getMillis(table, "heartbeat_interval_millis", DEFAULT.heartbeatInterval),
+              getMillis(table, "failure_timeout_millis", DEFAULT.failureTimeout),
+              getMillis(table, "maintenance_interval_millis", DEFAULT.maintenanceInterval),
+              getMillis(table, "replacement_delay_millis", DEFAULT.replacementDelay),
+              getMillis(table, "lease_timeout_millis", DEFAULT.leaseTimeout));
+      if (timing.failureTimeout.compareTo(timing.heartbeatInterval.multipliedBy(3)) < 0) {
+        throw table.createError("failure_timeout_millis", "at least 3 heartbeat intervals");
+      }
+      return timing;
+    }
+
+    private static Duration getMillis(TomlTable table, String key, Duration defaultValue) {
+      return Duration.ofMillis(table.getLong(key, 1, Integer.MAX_VALUE, defaultValue.toMillis()));
+    }
+  }
+
+  /**
+   * What only a coordinator needs.
+   *
+   * @param workerCount the number of workers that must register before buckets are placed
+   * @param adminUser the superuser that a new catalog gets, with the password in the file
+   */
+  public record CoordinatorOptions(
+      int sqlPort, int workerCount, String adminUser, Path adminPasswordFile) {
+    private static CoordinatorOptions read(TomlTable table) {
+      return new CoordinatorOptions(
+          (int) table.getLong("sql_port", 0, MAX_PORT, 5432),
+          (int) table.getLong("worker_count", 1, MAX_WORKER_COUNT),
+          table.getString("admin_user", "trivet"),
+          table.getPath("admin_password_file"));
+    }
+  }
+
+  /** Reads a file. The node is a coordinator if {@code coordinators} lists its {@code node_id}. */
+  public static NodeConfig read(Path file) {
+    TomlTable table = TomlTable.read(file);
+    String nodeId = readNodeId(table);
+    List<NodeAddress> coordinators = readCoordinators(table);
+    String listenHost = table.getString("listen_host", LOOPBACK);
+    NodeAddress listedAddress =
+        coordinators.stream().filter(peer -> peer.nodeId().equals(nodeId)).findAny().orElse(null);
+    long defaultMemoryBytes = Runtime.getRuntime().maxMemory() / 2;
+    int defaultLaneCount = Runtime.getRuntime().availableProcessors();
+    NodeConfig config =
+        new NodeConfig(
+            listedAddress != null ? listedAddress : readWorkerAddress(table, nodeId, listenHost),
+            listenHost,
+            readDataDirectories(table),
+            table.getPath("secret_file"),
+            coordinators,
+            table.getLong("memory_bytes", MIN_MEMORY_BYTES, Long.MAX_VALUE, defaultMemoryBytes),
+            (int) table.getLong("lane_count", 1, MAX_LANE_COUNT, defaultLaneCount),
+            Throttles.read(table.getTable("throttles")),
+            table.getBoolean("allow_fault_injection", false),
+            Timing.read(table.getTable("timing")),
+            listedAddress != null ? CoordinatorOptions.read(table) : null);
+    table.rejectUnknownKeys();
+    return config;
+  }
+
+  public String getNodeId() {
+    return address.nodeId();
+  }
+
+  public List<String> getCoordinatorIds() {
+    return coordinators.stream().map(NodeAddress::nodeId).toList();
+  }
+
+  private static String readNodeId(TomlTable table) {
+    String nodeId = table.getString("node_id");
+    if (!nodeId.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}")) {
+      throw table.createError("node_id", "at most 63 letters, digits, '_', '.' or '-'");
+    }
+    return nodeId;
+  }
+
+  private static List<NodeAddress> readCoordinators(TomlTable table) {
+    List<NodeAddress> coordinators =
+        table.getTables("coordinators").stream()
+            .map(
+                peer ->
+                    new NodeAddress(
+                        readNodeId(peer),
+                        peer.getString("host", LOOPBACK),
+                        (int) peer.getLong("port", 1, MAX_PORT)))
+            .toList();
+    if (coordinators.stream().map(NodeAddress::nodeId).distinct().count() < coordinators.size()) {
+      throw table.createError("coordinators", "a distinct node_id for each coordinator");
+    }
+    return coordinators;
+  }
+
+  private static NodeAddress readWorkerAddress(TomlTable table, String nodeId, String listenHost) {
+    String host = table.getString("advertised_host", listenHost);
+    if (host.equals("0.0.0.0") || host.equals("::")) {
+      throw table.createError("advertised_host", "an address that other nodes can connect to");
+    }
+    return new NodeAddress(nodeId, host, (int) table.getLong("port", 0, MAX_PORT, 0));
+  }
+
+  private static List<Path> readDataDirectories(TomlTable table) {
+    List<Path> directories = table.getPaths("data_directories");
+    if (directories.stream().distinct().count() < directories.size()) {
+      throw table.createError("data_directories", "distinct directories");
+    }
+    return directories;
+  }
+}

@@ -1,0 +1,21 @@
+package dev.trivet.catalog;
+
+import java.util.List;
+
+/** The replicated catalog, as any coordinator reads and writes it. */
+public interface Catalog {
+  /**
+   * Returns a snapshot that contains every entry acknowledged before the call. Throws {@code
+   * CANNOT_CONNECT_NOW} without a quorum; it never returns an old version instead.
+   */
+  CatalogSnapshot openSnapshot();
+
+  /**
+   * Commits {@code changes} as one entry and returns its version. Throws {@code
+   * TRANSACTION_RESOLUTION_UNKNOWN} if the entry may yet commit; after any other error it has not.
+   */
+  long commitChanges(List<? extends Change> changes);
+
+  /** Returns this coordinator's copy, which may be behind and holds no lease. */
+  CatalogState getLocalState();
+}

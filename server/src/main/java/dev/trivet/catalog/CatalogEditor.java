@@ -1,0 +1,298 @@
+package dev.trivet.catalog;
+
+import dev.trivet.catalog.CatalogState.LabelCommit;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableStatistics;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies changes to a working copy of a state. Every coordinator runs this code on every entry, so
+ * it must be deterministic: no clock, no randomness, no dependence on the order of a hash map.
+ */
+final class CatalogEditor {
+  private static final int MAX_HISTORY_LENGTH = 1000;
+
+  private final long version;
+  private final Map<String, Table> tables;
+  private final Map<String, View> views;
+  private final Map<String, User> users;
+  private final Map<Long, ReplicaMap> replicaMaps;
+  private final Map<Long, LoadRecord> runningLoads;
+  private final List<LoadRecord> loadHistory;
+  private Map<String, LabelCommit> labels;
+  private @Nullable Placement placement;
+
+  CatalogEditor(CatalogState state) {
+    version = state.version() + 1;
+    placement = state.placement();
+    tables = new HashMap<>(state.tables());
+    views = new TreeMap<>(state.views());
+    users = new HashMap<>(state.users());
+    replicaMaps = new HashMap<>(state.replicaMaps());
+    runningLoads = new HashMap<>(state.runningLoads());
+    loadHistory = new ArrayList<>(state.loadHistory());
+    labels = state.labels();
+  }
+
+  static Table getTable(Map<String, Table> tables, long tableId) {
+    return tables.values().stream()
+        .filter(table -> table.id() == tableId)
+        .findAny()
+        .orElseThrow(() -> createConflict("table %d was dropped by another transaction", tableId));
+  }
+
+  void applyChange(Change change) {
+    switch (change) {
+      case Change.Initialize initialize -> initializeCatalog(initialize);
+      case Change.ReplaceNodes replace ->
+          placement = getPlacement().withReplacedNodes(replace.nodeIds());
+      case Change.RequireEpoch require -> requireEpoch(require.epoch());
+      case Change.RequireRunning require -> requireRunning(require.loadId());
+      case Change.CreateTable create -> createTable(create);
+      case Change.DropTable drop ->
+          dropRelation(getTable(tables, drop.tableId()).name(), drop.cascade());
+      case Change.TruncateTable truncate -> truncateTable(getTable(tables, truncate.tableId()));
+      case Change.CreateView create -> createView(create.view(), create.replace());
+      case Change.DropView drop -> dropView(drop.name(), drop.cascade());
+      case Change.PutUser put -> putUser(put.user(), put.replace());
+      case Change.DropUser drop -> dropUser(drop.name());
+      case Change.BeginLoad begin -> runningLoads.put(version, begin.load().withId(version));
+      case Change.AbortLoads abort -> abort.loadIds().forEach(this::abortLoad);
+      case Change.CommitLoad commit -> commitLoad(commit);
+      case Change.MoveReplicas move -> moveReplicas(move);
+      case Change.CompactLoads compact -> compactLoads(compact);
+    }
+  }
+
+  CatalogState buildState() {
+    Set<Long> usedMapIds =
+        tables.values().stream()
+            .flatMap(table -> table.loads().stream())
+            .map(StoredLoad::replicaMapId)
+            .collect(Collectors.toSet());
+    replicaMaps.keySet().retainAll(usedMapIds);
+    int firstKept = Math.max(0, loadHistory.size() - MAX_HISTORY_LENGTH);
+    return new CatalogState(
+        version,
+        placement,
+        Map.copyOf(tables),
+        Map.copyOf(views),
+        Map.copyOf(users),
+        Map.copyOf(replicaMaps),
+        Map.copyOf(runningLoads),
+        List.copyOf(loadHistory.subList(firstKept, loadHistory.size())),
+        labels);
+  }
+
+  private void initializeCatalog(Change.Initialize initialize) {
+    if (placement == null) {
+      placement = initialize.placement();
+      users.put(initialize.admin().name(), initialize.admin());
+    }
+  }
+
+  private Placement getPlacement() {
+    if (placement == null) {
+      throw new TrivetException(SqlState.CANNOT_CONNECT_NOW, "the catalog has no placement yet");
+    }
+    return placement;
+  }
+
+  private void requireEpoch(long epoch) {
+    if (getPlacement().epoch() != epoch) {
+      throw createConflict("the placement epoch is %d, not %d", getPlacement().epoch(), epoch);
+    }
+  }
+
+  private void requireRunning(long loadId) {
+    if (!runningLoads.containsKey(loadId)) {
+      throw createConflict("load %d was aborted while its coordinator was unreachable", loadId);
+    }
+  }
+
+  private void createTable(Change.CreateTable create) {
+    requireUnusedName(create.name());
+    putTable(Table.createEmpty(create.tableId(), create.name(), create.layout()));
+  }
+
+  private void truncateTable(Table table) {
+    putTable(Table.createEmpty(table.id(), table.name(), table.layout()));
+  }
+
+  private void createView(View view, boolean replace) {
+    if (!replace || !views.containsKey(view.name())) {
+      requireUnusedName(view.name());
+    }
+    for (String dependency : view.dependencies()) {
+      if (!tables.containsKey(dependency) && !views.containsKey(dependency)) {
+        throw new TrivetException(
+            SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(dependency));
+      }
+      if (dependsOn(dependency, view.name())) {
+        throw new TrivetException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "view \"%s\" would depend on itself".formatted(view.name()));
+      }
+    }
+    views.put(view.name(), view);
+  }
+
+  private boolean dependsOn(String name, String dependency) {
+    View view = views.get(name);
+    return name.equals(dependency)
+        || (view != null
+            && view.dependencies().stream().anyMatch(input -> dependsOn(input, dependency)));
+  }
+
+  private void dropView(String name, boolean cascade) {
+    if (!views.containsKey(name)) {
+      throw new TrivetException(
+          SqlState.UNDEFINED_TABLE, "view \"%s\" does not exist".formatted(name));
+    }
+    dropRelation(name, cascade);
+  }
+
+  private void dropRelation(String name, boolean cascade) {
+    for (View view : List.copyOf(views.values())) {
+      if (view.dependencies().contains(name)) {
+        if (!cascade) {
+          throw new TrivetException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "cannot drop \"%s\" because view \"%s\" depends on it".formatted(name, view.name()));
+        }
+        dropRelation(view.name(), true);
+      }
+    }
+    tables.remove(name);
+    views.remove(name);
+  }
+
+  private void requireUnusedName(String name) {
+    if (tables.containsKey(name) || views.containsKey(name)) {
+      throw new TrivetException(
+          SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name));
+    }
+  }
+
+  private void putUser(User user, boolean replace) {
+    if (replace) {
+      requireUser(user.name());
+    } else if (users.containsKey(user.name())) {
+      throw new TrivetException(
+          SqlState.DUPLICATE_OBJECT, "role \"%s\" already exists".formatted(user.name()));
+    }
+    users.put(user.name(), user);
+    requireSuperuser();
+  }
+
+  private void dropUser(String name) {
+    requireUser(name);
+    users.remove(name);
+    requireSuperuser();
+  }
+
+  private void requireUser(String name) {
+    if (!users.containsKey(name)) {
+      throw new TrivetException(
+          SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name));
+    }
+  }
+
+  private void requireSuperuser() {
+    if (users.values().stream().noneMatch(User::superuser)) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "at least one superuser must remain");
+    }
+  }
+
+  private void abortLoad(long loadId) {
+    LoadRecord record = runningLoads.remove(loadId);
+    if (record != null) {
+      loadHistory.add(record.withOutcome(LoadRecord.State.ABORTED, 0));
+    }
+  }
+
+  private void commitLoad(Change.CommitLoad commit) {
+    StoredLoad load = commit.load();
+    Table table = getTable(tables, commit.record().tableId());
+    LoadRecord record = commit.record().withOutcome(LoadRecord.State.COMMITTED, load.rowCount());
+    if (!claimLabel(record)) {
+      abortLoad(record.loadId());
+      return;
+    }
+    runningLoads.remove(record.loadId());
+    loadHistory.add(record);
+    if (load.rowCount() > 0) {
+      List<StoredLoad> loads = new ArrayList<>(table.loads());
+      loads.add(load);
+      TableStatistics statistics = table.statistics().merge(commit.statistics());
+      putLoads(table.withLoads(loads, statistics), commit.replicas());
+    }
+  }
+
+  /** Returns false if an earlier entry owns the label. The loads of one entry may share one. */
+  private boolean claimLabel(LoadRecord record) {
+    String label = record.label();
+    if (label == null) {
+      return true;
+    }
+    LabelCommit owner = labels.get(label);
+    if (owner != null) {
+      return owner.version() == version;
+    }
+    Map<String, LabelCommit> extended = new HashMap<>(labels);
+    extended.put(label, new LabelCommit(version, record));
+    labels = Map.copyOf(extended);
+    return true;
+  }
+
+  private void moveReplicas(Change.MoveReplicas move) {
+    Table table = getTable(tables, move.tableId());
+    List<StoredLoad> loads =
+        table.loads().stream()
+            .map(
+                load ->
+                    load.loadId() == move.loadId() && load.replicaMapId() == move.oldMapId()
+                        ? load.withReplicaMapId(move.replicas().id())
+                        : load)
+            .toList();
+    putLoads(table.withLoads(loads, table.statistics()), move.replicas());
+  }
+
+  private void compactLoads(Change.CompactLoads compact) {
+    Table table = getTable(tables, compact.tableId());
+    List<StoredLoad> loads = new ArrayList<>(table.loads());
+    Set<Long> sourceIds = Set.copyOf(compact.sourceIds());
+    loads.removeIf(load -> sourceIds.contains(load.loadId()));
+    if (loads.size() + sourceIds.size() != table.loads().size()) {
+      throw createConflict("table \"%s\" changed during its compaction", table.name());
+    }
+    runningLoads.remove(compact.load().loadId());
+    loads.add(compact.load());
+    putLoads(table.withLoads(loads, table.statistics()), compact.replicas());
+  }
+
+  private void putLoads(Table table, ReplicaMap replicas) {
+    replicaMaps.putIfAbsent(replicas.id(), replicas);
+    putTable(table);
+  }
+
+  private void putTable(Table table) {
+    tables.put(table.name(), table);
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation's library is not a dependency.
+  private static TrivetException createConflict(String format, Object... arguments) {
+    return new TrivetException(SqlState.SERIALIZATION_FAILURE, format.formatted(arguments));
+  }
+}

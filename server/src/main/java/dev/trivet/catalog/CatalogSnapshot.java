@@ -1,0 +1,136 @@
+package dev.trivet.catalog;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableVersion;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One version of the catalog. Until it is closed, no file that it refers to is deleted. */
+public final class CatalogSnapshot implements AutoCloseable {
+  private final CatalogState state;
+  private final Runnable releaseLease;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  public CatalogSnapshot(CatalogState state, Runnable releaseLease) {
+    this.state = state;
+    this.releaseLease = releaseLease;
+  }
+
+  /**
+   * Returns a snapshot that belongs to no cluster, for binding and planning. Every load in {@code
+   * tables} lies on the placement's replicas.
+   */
+  public static CatalogSnapshot of(Placement placement, List<Table> tables, List<View> views) {
+    Map<Long, ReplicaMap> replicaMaps =
+        tables.stream()
+            .flatMap(table -> table.loads().stream())
+            .map(StoredLoad::replicaMapId)
+            .distinct()
+            .collect(Collectors.toMap(id -> id, id -> ReplicaMap.of(id, placement.replicas())));
+    CatalogState state =
+        new CatalogState(
+            0,
+            placement,
+            tables.stream().collect(Collectors.toMap(Table::name, Function.identity())),
+            views.stream().collect(Collectors.toMap(View::name, Function.identity())),
+            Map.of(),
+            replicaMaps,
+            Map.of(),
+            List.of(),
+            Map.of());
+    return new CatalogSnapshot(state, () -> {});
+  }
+
+  public CatalogState getState() {
+    return state;
+  }
+
+  public Optional<Table> findTable(String name) {
+    return Optional.ofNullable(state.tables().get(name));
+  }
+
+  public Optional<View> findView(String name) {
+    return Optional.ofNullable(state.views().get(name));
+  }
+
+  public Optional<User> findUser(String name) {
+    return Optional.ofNullable(state.users().get(name));
+  }
+
+  public Table getTable(long tableId) {
+    return CatalogEditor.getTable(state.tables(), tableId);
+  }
+
+  /** Returns the tables in order of name, as {@link #getViews} and {@link #getUsers} do. */
+  public List<Table> getTables() {
+    return getSortedValues(state.tables());
+  }
+
+  public List<View> getViews() {
+    return getSortedValues(state.views());
+  }
+
+  public List<User> getUsers() {
+    return getSortedValues(state.users());
+  }
+
+  public Placement getPlacement() {
+    Placement placement = state.placement();
+    if (placement == null) {
+      throw new TrivetException(
+          SqlState.CANNOT_CONNECT_NOW, "the cluster is starting: not all workers have registered");
+    }
+    return placement;
+  }
+
+  /** Returns what a scan of the table must read. */
+  public TableVersion getTableVersion(long tableId) {
+    Table table = getTable(tableId);
+    List<ReplicaMap> maps =
+        table.loads().stream()
+            .map(StoredLoad::replicaMapId)
+            .distinct()
+            .map(state.replicaMaps()::get)
+            .toList();
+    return new TableVersion(tableId, table.name(), table.layout().getTypes(), table.loads(), maps);
+  }
+
+  public boolean isLabelCommitted(String label) {
+    return state.labels().containsKey(label);
+  }
+
+  /** Returns running loads, recent loads, and the first load of every committed label, by id. */
+  public List<LoadRecord> getLoadRecords() {
+    return Stream.of(
+            state.runningLoads().values().stream(),
+            state.loadHistory().stream(),
+            state.labels().values().stream().map(CatalogState.LabelCommit::load))
+        .flatMap(Function.identity())
+        .distinct()
+        .sorted(Comparator.comparingLong(LoadRecord::loadId))
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    if (!closed.getAndSet(true)) {
+      releaseLease.run();
+    }
+  }
+
+  private static <T> List<T> getSortedValues(Map<String, T> valuesByName) {
+    return valuesByName.entrySet().stream()
+        .sorted(Map.Entry.comparingByKey())
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+}

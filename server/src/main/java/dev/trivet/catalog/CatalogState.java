@@ -1,0 +1,41 @@
+package dev.trivet.catalog;
+
+import dev.trivet.storage.ReplicaMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The whole catalog at one version. It is never modified.
+ *
+ * @param version the number of applied entries; a table's or load's id is the version of the entry
+ *     that reserved it
+ * @param placement null until all workers have registered
+ * @param replicaMaps the maps that loads refer to, by id
+ * @param loadHistory the most recent finished loads, oldest first
+ * @param labels every committed label
+ */
+public record CatalogState(
+    long version,
+    @Nullable Placement placement,
+    Map<String, Table> tables,
+    Map<String, View> views,
+    Map<String, User> users,
+    Map<Long, ReplicaMap> replicaMaps,
+    Map<Long, LoadRecord> runningLoads,
+    List<LoadRecord> loadHistory,
+    Map<String, LabelCommit> labels) {
+  public static final CatalogState EMPTY =
+      new CatalogState(
+          0, null, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), List.of(), Map.of());
+
+  /** The first load that committed under a label, and the version at which it did. */
+  public record LabelCommit(long version, LoadRecord load) {}
+
+  /** Returns the next version. Throws, with the client's SQLSTATE, if a change conflicts. */
+  public CatalogState applyChanges(List<? extends Change> changes) {
+    CatalogEditor editor = new CatalogEditor(this);
+    changes.forEach(editor::applyChange);
+    return editor.buildState();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.trivet.catalog;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.TableStatistics;
+import java.util.List;
+
+/**
+ * One step of a catalog entry. An entry's changes apply together or not at all. The record names
+ * and components are the format of the Raft log.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface Change {
+  /** Gives a new catalog its placement and first user. Does nothing to an initialized one. */
+  record Initialize(Placement placement, User admin) implements Change {}
+
+  /** Starts the next placement epoch, in which exactly {@code nodeIds} are replaced. */
+  record ReplaceNodes(List<String> nodeIds) implements Change {}
+
+  /** Rejects the entry unless the placement is at {@code epoch}. */
+  record RequireEpoch(long epoch) implements Change {}
+
+  /** Rejects the entry if the load has been aborted, after which its files may be deleted. */
+  record RequireRunning(long loadId) implements Change {}
+
+  record CreateTable(long tableId, String name, TableLayout layout) implements Change {}
+
+  record DropTable(long tableId, boolean cascade) implements Change {}
+
+  record TruncateTable(long tableId) implements Change {}
+
+  record CreateView(View view, boolean replace) implements Change {}
+
+  record DropView(String name, boolean cascade) implements Change {}
+
+  record PutUser(User user, boolean replace) implements Change {}
+
+  record DropUser(String name) implements Change {}
+
+  /** Registers a running load. Its id is the entry's version, not that of {@code load}. */
+  record BeginLoad(LoadRecord load) implements Change {}
+
+  /** Aborts those of the loads that still run. */
+  record AbortLoads(List<Long> loadIds) implements Change {}
+
+  /** Makes a load visible, or aborts it if an earlier entry has committed its label. */
+  record CommitLoad(
+      LoadRecord record, StoredLoad load, ReplicaMap replicas, TableStatistics statistics)
+      implements Change {}
+
+  /** Records that a load's replicas have moved, unless its map is no longer {@code oldMapId}. */
+  record MoveReplicas(long tableId, long loadId, long oldMapId, ReplicaMap replicas)
+      implements Change {}
+
+  /** Replaces loads by one that has the same rows. */
+  record CompactLoads(long tableId, List<Long> sourceIds, StoredLoad load, ReplicaMap replicas)
+      implements Change {}
+}

@@ -1,0 +1,36 @@
+package dev.trivet.catalog;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of one load, as {@code system.loads} shows it.
+ *
+ * @param startMillis the start, in milliseconds since 1970-01-01 UTC
+ * @param coordinatorId the coordinator that drives the load
+ */
+public record LoadRecord(
+    long loadId,
+    long tableId,
+    String tableName,
+    @Nullable String label,
+    String coordinatorId,
+    long startMillis,
+    State state,
+    long rowCount) {
+  /** A load leaves {@code RUNNING} once, by a catalog entry. */
+  public enum State {
+    RUNNING,
+    COMMITTED,
+    ABORTED
+  }
+
+  public LoadRecord withId(long newLoadId) {
+    return new LoadRecord(
+        newLoadId, tableId, tableName, label, coordinatorId, startMillis, state, rowCount);
+  }
+
+  LoadRecord withOutcome(State newState, long newRowCount) {
+    return new LoadRecord(
+        loadId, tableId, tableName, label, coordinatorId, startMillis, newState, newRowCount);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.trivet.coordinator.membership;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The workers as this coordinator sees them. */
+public interface Membership {
+  /** Ends a listener's registration. */
+  interface Subscription extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /** Returns every worker that has registered since this coordinator started, by node id. */
+  List<WorkerStatus> getWorkers();
+
+  Optional<WorkerStatus> findWorker(String nodeId);
+
+  default List<WorkerStatus> getUpWorkers() {
+    return getWorkers().stream().filter(WorkerStatus::isUp).toList();
+  }
+
+  /**
+   * Calls {@code listener}, which must not block, with the last status of each worker that stops
+   * being up or is replaced by a new incarnation. Subscribe before reading {@link #getUpWorkers},
+   * so that no failure falls between the two.
+   */
+  Subscription addFailureListener(Consumer<WorkerStatus> listener);
+
+  /**
+   * Marks a worker unreachable although its heartbeats may still arrive, because its data path has
+   * failed. It stays so for a while, longer after each repeated report.
+   */
+  void reportSuspect(String nodeId, String reason);
+}

@@ -1,0 +1,28 @@
+package dev.trivet.coordinator.membership;
+
+import dev.trivet.node.NodeAddress;
+import dev.trivet.node.NodeRates;
+import dev.trivet.node.NodeState;
+
+/**
+ * What a coordinator knows about a worker.
+ *
+ * @param incarnation differs for every start of the worker's process
+ */
+public record WorkerStatus(
+    NodeAddress address,
+    long incarnation,
+    NodeState state,
+    int laneCount,
+    int diskCount,
+    long memoryBytes,
+    NodeRates rates) {
+  public String getNodeId() {
+    return address.nodeId();
+  }
+
+  /** Returns whether the worker can run lanes and store loads. */
+  public boolean isUp() {
+    return state.isUp();
+  }
+}
