@@ -147,11 +147,11 @@ final class CatalogEditor {
     views.put(view.name(), view);
   }
 
-  private boolean dependsOn(String name, String dependency) {
-    View view = views.get(name);
-    return name.equals(dependency)
+  private boolean dependsOn(String reader, String source) {
+    View view = views.get(reader);
+    return reader.equals(source)
         || (view != null
-            && view.dependencies().stream().anyMatch(input -> dependsOn(input, dependency)));
+            && view.dependencies().stream().anyMatch(input -> dependsOn(input, source)));
   }
 
   private void dropView(String name, boolean cascade) {
