@@ -12,6 +12,11 @@ public interface MemoryReservation extends AutoCloseable {
    */
   void resize(long bytes);
 
+  /** Like {@link #tryResize}, but may use the headroom. For a peak that involves no waiting. */
+  default boolean tryResizeBriefly(long bytes) {
+    return tryResize(bytes);
+  }
+
   long getBytes();
 
   /** Releases the memory. The reservation may be resized again. */

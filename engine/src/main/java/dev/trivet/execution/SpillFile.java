@@ -9,7 +9,7 @@ import dev.trivet.columnar.BatchSink;
  * owner accounts for, once while writing and once for each open reader.
  */
 public interface SpillFile extends BatchSink, AutoCloseable {
-  int BUFFER_BYTES = 128 << 10;
+  int BUFFER_BYTES = 64 << 10;
 
   long getRowCount();
 

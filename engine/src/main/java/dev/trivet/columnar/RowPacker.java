@@ -1,0 +1,116 @@
+package dev.trivet.columnar;
+
+import dev.trivet.columnar.RowLayout.BitRange;
+import dev.trivet.columnar.RowLayout.Slot;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs batches by a {@link RowLayout}. A value outside its domain is an error, never truncated.
+ */
+public final class RowPacker {
+  private final RowLayout layout;
+  private final Slot[] slots;
+  private final @Nullable DictionaryEncoder[] encoders;
+  private long[][] words;
+  private int capacity;
+
+  public RowPacker(RowLayout layout) {
+    this.layout = layout;
+    slots = layout.getSlots().toArray(Slot[]::new);
+    encoders = new DictionaryEncoder[slots.length];
+    for (int i = 0; i < slots.length; i++) {
+      Dictionary dictionary = slots[i].dictionary();
+      encoders[i] = dictionary == null ? null : new DictionaryEncoder(dictionary);
+    }
+    words = new long[layout.getWordCount()][0];
+  }
+
+  /**
+   * Returns the words as {@link LongVector}s without NULLs, followed by the string columns
+   * unchanged. The result is valid until the next call, and no longer than {@code batch}.
+   */
+  public Batch pack(Batch batch) {
+    int rowCount = batch.rowCount();
+    if (capacity < rowCount) {
+      capacity = Math.max(rowCount, capacity * 2);
+      words = new long[words.length][capacity];
+    }
+    Vector[] packed = new Vector[words.length + layout.getStringCount()];
+    for (int word = 0; word < words.length; word++) {
+      Arrays.fill(words[word], 0, rowCount, 0);
+      packed[word] = new LongVector(words[word], null);
+    }
+    for (int i = 0; i < slots.length; i++) {
+      Vector vector = batch.getColumn(i);
+      DictionaryEncoder encoder = encoders[i];
+      if (slots[i].stringIndex() >= 0) {
+        packed[words.length + slots[i].stringIndex()] = vector;
+      } else if (encoder == null) {
+        packField(slots[i], ((LongVector) vector).values(), vector.nulls(), rowCount);
+      } else {
+        long[] codes = encoder.encode((ByteStringVector) vector, rowCount);
+        packField(slots[i], codes, vector.nulls(), rowCount);
+      }
+    }
+    return new Batch(rowCount, packed);
+  }
+
+  private void packField(Slot slot, long[] values, boolean @Nullable [] nulls, int rowCount) {
+    BitRange range = slot.value();
+    long usedBits = 0;
+    if (range.bitCount() == 0) {
+      for (int row = 0; row < rowCount; row++) {
+        usedBits |= nulls != null && nulls[row] ? 0 : values[row] - slot.base();
+      }
+    } else if (nulls == null) {
+      usedBits = packValues(values, slot.base(), words[range.word()], range.shift(), rowCount);
+    } else {
+      usedBits =
+          packNullableValues(
+              values, nulls, slot.base(), words[range.word()], range.shift(), rowCount);
+    }
+    if ((usedBits & ~range.getMask()) != 0
+        || (nulls != null && !packNulls(slot.nullFlag(), nulls, rowCount))) {
+      throw new IllegalStateException("a value lies outside the domain of " + slot.field());
+    }
+  }
+
+  private static long packValues(long[] values, long base, long[] word, int shift, int rowCount) {
+    long usedBits = 0;
+    for (int row = 0; row < rowCount; row++) {
+      long code = values[row] - base;
+      usedBits |= code;
+      word[row] |= code << shift;
+    }
+    return usedBits;
+  }
+
+  private static long packNullableValues(
+      long[] values, boolean[] nulls, long base, long[] word, int shift, int rowCount) {
+    long usedBits = 0;
+    for (int row = 0; row < rowCount; row++) {
+      long code = (values[row] - base) & ((nulls[row] ? 1L : 0L) - 1);
+      usedBits |= code;
+      word[row] |= code << shift;
+    }
+    return usedBits;
+  }
+
+  /** Returns false if a row is NULL and the field has no flag for it. */
+  private boolean packNulls(BitRange flag, boolean[] nulls, int rowCount) {
+    if (flag.bitCount() == 0) {
+      boolean hasNulls = false;
+      for (int row = 0; row < rowCount; row++) {
+        hasNulls |= nulls[row];
+      }
+      return !hasNulls;
+    }
+    long[] word = words[flag.word()];
+    int shift = flag.shift();
+    for (int row = 0; row < rowCount; row++) {
+      word[row] |= (nulls[row] ? 1L : 0L) << shift;
+    }
+    return true;
+  }
+}

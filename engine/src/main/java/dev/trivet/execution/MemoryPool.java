@@ -1,0 +1,149 @@
+package dev.trivet.execution;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enforces a worker's {@code memory_bytes}, or one query's grant within it.
+ *
+ * <p>{@link MemoryReservation#tryResize} stops short of the limit. The headroom is for the working
+ * sets that operators need in order to spill, so an operator that came first cannot starve one that
+ * comes later.
+ */
+public final class MemoryPool {
+  private static final double SPILLABLE_FRACTION = 0.8;
+
+  private final MemoryPool root;
+  private final long spillableLimitBytes;
+  private final long limitBytes;
+  private volatile @Nullable LongConsumer reclaimer;
+
+  // Guarded by root.
+  private long usedBytes;
+  private long peakBytes;
+
+  public MemoryPool(long limitBytes) {
+    this.root = this;
+    this.limitBytes = limitBytes;
+    this.spillableLimitBytes = getSpillableBytes(limitBytes);
+  }
+
+  private MemoryPool(MemoryPool root, long grantBytes) {
+    this.root = root;
+    this.limitBytes = root.limitBytes;
+    this.spillableLimitBytes = grantBytes;
+  }
+
+  /** Returns how much of a pool of {@code limitBytes} hash tables and sorts can fill. */
+  public static long getSpillableBytes(long limitBytes) {
+    return (long) (limitBytes * SPILLABLE_FRACTION);
+  }
+
+  /** Returns a pool within this one whose operators spill once they hold {@code grantBytes}. */
+  public MemoryPool createGrant(long grantBytes) {
+    return new MemoryPool(root, grantBytes);
+  }
+
+  /**
+   * Registers a cache, which is asked to release at least a given number of bytes before any
+   * reservation is refused. It is called without locks held, possibly from its own resize.
+   */
+  public void setReclaimer(LongConsumer newReclaimer) {
+    reclaimer = newReclaimer;
+  }
+
+  public MemoryReservation createReservation() {
+    return new Reservation();
+  }
+
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
+  public long getUsedBytes() {
+    synchronized (root) {
+      return usedBytes;
+    }
+  }
+
+  /** Returns the largest use since the last call, and starts a new interval. */
+  public long takePeakBytes() {
+    synchronized (root) {
+      long peak = peakBytes;
+      peakBytes = usedBytes;
+      return peak;
+    }
+  }
+
+  private void addBytes(long deltaBytes) {
+    usedBytes += deltaBytes;
+    peakBytes = Math.max(peakBytes, usedBytes);
+  }
+
+  private final class Reservation implements MemoryReservation {
+    private volatile long bytes;
+
+    @Override
+    public boolean tryResize(long newBytes) {
+      return resizeWithin(newBytes, spillableLimitBytes, root.spillableLimitBytes);
+    }
+
+    @Override
+    public boolean tryResizeBriefly(long newBytes) {
+      return resizeWithin(newBytes, limitBytes, limitBytes);
+    }
+
+    @Override
+    public void resize(long newBytes) {
+      if (!tryResizeBriefly(newBytes)) {
+        throw new TrivetException(
+            SqlState.OUT_OF_MEMORY,
+            "out of memory: an operator needs %d bytes, and %d of memory_bytes = %d are in use"
+                .formatted(newBytes, root.getUsedBytes(), limitBytes));
+      }
+    }
+
+    @Override
+    public long getBytes() {
+      return bytes;
+    }
+
+    @Override
+    public void close() {
+      resize(0);
+    }
+
+    private boolean resizeWithin(long newBytes, long grantBytes, long rootBytes) {
+      long missingBytes = apply(newBytes, grantBytes, rootBytes);
+      LongConsumer cache = root.reclaimer;
+      if (missingBytes > 0 && cache != null) {
+        cache.accept(missingBytes);
+        missingBytes = apply(newBytes, grantBytes, rootBytes);
+      }
+      return missingBytes == 0;
+    }
+
+    /** Returns 0 on success, the bytes that the root pool lacks, or -1 if the grant is used up. */
+    @SuppressWarnings("ReferenceEquality") // Pools have identity.
+    private long apply(long newBytes, long grantBytes, long rootBytes) {
+      synchronized (root) {
+        long deltaBytes = newBytes - bytes;
+        boolean isGrant = root != MemoryPool.this;
+        if (deltaBytes > 0 && isGrant && usedBytes + deltaBytes > grantBytes) {
+          return -1;
+        }
+        if (deltaBytes > 0 && root.usedBytes + deltaBytes > rootBytes) {
+          return root.usedBytes + deltaBytes - rootBytes;
+        }
+        root.addBytes(deltaBytes);
+        if (isGrant) {
+          addBytes(deltaBytes);
+        }
+        bytes = newBytes;
+        return 0;
+      }
+    }
+  }
+}
