@@ -1,9 +1,6 @@
 package dev.trivet.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -33,6 +30,7 @@ import java.util.stream.Stream;
 public final class Disk {
   private static final String IDENTITY_FILE_NAME = "identity";
   private static final int SYNC_THREAD_COUNT = 2;
+  private static final String NO_SPACE_MESSAGE = "No space left on device";
 
   interface FileOperation<T> {
     T run() throws IOException;
@@ -42,7 +40,9 @@ public final class Disk {
   private final Clock clock;
   private final TokenBucket bucket;
   private final ExecutorService syncExecutor = createSyncExecutor();
+  private final UnsyncedWrites unsyncedWrites = new UnsyncedWrites();
   private final String identity;
+  private volatile DiskFault fault = DiskFault.NONE;
 
   /** Opens or creates an unthrottled disk. */
   public Disk(Path root) {
@@ -78,14 +78,16 @@ public final class Disk {
 
   /** Creates an empty file, and its directory if needed, in place of any file of that name. */
   public DiskFile create(String name) {
+    checkSpace(name);
     createParentDirectory(name);
     delete(name);
-    return runOperation("create", name, () -> new DiskFile(this, name, CREATE, READ, WRITE));
+    return runOperation(
+        "create", name, () -> new DiskFile(this, name, unsyncedWrites.onCreate(resolve(name))));
   }
 
   /** Opens an existing file for reading. */
   public DiskFile open(String name) {
-    return runOperation("open", name, () -> new DiskFile(this, name, READ));
+    return runOperation("open", name, () -> new DiskFile(this, name, null));
   }
 
   public boolean exists(String name) {
@@ -99,6 +101,7 @@ public final class Disk {
   /** Deletes a file if it exists. Handles that are open can still read it. */
   public void delete(String name) {
     runOperation("delete", name, () -> Files.deleteIfExists(resolve(name)));
+    unsyncedWrites.onDelete(resolve(name));
   }
 
   /** Deletes a directory and its contents, if it exists. */
@@ -119,10 +122,12 @@ public final class Disk {
   /** Renames a file atomically, in place of any file named {@code newName}. */
   public void rename(String name, String newName) {
     createParentDirectory(newName);
+    boolean replaced = exists(newName);
     runOperation(
         "rename",
         name,
         () -> Files.move(resolve(name), resolve(newName), StandardCopyOption.ATOMIC_MOVE));
+    unsyncedWrites.onRename(resolve(name), resolve(newName), replaced);
   }
 
   /** Returns the sorted names, without {@code directory}, of its entries; none if it is absent. */
@@ -147,6 +152,7 @@ public final class Disk {
         () -> {
           try (FileChannel channel = FileChannel.open(resolve(directory))) {
             channel.force(true);
+            unsyncedWrites.onDirectorySync(resolve(directory));
             return channel;
           }
         });
@@ -170,6 +176,31 @@ public final class Disk {
     syncDirectory(getParentName(name));
   }
 
+  /** Replaces the injected fault. */
+  public void setFault(DiskFault newFault) {
+    fault = newFault;
+  }
+
+  /** Simulates a power failure: this object fails, and whatever was not synced is lost. */
+  public void cutPower() {
+    fault = DiskFault.FAILED;
+    try {
+      unsyncedWrites.discard();
+    } catch (IOException e) {
+      throw translateError("revert", "", e);
+    }
+  }
+
+  UnsyncedWrites getUnsyncedWrites() {
+    return unsyncedWrites;
+  }
+
+  void checkSpace(String name) {
+    if (fault == DiskFault.FULL) {
+      throw translateError("write", name, new IOException(NO_SPACE_MESSAGE + " (injected)"));
+    }
+  }
+
   Clock getClock() {
     return clock;
   }
@@ -184,14 +215,23 @@ public final class Disk {
 
   <T> T runOperation(String verb, String name, FileOperation<T> operation) {
     try {
-      return operation.run();
+      checkDevice();
+      T result = operation.run();
+      // An operation that overlaps a power failure must not report success.
+      checkDevice();
+      return result;
     } catch (IOException e) {
-      SqlState state =
-          e instanceof NoSuchFileException
-              ? SqlState.UNDEFINED_FILE
-              : e.toString().contains("No space left") ? SqlState.DISK_FULL : SqlState.IO_ERROR;
-      throw new TrivetException(state, "could not " + verb + " " + resolve(name) + ": " + e, e);
+      throw translateError(verb, name, e);
     }
+  }
+
+  TrivetException translateError(String verb, String name, IOException error) {
+    SqlState state =
+        error instanceof NoSuchFileException
+            ? SqlState.UNDEFINED_FILE
+            : error.toString().contains(NO_SPACE_MESSAGE) ? SqlState.DISK_FULL : SqlState.IO_ERROR;
+    return new TrivetException(
+        state, "could not " + verb + " " + resolve(name) + ": " + error, error);
   }
 
   /** Runs an fsync on a platform thread, because it would stall a virtual thread's carrier. */
@@ -209,6 +249,12 @@ public final class Disk {
       }
       runOperation("create", directory, () -> Files.createDirectory(resolve(directory)));
       syncDirectory(getParentName(directory));
+    }
+  }
+
+  private void checkDevice() throws IOException {
+    if (fault == DiskFault.FAILED) {
+      throw new IOException("Input/output error (injected)");
     }
   }
 

@@ -1,5 +1,9 @@
 package dev.trivet.io;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import io.netty.util.concurrent.ImmediateEventExecutor;
@@ -10,6 +14,7 @@ import java.nio.file.OpenOption;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An open file of a {@link Disk}. Any threads may read and append at once, and interrupting one of
@@ -25,16 +30,20 @@ public final class DiskFile implements AutoCloseable {
   private final Disk disk;
   private final String name;
   private final AsynchronousFileChannel channel;
+  private final UnsyncedWrites.@Nullable FileState writeState;
   private volatile long size;
 
-  DiskFile(Disk disk, String name, OpenOption... options) throws IOException {
+  /** Creates a file if {@code writeState} is given, and otherwise opens one for reading. */
+  DiskFile(Disk disk, String name, UnsyncedWrites.@Nullable FileState writeState)
+      throws IOException {
+    this.writeState = writeState;
+    Set<OpenOption> options = writeState == null ? Set.of(READ) : Set.of(CREATE, READ, WRITE);
     this.disk = disk;
     this.name = name;
     // With a same-thread executor this is pread and pwrite, without FileChannel's close on
     // interrupt.
     channel =
-        AsynchronousFileChannel.open(
-            disk.resolve(name), Set.of(options), ImmediateEventExecutor.INSTANCE);
+        AsynchronousFileChannel.open(disk.resolve(name), options, ImmediateEventExecutor.INSTANCE);
     size = channel.size();
   }
 
@@ -58,6 +67,7 @@ public final class DiskFile implements AutoCloseable {
   /** Appends at {@link #getSize}. The caller may reuse {@code data} as soon as this returns. */
   public synchronized CompletableFuture<Void> appendAsync(
       byte[] data, int offset, int length, IoAccount account) {
+    disk.checkSpace(name);
     long position = size;
     transfer(ByteBuffer.wrap(data, offset, length).slice(), position, true, account);
     size = position + length;
@@ -88,23 +98,28 @@ public final class DiskFile implements AutoCloseable {
 
   /** Makes the contents durable. A new name also needs {@link Disk#syncDirectory}. */
   public void sync() {
+    long syncedSize = size;
     disk.runSync(
         name,
         () -> {
           channel.force(true);
+          if (writeState != null) {
+            disk.getUnsyncedWrites().onSync(writeState, syncedSize);
+          }
           return channel;
         });
   }
 
   @Override
   public void close() {
-    disk.runOperation(
-        "close",
-        name,
-        () -> {
-          channel.close();
-          return channel;
-        });
+    if (writeState != null) {
+      disk.getUnsyncedWrites().onClose(writeState, size);
+    }
+    try {
+      channel.close();
+    } catch (IOException e) {
+      throw disk.translateError("close", name, e);
+    }
   }
 
   private void checkRange(long position, int length) {

@@ -26,6 +26,9 @@ record Frame(
     WELCOME,
     /** The sender writes nothing further on this connection, because the session has another. */
     RETIRE,
+    /** See {@link DeliveryTracker}. The reply has the number of frames received as its id. */
+    PROBE,
+    PROBE_REPLY,
     REQUEST,
     REPLY,
     FAILURE,
@@ -35,6 +38,10 @@ record Frame(
 
   Frame(Type type, long id, byte[] body, byte[] payload) {
     this(type, id, 0, 0, "", body, payload);
+  }
+
+  Frame(Type type, long id) {
+    this(type, id, Reply.NO_PAYLOAD, Reply.NO_PAYLOAD);
   }
 
   boolean hasPayload() {

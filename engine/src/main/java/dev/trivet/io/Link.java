@@ -4,12 +4,14 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** A node's full-duplex network interface. */
 public final class Link {
+  private final Clock clock;
   private final TokenBucket sendBucket;
   private final TokenBucket receiveBucket;
   private final LongAdder controlBytes = new LongAdder();
 
   /** Creates a link with the rate of each direction, or {@link TokenBucket#UNLIMITED}. */
   public Link(Clock clock, long bytesPerSecond) {
+    this.clock = clock;
     sendBucket = new TokenBucket(TokenBucket.Resource.LINK_SEND, clock, bytesPerSecond, 0);
     receiveBucket = new TokenBucket(TokenBucket.Resource.LINK_RECEIVE, clock, bytesPerSecond, 0);
   }
@@ -35,6 +37,10 @@ public final class Link {
   /** Returns the bytes sent without a charge: plans, heartbeats, credits. */
   public long getControlBytes() {
     return controlBytes.sum();
+  }
+
+  Clock getClock() {
+    return clock;
   }
 
   void addControlBytes(long bytes) {

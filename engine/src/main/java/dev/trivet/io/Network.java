@@ -15,6 +15,8 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +31,9 @@ final class Network implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final int ACCEPT_BACKLOG = 1024;
 
+  /** Bounds the cost of probing a large mesh. A lost node has many peers, so one notices soon. */
+  private static final int MAX_PROBES_PER_TICK = 4;
+
   private final TransportConfig config;
   private final Link link;
   private final BiConsumer<Peer, Frame> frameHandler;
@@ -37,6 +42,8 @@ final class Network implements AutoCloseable {
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private final List<BiConsumer<String, TrivetException>> disconnectListeners =
       new CopyOnWriteArrayList<>();
+  private final FaultyWire wire;
+  private volatile Duration probeInterval = Duration.ofSeconds(1);
   private volatile boolean closed;
 
   Network(TransportConfig config, Link link, BiConsumer<Peer, Frame> frameHandler) {
@@ -48,6 +55,8 @@ final class Network implements AutoCloseable {
             config.eventLoopCount(),
             new DefaultThreadFactory("event-loop", true),
             NioIoHandler.newFactory());
+    wire = new FaultyWire(link.getClock());
+    scheduleProbes();
   }
 
   void listen(InetSocketAddress address) {
@@ -69,6 +78,14 @@ final class Network implements AutoCloseable {
           bound.cause());
     }
     addresses.put(config.nodeId(), (InetSocketAddress) bound.channel().localAddress());
+  }
+
+  void setFault(NetworkFault fault) {
+    wire.setFault(fault);
+  }
+
+  void setProbeInterval(Duration interval) {
+    probeInterval = interval;
   }
 
   TransportConfig getConfig() {
@@ -118,6 +135,7 @@ final class Network implements AutoCloseable {
   void failPeer(Peer peer, String reason) {
     peers.remove(peer.getNodeId(), peer);
     TrivetException error = peer.fail(reason);
+    wire.dropFrames(peer);
     if (error != null) {
       disconnectListeners.forEach(listener -> listener.accept(peer.getNodeId(), error));
     }
@@ -125,22 +143,20 @@ final class Network implements AutoCloseable {
 
   /** Sends a frame, after its link time if it has a payload; then runs {@code onSent}. */
   void sendFrame(Peer peer, Frame frame, IoAccount account, Runnable onSent) {
-    if (!frame.hasPayload()) {
-      link.addControlBytes(frame.getWireBytes());
-    }
     chargeFrame(
         link.getSendBucket(),
         peer,
         frame,
         account,
         () -> {
-          peer.write(frame);
+          peer.getDeliveries().countSentFrame();
+          writeFrame(peer, frame);
           onSent.run();
         });
   }
 
   void receiveFrame(Peer peer, Frame frame) {
-    frameHandler.accept(peer, frame);
+    wire.passFrame(peer, frame, false, () -> dispatchFrame(peer, frame));
   }
 
   /** Runs {@code onReceived} after the frame's link time, if it has a payload. */
@@ -164,6 +180,51 @@ final class Network implements AutoCloseable {
     closed = true;
     peers.values().forEach(peer -> failPeer(peer, "the local transport is closed"));
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void writeFrame(Peer peer, Frame frame) {
+    if (!frame.hasPayload()) {
+      link.addControlBytes(frame.getWireBytes());
+    }
+    wire.passFrame(peer, frame, true, () -> peer.write(frame));
+  }
+
+  private void dispatchFrame(Peer peer, Frame frame) {
+    DeliveryTracker deliveries = peer.getDeliveries();
+    switch (frame.type()) {
+      case PROBE ->
+          writeFrame(peer, new Frame(Frame.Type.PROBE_REPLY, deliveries.getReceivedCount()));
+      case PROBE_REPLY -> deliveries.onProbeReply(frame.id());
+      default -> {
+        deliveries.countReceivedFrame();
+        frameHandler.accept(peer, frame);
+      }
+    }
+  }
+
+  private void scheduleProbes() {
+    if (!closed) {
+      var _ = eventLoops.schedule(this::probePeers, probeInterval.toNanos(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void probePeers() {
+    scheduleProbes();
+    List<Map.Entry<Integer, Peer>> candidates = new ArrayList<>();
+    for (Peer peer : peers.values()) {
+      int urgency = peer.getDeliveries().advanceTick();
+      if (peer.getDeliveries().hasFailed()) {
+        failPeer(peer, "it does not receive what this node sends");
+      } else if (urgency > 0) {
+        candidates.add(Map.entry(-urgency, peer));
+      }
+    }
+    candidates.sort(Map.Entry.comparingByKey());
+    for (int i = 0; i < Math.min(candidates.size(), MAX_PROBES_PER_TICK); i++) {
+      Peer peer = candidates.get(i).getValue();
+      peer.getDeliveries().startProbe();
+      writeFrame(peer, new Frame(Frame.Type.PROBE, 0));
+    }
   }
 
   private void chargeFrame(

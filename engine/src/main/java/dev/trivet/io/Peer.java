@@ -25,6 +25,7 @@ final class Peer {
   private final Map<Long, CompletableFuture<Frame>> pendingCalls = new ConcurrentHashMap<>();
   private final List<Connection> connections = new ArrayList<>(2);
   private final List<Frame> backlog = new ArrayList<>();
+  private final DeliveryTracker deliveries = new DeliveryTracker();
   private long remoteSessionId;
   private volatile long incarnation;
   private volatile @Nullable TrivetException failure;
@@ -41,6 +42,10 @@ final class Peer {
 
   @Nullable String getTokenScope() {
     return tokenScope;
+  }
+
+  DeliveryTracker getDeliveries() {
+    return deliveries;
   }
 
   long getSessionId() {
@@ -79,7 +84,7 @@ final class Peer {
   synchronized boolean retireConnection(Connection connection) {
     boolean wasActive = connections.remove(connection);
     if (wasActive) {
-      connection.write(new Frame(Frame.Type.RETIRE, 0, Reply.NO_PAYLOAD, Reply.NO_PAYLOAD));
+      connection.write(new Frame(Frame.Type.RETIRE, 0));
     }
     return wasActive;
   }

@@ -6,6 +6,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.RpcClient.EncodedRequest;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call runs at most once. A handler's {@link TrivetException} reaches the caller with its
  * SQLSTATE; CONNECTION_FAILURE means that the outcome is unknown. Calls are not ordered and have no
- * timeout of their own, since a frozen peer keeps its socket open. Callbacks on a returned future
- * may run on the event loop and must not block. A payload must not change after it is passed in.
+ * timeout of their own, but a peer that is frozen or cut off is disconnected after about 12 s.
+ * Callbacks on a returned future may run on the event loop and must not block. A payload must not
+ * change after it is passed in.
  */
 public final class Transport implements AutoCloseable {
   /** The limit on a request or reply, with its payload. */
@@ -111,6 +113,16 @@ public final class Transport implements AutoCloseable {
   /** Adds a non-blocking listener for each broken connection and failed dial. */
   public void addDisconnectListener(BiConsumer<String, TrivetException> listener) {
     network.addDisconnectListener(listener);
+  }
+
+  /** Replaces the injected fault. */
+  public void setFault(NetworkFault fault) {
+    network.setFault(fault);
+  }
+
+  /** Sets the tick of {@link DeliveryTracker}, 1 s by default, from the next tick on. */
+  public void setProbeInterval(Duration interval) {
+    network.setProbeInterval(interval);
   }
 
   /** Returns a token with which a client calls the handlers of {@link #registerForTokens}. */

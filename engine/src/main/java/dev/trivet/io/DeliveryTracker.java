@@ -1,0 +1,69 @@
+package dev.trivet.io;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Detects that the frames of a session do not arrive although its socket is open: the peer is
+ * frozen, the path is cut, or it passes small frames and drops data.
+ *
+ * <p>A PROBE asks the peer how many frames it has received. Time is counted in ticks, so that a
+ * node which was itself frozen does not blame its peers.
+ */
+final class DeliveryTracker {
+  /** A full collection on a saturated host silences a healthy node for a few seconds. */
+  private static final int MAX_UNANSWERED_TICKS = 10;
+
+  private static final int MAX_SHORT_REPLIES = 3;
+
+  private final AtomicLong sentCount = new AtomicLong();
+  private final AtomicLong receivedCount = new AtomicLong();
+  private long confirmedCount;
+  private long probedCount;
+  private int probeAgeTicks;
+  private int shortReplyCount;
+  private boolean awaitingReply;
+  private int unprobedTicks;
+
+  void countSentFrame() {
+    sentCount.incrementAndGet();
+  }
+
+  void countReceivedFrame() {
+    receivedCount.incrementAndGet();
+  }
+
+  long getReceivedCount() {
+    return receivedCount.get();
+  }
+
+  synchronized void onProbeReply(long peerReceivedCount) {
+    confirmedCount = Math.max(confirmedCount, peerReceivedCount);
+    awaitingReply = false;
+    probeAgeTicks = 0;
+    shortReplyCount = confirmedCount < probedCount ? shortReplyCount + 1 : 0;
+  }
+
+  /** Advances time. Returns how urgently a probe is needed; 0 for not at all. */
+  synchronized int advanceTick() {
+    if (awaitingReply) {
+      probeAgeTicks++;
+      return 0;
+    }
+    if (shortReplyCount > 0) {
+      return Integer.MAX_VALUE;
+    }
+    return sentCount.get() > confirmedCount ? unprobedTicks++ : 0;
+  }
+
+  synchronized void startProbe() {
+    if (shortReplyCount == 0) {
+      probedCount = sentCount.get();
+    }
+    awaitingReply = true;
+    unprobedTicks = 0;
+  }
+
+  synchronized boolean hasFailed() {
+    return probeAgeTicks >= MAX_UNANSWERED_TICKS || shortReplyCount >= MAX_SHORT_REPLIES;
+  }
+}

@@ -1,0 +1,96 @@
+package dev.trivet.io;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The requests by which a launcher or test reads a node's counters and injects faults. */
+public final class IoControl {
+  /** Switches all of the node's token buckets. */
+  public record SetThrottled(boolean throttled) implements Request<Void> {}
+
+  /** Changes the rate of each disk, of the link, or both. Null keeps a rate. */
+  public record SetRates(@Nullable Long diskBytesPerSecond, @Nullable Long linkBytesPerSecond)
+      implements Request<Void> {}
+
+  /** Replaces the node's network fault. */
+  public record SetNetworkFault(NetworkFault fault) implements Request<Void> {}
+
+  /** Replaces the fault of one disk. */
+  public record SetDiskFault(int diskIndex, DiskFault fault) implements Request<Void> {}
+
+  /** Has every disk {@link Disk#cutPower lose power}. The caller then kills the node. */
+  public record CutPower() implements Request<Void> {}
+
+  /** Reads the node's totals. */
+  public record GetCounters() implements Request<Counters> {}
+
+  /** A node's I/O since its start. {@code controlBytes} were sent without a charge. */
+  public record Counters(List<Usage> disks, Usage sent, Usage received, long controlBytes) {}
+
+  private final Transport transport;
+  private final List<Disk> disks;
+  private final boolean faultInjection;
+
+  /** Registers the handlers. Without {@code faultInjection}, all that change something refuse. */
+  public IoControl(Transport transport, List<Disk> disks, boolean faultInjection) {
+    this.transport = transport;
+    this.disks = disks;
+    this.faultInjection = faultInjection;
+    transport.register(GetCounters.class, _ -> getCounters());
+    registerFault(SetThrottled.class, request -> setThrottled(request.throttled));
+    registerFault(SetRates.class, this::setRates);
+    registerFault(SetNetworkFault.class, request -> transport.setFault(request.fault));
+    registerFault(SetDiskFault.class, this::setDiskFault);
+    registerFault(CutPower.class, _ -> disks.forEach(Disk::cutPower));
+  }
+
+  public void setThrottled(boolean throttled) {
+    transport.getLink().setThrottled(throttled);
+    disks.forEach(disk -> disk.getBucket().setEnabled(throttled));
+  }
+
+  public Counters getCounters() {
+    Link link = transport.getLink();
+    return new Counters(
+        disks.stream().map(disk -> disk.getBucket().getUsage()).toList(),
+        link.getSendBucket().getUsage(),
+        link.getReceiveBucket().getUsage(),
+        link.getControlBytes());
+  }
+
+  private void setRates(SetRates request) {
+    Long diskBytesPerSecond = request.diskBytesPerSecond;
+    if (diskBytesPerSecond != null) {
+      disks.forEach(disk -> disk.getBucket().setRate(diskBytesPerSecond));
+    }
+    if (request.linkBytesPerSecond != null) {
+      transport.getLink().setRate(request.linkBytesPerSecond);
+    }
+  }
+
+  private void setDiskFault(SetDiskFault request) {
+    if (request.diskIndex < 0 || request.diskIndex >= disks.size()) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "node %s has %d disks, so disk index %d is invalid"
+              .formatted(transport.getNodeId(), disks.size(), request.diskIndex));
+    }
+    disks.get(request.diskIndex).setFault(request.fault);
+  }
+
+  private <Q extends Request<Void>> void registerFault(Class<Q> requestClass, Consumer<Q> handler) {
+    transport.registerAction(
+        requestClass,
+        request -> {
+          if (!faultInjection) {
+            throw new TrivetException(
+                SqlState.INSUFFICIENT_PRIVILEGE,
+                "node " + transport.getNodeId() + " runs with fault_injection = false");
+          }
+          handler.accept(request);
+        });
+  }
+}
