@@ -1,0 +1,64 @@
+package dev.trivet.execution.sort;
+
+import dev.trivet.columnar.ByteStringVector;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Decimals;
+import dev.trivet.columnar.Interval;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
+import java.nio.ByteBuffer;
+
+/** Normalized key prefixes: longs whose signed order never contradicts the SQL order. */
+final class KeyPrefixes {
+  /** A string prefix holds this many bytes, and then their count, or one more if bytes follow. */
+  static final int STRING_BYTES = 7;
+
+  private KeyPrefixes() {}
+
+  /** Returns the prefix of a non-NULL value. A string's first {@code offset} bytes are skipped. */
+  static long getPrefix(DataType type, Vector vector, int row, int offset) {
+    if (vector instanceof LongVector longs) {
+      long value = longs.values()[row];
+      return type.isFloatingPoint() ? encodeDouble(Double.longBitsToDouble(value)) : value;
+    }
+    ByteStringVector strings = (ByteStringVector) vector;
+    byte[] data = strings.data();
+    int start = strings.getStart(row) + offset;
+    int length = strings.getEnd(row) - start;
+    return switch (type.kind()) {
+      case DECIMAL -> {
+        if (length <= Long.BYTES) {
+          yield Decimals.readLong(data, start, length);
+        }
+        yield data[start] < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+      }
+      case NUMERIC -> encodeDouble(Decimals.read(type, vector, row).doubleValue());
+      case INTERVAL ->
+          ByteBuffer.wrap(Interval.read(strings, row).encodeKey()).getLong() ^ Long.MIN_VALUE;
+      default -> encodeString(data, start, length);
+    };
+  }
+
+  /** Returns whether all values with this {@code prefix} are equal. */
+  static boolean isComplete(DataType type, long prefix) {
+    return type.isLong()
+        || switch (type.kind()) {
+          case DECIMAL -> prefix != Long.MIN_VALUE && prefix != Long.MAX_VALUE;
+          case NUMERIC, INTERVAL -> false;
+          default -> (prefix & 0xFF) <= STRING_BYTES;
+        };
+  }
+
+  private static long encodeDouble(double value) {
+    long bits = Double.doubleToLongBits(value + 0.0);
+    return bits ^ ((bits >> 63) & Long.MAX_VALUE);
+  }
+
+  private static long encodeString(byte[] data, int start, int length) {
+    long prefix = Math.min(length, STRING_BYTES + 1);
+    for (int i = 0; i < Math.min(length, STRING_BYTES); i++) {
+      prefix |= Byte.toUnsignedLong(data[start + i]) << (Byte.SIZE * (STRING_BYTES - i));
+    }
+    return prefix ^ Long.MIN_VALUE;
+  }
+}

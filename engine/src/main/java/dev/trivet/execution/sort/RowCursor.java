@@ -1,0 +1,28 @@
+package dev.trivet.execution.sort;
+
+import dev.trivet.columnar.Batch;
+
+/** Access to sorted rows by position. Moving forward is cheap; moving back may reread a file. */
+public interface RowCursor extends AutoCloseable {
+  /** Returns the index in {@link #getBatch} of the row at {@code position}. */
+  int seek(long position);
+
+  /** Returns the batch that holds the row of the last {@link #seek}, valid until the next one. */
+  Batch getBatch();
+
+  @Override
+  default void close() {}
+
+  /** Unsorted rows and the permutation that sorts them. */
+  record InMemory(Batch rows, int[] sortedRows) implements RowCursor {
+    @Override
+    public int seek(long position) {
+      return sortedRows[(int) position];
+    }
+
+    @Override
+    public Batch getBatch() {
+      return rows;
+    }
+  }
+}

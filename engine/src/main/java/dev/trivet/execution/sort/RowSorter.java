@@ -1,0 +1,166 @@
+package dev.trivet.execution.sort;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.Vector;
+import dev.trivet.execution.OperatorContext;
+import java.util.Arrays;
+
+/**
+ * Sorts the row numbers of one batch, most significant key first.
+ *
+ * <p>Each step packs the differing high bits of a range's key prefixes above the row numbers, sorts
+ * those longs, and refines each run of ties. Rows are compared one by one only in short runs.
+ */
+final class RowSorter {
+  static final int BYTES_PER_ROW = Integer.BYTES + Long.BYTES;
+
+  private static final int MIN_PREFIX_SORT_LENGTH = 8;
+
+  /** Bounds the recursion, which long common string prefixes and many keys deepen. */
+  private static final int MAX_DEPTH = 48;
+
+  private final Batch batch;
+  private final RowOrder order;
+  private final OperatorContext context;
+  private final int[] rows;
+  private final long[] entries;
+  private final int rowBits;
+
+  RowSorter(Batch batch, RowOrder order, OperatorContext context) {
+    this.batch = batch;
+    this.order = order;
+    this.context = context;
+    rows = new int[batch.rowCount()];
+    entries = new long[batch.rowCount()];
+    rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(batch.rowCount());
+  }
+
+  int[] sort() {
+    Arrays.setAll(rows, row -> row);
+    sortByKey(0, rows.length, 0, 0);
+    return rows;
+  }
+
+  /** Sorts a range whose rows are equal in the keys before {@code keyIndex}. */
+  private void sortByKey(int start, int end, int keyIndex, int depth) {
+    if (keyIndex == order.keys().length || end - start < 2) {
+      return;
+    }
+    RowOrder.Key key = order.keys()[keyIndex];
+    boolean[] nulls = batch.getColumn(key.index()).nulls();
+    if (nulls == null) {
+      sortByPrefix(start, end, keyIndex, 0, depth);
+      return;
+    }
+    int split = partition(start, end, nulls, key.nullsFirst());
+    if (key.nullsFirst()) {
+      sortByKey(start, split, keyIndex + 1, depth + 1);
+      sortByPrefix(split, end, keyIndex, 0, depth);
+    } else {
+      sortByPrefix(start, split, keyIndex, 0, depth);
+      sortByKey(split, end, keyIndex + 1, depth + 1);
+    }
+  }
+
+  /** Sorts a range whose key is not NULL and, for a string, equal in its first offset bytes. */
+  private void sortByPrefix(int start, int end, int keyIndex, int offset, int depth) {
+    if (end - start < MIN_PREFIX_SORT_LENGTH) {
+      sortByInsertion(start, end, keyIndex);
+      return;
+    }
+    if (depth > MAX_DEPTH) {
+      sortByComparator(start, end, keyIndex);
+      return;
+    }
+    if (end - start >= Batch.DEFAULT_ROW_COUNT) {
+      context.checkpoint();
+    }
+    int droppedBits = packPrefixes(start, end, order.keys()[keyIndex], offset);
+    Arrays.sort(entries, start, end);
+    long rowMask = (1L << rowBits) - 1;
+    for (int i = start; i < end; i++) {
+      rows[i] = (int) (entries[i] & rowMask);
+    }
+    int tieStart = start;
+    for (int i = start + 1; i <= end; i++) {
+      if (i < end && (entries[i] ^ entries[tieStart]) <= rowMask) {
+        continue;
+      }
+      if (i - tieStart > 1 && droppedBits > 0) {
+        sortByPrefix(tieStart, i, keyIndex, offset, depth + 1);
+      } else if (i - tieStart > 1) {
+        sortEqualPrefixes(tieStart, i, keyIndex, offset, depth + 1);
+      }
+      tieStart = i;
+    }
+  }
+
+  /** Fills the range's non-negative entries, and returns how many low prefix bits did not fit. */
+  private int packPrefixes(int start, int end, RowOrder.Key key, int offset) {
+    Vector vector = batch.getColumn(key.index());
+    long inversion = key.descending() ? -1 : 0;
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int i = start; i < end; i++) {
+      long prefix = KeyPrefixes.getPrefix(key.type(), vector, rows[i], offset) ^ inversion;
+      entries[i] = prefix;
+      minimum = Math.min(minimum, prefix);
+      maximum = Math.max(maximum, prefix);
+    }
+    int droppedBits = Math.max(0, rowBits + 1 - Long.numberOfLeadingZeros(maximum - minimum));
+    for (int i = start; i < end; i++) {
+      entries[i] = (((entries[i] - minimum) >>> droppedBits) << rowBits) | rows[i];
+    }
+    return droppedBits;
+  }
+
+  private void sortEqualPrefixes(int start, int end, int keyIndex, int offset, int depth) {
+    RowOrder.Key key = order.keys()[keyIndex];
+    long prefix = KeyPrefixes.getPrefix(key.type(), batch.getColumn(key.index()), rows[start], offset);
+    if (KeyPrefixes.isComplete(key.type(), prefix)) {
+      sortByKey(start, end, keyIndex + 1, depth);
+    } else if (key.type().isString()) {
+      sortByPrefix(start, end, keyIndex, offset + KeyPrefixes.STRING_BYTES, depth);
+    } else {
+      sortByComparator(start, end, keyIndex);
+    }
+  }
+
+  /** Moves the rows whose flag equals {@code firstFlag} to the front, and returns their end. */
+  private int partition(int start, int end, boolean[] flags, boolean firstFlag) {
+    int split = start;
+    for (int i = start; i < end; i++) {
+      int row = rows[i];
+      if (flags[row] == firstFlag) {
+        rows[i] = rows[split];
+        rows[split++] = row;
+      }
+    }
+    return split;
+  }
+
+  private void sortByInsertion(int start, int end, int keyIndex) {
+    for (int i = start + 1; i < end; i++) {
+      int row = rows[i];
+      int target = i;
+      for (; target > start && compare(keyIndex, rows[target - 1], row) > 0; target--) {
+        rows[target] = rows[target - 1];
+      }
+      rows[target] = row;
+    }
+  }
+
+  private void sortByComparator(int start, int end, int keyIndex) {
+    int[] sorted =
+        Arrays.stream(rows, start, end)
+            .boxed()
+            .sorted((left, right) -> compare(keyIndex, left, right))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    System.arraycopy(sorted, 0, rows, start, sorted.length);
+  }
+
+  private int compare(int firstKey, int leftRow, int rightRow) {
+    return order.compareFrom(firstKey, batch, leftRow, batch, rightRow);
+  }
+}
