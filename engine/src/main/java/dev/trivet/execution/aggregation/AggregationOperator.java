@@ -11,12 +11,13 @@ public final class AggregationOperator {
   private AggregationOperator() {}
 
   /** A final aggregate without keys always emits one row, so only lane 0 may run it. */
-  @SuppressWarnings("DoNotCallSuggester")
   public static BatchSink create(
       PlanNode.Aggregate node,
       List<Field> inputFields,
       OperatorContext context,
       BatchSink downstream) {
-    throw new UnsupportedOperationException("aggregation");
+    return node.partial()
+        ? new PartialAggregation(node, inputFields, context, downstream)
+        : new FinalAggregation(node, inputFields, context, downstream, 0);
   }
 }

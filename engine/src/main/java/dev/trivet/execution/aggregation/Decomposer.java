@@ -18,13 +18,18 @@ import java.util.List;
  * Builds the {@link Decomposition} of one call.
  *
  * <p>Statistical functions exchange their moments as an opaque TEXT value, through internal
- * functions named {@code FUNCTION:STEP}: {@code partial} turns rows into moments, {@code merge}
+ * functions named {@code FUNCTION:FORM:STEP}. The form is {@code exact} or {@code float}. Step {@code partial} turns rows into moments, {@code merge}
  * combines moments, and {@code final} turns moments into the result.
  */
 final class Decomposer {
-  static final String PARTIAL_STEP = "partial";
-  static final String MERGE_STEP = "merge";
-  static final String FINAL_STEP = "final";
+  private static final String EXACT_FORM = ":exact:";
+  private static final String FLOAT_FORM = ":float:";
+  private static final String PARTIAL_STEP = "partial";
+  private static final String MERGE_STEP = "merge";
+  private static final String FINAL_STEP = "final";
+
+  /** The sum of wider values could exceed 38 digits although their average does not. */
+  private static final int MAX_SUMMED_PRECISION = 24;
 
   private final AggregateCall call;
   private final ColumnAllocator allocator;
@@ -51,6 +56,10 @@ final class Decomposer {
     return function.endsWith(":" + PARTIAL_STEP) || function.endsWith(":" + MERGE_STEP);
   }
 
+  static boolean hasExactMoments(String function, DataType argumentType) {
+    return readsMoments(function) ? function.contains(EXACT_FORM) : !argumentType.isFloatingPoint();
+  }
+
   Decomposition decompose() {
     String function = call.function();
     DataType type = call.output().type();
@@ -67,8 +76,11 @@ final class Decomposer {
   }
 
   private Expression decomposeAverage(DataType type) {
+    DataType argumentType = call.arguments().getFirst().type();
     DataType sumType =
-        requireNonNull(AggregateFunctions.findSumType(call.arguments().getFirst().type()));
+        argumentType.precision() > MAX_SUMMED_PRECISION
+            ? DataType.NUMERIC
+            : requireNonNull(AggregateFunctions.findSumType(argumentType));
     Column sum = addSteps("sum", sumType, "sum", sumType);
     Column count = addSteps("count", DataType.BIGINT, "sum", DataType.BIGINT);
     // The sum is NULL where the count is 0, so the division cannot fail.
@@ -78,7 +90,8 @@ final class Decomposer {
   }
 
   private Expression decomposeStatistic(String function, DataType type) {
-    String prefix = getBaseFunction(function) + ":";
+    boolean isExact = hasExactMoments(function, call.arguments().getFirst().type());
+    String prefix = getBaseFunction(function) + (isExact ? EXACT_FORM : FLOAT_FORM);
     return addSteps(
         prefix + (readsMoments(function) ? MERGE_STEP : PARTIAL_STEP),
         DataType.TEXT,

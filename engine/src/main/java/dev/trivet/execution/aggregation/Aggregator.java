@@ -1,0 +1,24 @@
+package dev.trivet.execution.aggregation;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.Vector;
+
+/** Computes one aggregate call for each of a number of groups. */
+public interface Aggregator extends AutoCloseable {
+  /** Adds empty groups until there are {@code capacity}, which is more than before. */
+  void grow(int capacity);
+
+  /** Adds each row that passes the call's filter to its entry of {@code groups}. */
+  void add(Batch batch, int[] groups);
+
+  /** Returns the results of the groups from {@code start} up to {@code end}, until the next call. */
+  Vector emit(int start, int end);
+
+  /** Empties the groups from {@code start} up to {@code end}. */
+  void reset(int start, int end);
+
+  long getRetainedBytes();
+
+  @Override
+  default void close() {}
+}

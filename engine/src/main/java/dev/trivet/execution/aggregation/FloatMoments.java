@@ -1,0 +1,119 @@
+package dev.trivet.execution.aggregation;
+
+import static dev.trivet.execution.aggregation.FloatSumAccumulator.checkOverflow;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.ByteStringVector;
+import dev.trivet.columnar.BytesVectorBuilder;
+import dev.trivet.columnar.LongVectorBuilder;
+import dev.trivet.columnar.VectorBuilder;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a floating-point variance, covariance or regression. {@code sxx}, {@code syy} and
+ * {@code sxy} sum the products of deviations from the means, which avoids cancellation. A function
+ * of one argument has it as both x and y.
+ */
+record FloatMoments(long count, double meanX, double meanY, double sxx, double syy, double sxy) {
+  private static final int ENCODED_BYTES = 6 * Long.BYTES;
+
+  static FloatMoments of(double y, double x) {
+    // Each product is 0 for finite values and NaN for any other, as in PostgreSQL.
+    return new FloatMoments(1, x, y, x * 0 + 0, y * 0 + 0, x * 0 + y * 0 + 0);
+  }
+
+  /** The pairwise update of Chan, Golub and LeVeque. */
+  FloatMoments combine(FloatMoments other) {
+    long total = count + other.count;
+    double otherShare = (double) other.count / total;
+    double weight = count * otherShare;
+    double deltaX = other.meanX - meanX;
+    double deltaY = other.meanY - meanY;
+    return new FloatMoments(
+        total,
+        Double.isFinite(deltaX) ? meanX + deltaX * otherShare : meanX + other.meanX,
+        Double.isFinite(deltaY) ? meanY + deltaY * otherShare : meanY + other.meanY,
+        checkOverflow(sxx + other.sxx + weight * deltaX * deltaX, sxx, other.sxx),
+        checkOverflow(syy + other.syy + weight * deltaY * deltaY, syy, other.syy),
+        sxy + other.sxy + weight * deltaX * deltaY);
+  }
+
+  @Nullable Double computeResult(String function) {
+    return switch (function) {
+      case "var_pop" -> sxx / count;
+      case "var_samp" -> count == 1 ? null : sxx / (count - 1);
+      case "stddev_pop" -> Math.sqrt(sxx / count);
+      case "stddev_samp" -> count == 1 ? null : Math.sqrt(sxx / (count - 1));
+      case "covar_pop" -> sxy / count;
+      case "covar_samp" -> count == 1 ? null : sxy / (count - 1);
+      case "corr" -> sxx == 0 || syy == 0 ? null : sxy / Math.sqrt(sxx * syy);
+      case "regr_avgx" -> meanX;
+      case "regr_avgy" -> meanY;
+      case "regr_sxx" -> sxx;
+      case "regr_syy" -> syy;
+      case "regr_sxy" -> sxy;
+      case "regr_slope" -> sxx == 0 ? null : sxy / sxx;
+      case "regr_intercept" -> sxx == 0 ? null : meanY - meanX * sxy / sxx;
+      case "regr_r2" -> sxx == 0 ? null : syy == 0 ? 1 : sxy * sxy / (sxx * syy);
+      default -> throw new IllegalArgumentException("unknown aggregate function " + function);
+    };
+  }
+
+  /** Any step of a function (see {@link Decomposer}) whose original arguments are doubles. */
+  static final class MomentReducer implements Reducer<FloatMoments> {
+    private final String function;
+    private final boolean readsMoments;
+    private final boolean writesMoments;
+    private final int lastArgument;
+
+    MomentReducer(String step) {
+      function = Decomposer.getBaseFunction(step);
+      readsMoments = Decomposer.readsMoments(step);
+      writesMoments = Decomposer.writesMoments(step);
+      lastArgument = AggregateFunctions.REGRESSIONS.contains(function) ? 1 : 0;
+    }
+
+    @Override
+    public FloatMoments read(CallInput input, Batch batch, int row) {
+      if (!readsMoments) {
+        return of(
+            Double.longBitsToDouble(input.getLongs(batch, 0)[row]),
+            Double.longBitsToDouble(input.getLongs(batch, lastArgument)[row]));
+      }
+      ByteBuffer buffer = ByteBuffer.wrap(((ByteStringVector) input.getArgument(batch, 0)).copyValue(row));
+      return new FloatMoments(
+          buffer.getLong(), buffer.getDouble(), buffer.getDouble(), buffer.getDouble(), buffer.getDouble(), buffer.getDouble());
+    }
+
+    @Override
+    public FloatMoments combine(FloatMoments first, FloatMoments second) {
+      return first.combine(second);
+    }
+
+    @Override
+    public void write(FloatMoments state, VectorBuilder results) {
+      if (writesMoments) {
+        ByteBuffer buffer = ByteBuffer.allocate(ENCODED_BYTES).putLong(state.count);
+        buffer.putDouble(state.meanX).putDouble(state.meanY);
+        buffer.putDouble(state.sxx).putDouble(state.syy).putDouble(state.sxy);
+        ((BytesVectorBuilder) results).append(buffer.array());
+      } else if (function.equals("regr_count")) {
+        ((LongVectorBuilder) results).append(state.count);
+      } else if (state.computeResult(function) instanceof Double result) {
+        ((LongVectorBuilder) results).append(Double.doubleToLongBits(result));
+      } else {
+        results.appendNull();
+      }
+    }
+
+    @Override
+    public void writeEmpty(VectorBuilder results) {
+      if (function.equals("regr_count") && !writesMoments) {
+        ((LongVectorBuilder) results).append(0);
+      } else {
+        results.appendNull();
+      }
+    }
+  }
+}

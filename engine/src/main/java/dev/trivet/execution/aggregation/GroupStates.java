@@ -1,0 +1,183 @@
+package dev.trivet.execution.aggregation;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchGatherer;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.Field;
+import dev.trivet.columnar.Vector;
+import dev.trivet.execution.MemoryReservation;
+import dev.trivet.execution.OperatorContext;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.PlanNode;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The groups of an aggregate, each call's state for them, and the memory that they take. */
+final class GroupStates implements AutoCloseable {
+  private final int[] keyIndexes;
+  private final int maxGroupCount;
+  private final OperatorContext context;
+  private final MemoryReservation memory;
+  private final GroupTable table;
+  private final Aggregator[] aggregators;
+  private final BatchGatherer gatherer;
+  private int capacity;
+  private int[] rowNumbers = new int[0];
+
+  GroupStates(PlanNode.Aggregate node, List<Field> fields, int maxGroupCount, OperatorContext context) {
+    this.maxGroupCount = maxGroupCount;
+    this.context = context;
+    List<Column> input = node.input().outputs();
+    keyIndexes = Column.findIndexes(node.keys(), input);
+    memory = context.createReservation();
+    table = new GroupTable(Arrays.stream(keyIndexes).mapToObj(fields::get).toList());
+    gatherer = new BatchGatherer(fields.size());
+    aggregators =
+        node.calls().stream()
+            .map(
+                call ->
+                    AggregateFunctions.needsAllRows(call.function())
+                        ? new SortingAggregator(call, input, context)
+                        : Accumulators.create(call, input))
+            .toArray(Aggregator[]::new);
+  }
+
+  int getGroupCount() {
+    return table.getGroupCount();
+  }
+
+  long getReservedBytes() {
+    return memory.getBytes();
+  }
+
+  /** Adds the only group of an aggregate without keys, which exists even if no row does. */
+  void addGlobalGroup() {
+    ensureCapacity(1);
+    table.findOrAdd(new Batch(1));
+  }
+
+  /** Returns whether there is memory for {@code rowCount} more groups. An empty table has it. */
+  boolean tryReserve(int rowCount) {
+    if (getGroupCount() == 0) {
+      return true;
+    }
+    int neededCapacity = table.getNeededCapacity(rowCount);
+    long bytes = getRetainedBytes();
+    if (neededCapacity > capacity) {
+      bytes *= roundUpToPowerOfTwo(neededCapacity) / capacity;
+    }
+    return neededCapacity <= maxGroupCount && (bytes <= memory.getBytes() || memory.tryResize(bytes));
+  }
+
+  void add(Batch batch) {
+    ensureCapacity(table.getNeededCapacity(batch.rowCount()));
+    accumulate(batch, table.findOrAdd(batch.selectColumns(keyIndexes)));
+  }
+
+  /** Aggregates the rows of existing groups, and writes the others to {@code partitions}. */
+  void addOrSpill(Batch batch, SpillPartitions partitions) {
+    int[] groups = table.find(batch.selectColumns(keyIndexes));
+    partitions.write(batch, groups, table.getTags());
+    int[] rows = new int[batch.rowCount()];
+    int count = 0;
+    for (int row = 0; row < batch.rowCount(); row++) {
+      if (groups[row] != GroupIndex.ABSENT) {
+        rows[count] = row;
+        groups[count++] = groups[row];
+      }
+    }
+    if (count > 0) {
+      // States of variable size, such as the maximum of a string, can still grow.
+      long previousBytes = getRetainedBytes();
+      accumulate(gatherer.filter(batch, rows, count), groups);
+      long growth = getRetainedBytes() - previousBytes;
+      if (growth != 0) {
+        memory.resize(Math.max(0, memory.getBytes() + growth));
+      }
+    }
+  }
+
+  /** Returns each row as a group of its own. There must be no groups. */
+  Batch convertRows(Batch batch) {
+    int rowCount = batch.rowCount();
+    ensureCapacity(rowCount);
+    if (rowNumbers.length < rowCount) {
+      rowNumbers = IntStream.range(0, rowCount).toArray();
+    }
+    accumulate(batch, rowNumbers);
+    Batch output = appendResults(batch.selectColumns(keyIndexes), 0);
+    resetAggregators(rowCount);
+    return output;
+  }
+
+  /** Pushes all groups into {@code sink}, without finishing it. */
+  void emit(BatchSink sink) {
+    int groupCount = getGroupCount();
+    for (int start = 0; start < groupCount && sink.needsInput(); start += context.getBatchRowCount()) {
+      context.checkpoint();
+      int end = Math.min(groupCount, start + context.getBatchRowCount());
+      sink.accept(appendResults(table.getKeys(start, end), start));
+    }
+  }
+
+  /** Removes all groups and keeps the capacity. */
+  void clear() {
+    resetAggregators(getGroupCount());
+    table.clear();
+  }
+
+  @Override
+  public void close() {
+    for (Aggregator aggregator : aggregators) {
+      aggregator.close();
+    }
+    memory.close();
+  }
+
+  private void accumulate(Batch batch, int[] groups) {
+    for (Aggregator aggregator : aggregators) {
+      aggregator.add(batch, groups);
+    }
+  }
+
+  private void resetAggregators(int groupCount) {
+    for (Aggregator aggregator : aggregators) {
+      aggregator.reset(0, groupCount);
+    }
+  }
+
+  private Batch appendResults(Batch keys, int firstGroup) {
+    Vector[] columns = Arrays.copyOf(keys.columns(), keyIndexes.length + aggregators.length, Vector[].class);
+    for (int i = 0; i < aggregators.length; i++) {
+      columns[keyIndexes.length + i] = aggregators[i].emit(firstGroup, firstGroup + keys.rowCount());
+    }
+    return new Batch(keys.rowCount(), columns);
+  }
+
+  private void ensureCapacity(int neededCapacity) {
+    if (neededCapacity <= capacity) {
+      return;
+    }
+    capacity = roundUpToPowerOfTwo(neededCapacity);
+    table.grow(capacity);
+    for (Aggregator aggregator : aggregators) {
+      aggregator.grow(capacity);
+    }
+    if (getRetainedBytes() > memory.getBytes()) {
+      memory.resize(getRetainedBytes());
+    }
+  }
+
+  private long getRetainedBytes() {
+    long bytes = table.getRetainedBytes();
+    for (Aggregator aggregator : aggregators) {
+      bytes += aggregator.getRetainedBytes();
+    }
+    return bytes;
+  }
+
+  private static int roundUpToPowerOfTwo(int value) {
+    return Integer.highestOneBit(2 * value - 1);
+  }
+}

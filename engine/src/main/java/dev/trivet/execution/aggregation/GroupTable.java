@@ -1,0 +1,241 @@
+package dev.trivet.execution.aggregation;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchBuilder;
+import dev.trivet.columnar.BatchGatherer;
+import dev.trivet.columnar.ByteStringVector;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Domain;
+import dev.trivet.columnar.Field;
+import dev.trivet.columnar.KeyHasher;
+import dev.trivet.columnar.Keys;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.RowLayout;
+import dev.trivet.columnar.RowPacker;
+import dev.trivet.columnar.RowUnpacker;
+import dev.trivet.columnar.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the distinct keys in order of arrival, and keeps them packed.
+ *
+ * <p>A key that packs into few bits is its own tag in the {@link GroupIndex}. Any other key is
+ * tagged by its hash, and each match is then verified one column at a time.
+ */
+final class GroupTable {
+  private final List<DataType> types;
+  private final RowPacker packer;
+  private final RowUnpacker unpacker;
+  private final boolean isKeyTag;
+  private final int tagBits;
+  private final KeyHasher hasher;
+  private final GroupIndex index;
+  private final BatchBuilder packedKeys;
+
+  /** Each group's first key as it arrived, if normalization changes some values. */
+  private final @Nullable BatchBuilder originalKeys;
+
+  private final BatchGatherer gatherer;
+  private long[] hashTags = new long[0];
+  private long[] tags = hashTags;
+  private int[] groups = new int[0];
+  private int[] rows = new int[0];
+
+  GroupTable(List<Field> fields) {
+    this(fields, GroupIndex.MAX_TAG_BITS);
+  }
+
+  /** Tests lower {@code maxTagBits} to make tags collide. */
+  GroupTable(List<Field> fields, int maxTagBits) {
+    types = Field.getTypes(fields);
+    RowLayout layout = new RowLayout(fields.stream().map(GroupTable::normalizeField).toList());
+    packer = new RowPacker(layout);
+    unpacker = new RowUnpacker(layout);
+    isKeyTag = layout.getStringCount() == 0 && layout.getWordCount() <= 1 && layout.getBitCount() <= maxTagBits;
+    tagBits = isKeyTag ? layout.getBitCount() : maxTagBits;
+    index = new GroupIndex(tagBits, isKeyTag);
+    List<DataType> packedTypes = new ArrayList<>(Collections.nCopies(layout.getWordCount(), DataType.BIGINT));
+    packedTypes.addAll(Collections.nCopies(layout.getStringCount(), DataType.TEXT));
+    hasher = new KeyHasher(packedTypes, IntStream.range(0, packedTypes.size()).toArray());
+    packedKeys = new BatchBuilder(packedTypes);
+    originalKeys = types.stream().allMatch(DataType::isCanonical) ? null : new BatchBuilder(types);
+    gatherer = new BatchGatherer(originalKeys == null ? packedTypes.size() : types.size());
+  }
+
+  int getGroupCount() {
+    return index.getGroupCount();
+  }
+
+  /** Returns the most groups that there can be after {@code rowCount} more rows. */
+  int getNeededCapacity(int rowCount) {
+    return (int) Math.min(getGroupCount() + rowCount, isKeyTag ? 1L << tagBits : Long.MAX_VALUE);
+  }
+
+  void grow(int capacity) {
+    index.grow(capacity);
+  }
+
+  /** Returns each row's group, in an array that is valid until the next lookup. */
+  int[] findOrAdd(Batch keys) {
+    return lookUp(keys, true);
+  }
+
+  /** Like {@link #findOrAdd}, but a new key's group is {@link GroupIndex#ABSENT}. */
+  int[] find(Batch keys) {
+    return lookUp(keys, false);
+  }
+
+  /** Returns the tag of each row of the last lookup. Equal keys have equal tags. */
+  long[] getTags() {
+    return tags;
+  }
+
+  /** Returns the keys of the groups from {@code start} up to {@code end}. */
+  Batch getKeys(int start, int end) {
+    int[] range = IntStream.range(start, end).toArray();
+    return originalKeys == null
+        ? unpacker.unpack(gatherer.gather(packedKeys.build(), range, range.length))
+        : gatherer.gather(originalKeys.build(), range, range.length);
+  }
+
+  void clear() {
+    index.clear();
+    packedKeys.clear();
+    if (originalKeys != null) {
+      originalKeys.clear();
+    }
+  }
+
+  long getRetainedBytes() {
+    return index.getRetainedBytes()
+        + packedKeys.getRetainedBytes()
+        + (originalKeys == null ? 0 : originalKeys.getRetainedBytes());
+  }
+
+  private static Field normalizeField(Field field) {
+    return field.type().isCanonical()
+        ? field
+        : new Field(
+            field.type().isLong() ? DataType.BIGINT : DataType.TEXT,
+            Domain.ANY.withNullable(field.domain().nullable()));
+  }
+
+  private int[] lookUp(Batch keys, boolean canAdd) {
+    int rowCount = keys.rowCount();
+    if (groups.length < rowCount) {
+      groups = new int[Math.max(rowCount, groups.length * 2)];
+      rows = new int[groups.length];
+    }
+    Batch packed = packer.pack(originalKeys == null ? keys : normalize(keys));
+    tags = computeTags(packed);
+    appendKeys(keys, packed, rows, index.lookUp(tags, rowCount, canAdd, groups, rows));
+    if (!isKeyTag && !matchAll(packed)) {
+      resolveCollisions(keys, packed, canAdd);
+    }
+    return groups;
+  }
+
+  private Batch normalize(Batch keys) {
+    Vector[] columns = new Vector[types.size()];
+    Arrays.setAll(columns, i -> Keys.normalize(types.get(i), keys.getColumn(i), keys.rowCount()));
+    return new Batch(keys.rowCount(), columns);
+  }
+
+  private long[] computeTags(Batch packed) {
+    if (isKeyTag && packed.columns().length == 1) {
+      return ((LongVector) packed.getColumn(0)).values();
+    }
+    if (hashTags.length < packed.rowCount()) {
+      hashTags = new long[groups.length];
+    }
+    if (!isKeyTag) {
+      long[] hashes = hasher.hash(packed);
+      for (int row = 0; row < packed.rowCount(); row++) {
+        hashTags[row] = hashes[row] & ((1L << tagBits) - 1);
+      }
+    }
+    return hashTags;
+  }
+
+  private void appendKeys(Batch keys, Batch packed, int[] newRows, int count) {
+    packedKeys.appendRows(packed, newRows, 0, count);
+    if (originalKeys != null) {
+      originalKeys.appendRows(keys, newRows, 0, count);
+    }
+  }
+
+  private boolean matchAll(Batch packed) {
+    Batch stored = packedKeys.build();
+    for (int i = 0; i < packed.columns().length; i++) {
+      boolean matches =
+          packed.getColumn(i) instanceof LongVector words
+              ? matchWords(words.values(), ((LongVector) stored.getColumn(i)).values(), packed.rowCount())
+              : matchStrings(packed.getColumn(i), stored.getColumn(i), packed.rowCount());
+      if (!matches) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean matchWords(long[] words, long[] storedWords, int rowCount) {
+    long difference = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (groups[row] != GroupIndex.ABSENT) {
+        difference |= words[row] ^ storedWords[groups[row]];
+      }
+    }
+    return difference == 0;
+  }
+
+  private boolean matchStrings(Vector strings, Vector stored, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      if (groups[row] != GroupIndex.ABSENT && !isSameString(strings, row, stored, groups[row])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void resolveCollisions(Batch keys, Batch packed, boolean canAdd) {
+    for (int row = 0; row < packed.rowCount(); row++) {
+      if (groups[row] == GroupIndex.ABSENT || hasKey(groups[row], packed, row)) {
+        continue;
+      }
+      int collidingRow = row;
+      groups[row] = index.lookUpCollision(tags[row], group -> hasKey(group, packed, collidingRow), canAdd);
+      if (groups[row] == packedKeys.getRowCount()) {
+        appendKeys(keys, packed, new int[] {row}, 1);
+      }
+    }
+  }
+
+  private boolean hasKey(int group, Batch packed, int row) {
+    for (int i = 0; i < packed.columns().length; i++) {
+      Vector stored = packedKeys.getColumn(i).build();
+      boolean matches =
+          packed.getColumn(i) instanceof LongVector words
+              ? words.values()[row] == ((LongVector) stored).values()[group]
+              : isSameString(packed.getColumn(i), row, stored, group);
+      if (!matches) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isSameString(Vector left, int leftRow, Vector right, int rightRow) {
+    if (left.isNull(leftRow) || right.isNull(rightRow)) {
+      return left.isNull(leftRow) == right.isNull(rightRow);
+    }
+    ByteStringVector a = (ByteStringVector) left;
+    ByteStringVector b = (ByteStringVector) right;
+    return Arrays.equals(
+        a.data(), a.getStart(leftRow), a.getEnd(leftRow), b.data(), b.getStart(rightRow), b.getEnd(rightRow));
+  }
+}

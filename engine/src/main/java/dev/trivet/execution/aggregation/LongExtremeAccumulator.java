@@ -1,0 +1,60 @@
+package dev.trivet.execution.aggregation;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
+
+/** The minimum or maximum of longs. States are encoded so that the result is always the smallest. */
+final class LongExtremeAccumulator extends LongStateAccumulator {
+  private final boolean isFloatingPoint;
+  private final long inversion;
+
+  LongExtremeAccumulator(CallInput input, DataType type, boolean isMaximum) {
+    super(input, Long.MAX_VALUE);
+    isFloatingPoint = type.isFloatingPoint();
+    inversion = isMaximum ? -1 : 0;
+  }
+
+  @Override
+  public void add(Batch batch, int[] groups) {
+    long[] values = input.getLongs(batch, 0);
+    boolean[] skipped = input.findSkippedRows(batch);
+    for (int row = 0; row < batch.rowCount(); row++) {
+      if (skipped == null || !skipped[row]) {
+        combine(groups[row], encode(values[row]));
+      }
+    }
+  }
+
+  @Override
+  void accumulate(int group, Batch batch, int row) {
+    combine(group, encode(input.getLongs(batch, 0)[row]));
+  }
+
+  @Override
+  void combine(int group, long state) {
+    states[group] = Math.min(states[group], state);
+    hasValue[group] = true;
+  }
+
+  @Override
+  public Vector emit(int start, int end) {
+    LongVector results = copyStates(start, end);
+    long[] values = results.values();
+    for (int i = 0; i < end - start; i++) {
+      values[i] = isFloatingPoint ? flipNegative(values[i] ^ inversion) : values[i] ^ inversion;
+    }
+    return results;
+  }
+
+  private long encode(long value) {
+    // doubleToLongBits gives every NaN the positive form, which sorts above infinity.
+    return inversion ^ (isFloatingPoint ? flipNegative(Double.doubleToLongBits(Double.longBitsToDouble(value))) : value);
+  }
+
+  /** Converts between a double's bits and a long with the same order, in either direction. */
+  private static long flipNegative(long bits) {
+    return bits ^ ((bits >> 63) & Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.trivet.execution.aggregation;
+
+import dev.trivet.columnar.LongVector;
+import java.util.Arrays;
+
+/** An accumulator with one long for each group, whose result is NULL until it has a value. */
+abstract class LongStateAccumulator extends Accumulator {
+  long[] states = new long[0];
+  boolean[] hasValue = new boolean[0];
+  private final long identity;
+  private long[] output = new long[0];
+  private boolean[] outputNulls = new boolean[0];
+
+  /** {@code identity} is the state that combining with any state leaves unchanged. */
+  LongStateAccumulator(CallInput input, long identity) {
+    super(input);
+    this.identity = identity;
+  }
+
+  /** Folds {@code state} into the state of {@code group}. */
+  abstract void combine(int group, long state);
+
+  @Override
+  public void grow(int capacity) {
+    int oldCapacity = states.length;
+    states = Arrays.copyOf(states, capacity);
+    hasValue = Arrays.copyOf(hasValue, capacity);
+    Arrays.fill(states, oldCapacity, capacity, identity);
+  }
+
+  @Override
+  public void merge(int target, int source) {
+    if (hasValue[source]) {
+      combine(target, states[source]);
+    }
+  }
+
+  @Override
+  public void reset(int start, int end) {
+    Arrays.fill(states, start, end, identity);
+    Arrays.fill(hasValue, start, end, false);
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return (long) states.length * (Long.BYTES + 1);
+  }
+
+  /** Returns the states of a range of groups, in arrays that the caller may change. */
+  final LongVector copyStates(int start, int end) {
+    int count = end - start;
+    if (output.length < count) {
+      output = new long[count];
+      outputNulls = new boolean[count];
+    }
+    System.arraycopy(states, start, output, 0, count);
+    boolean hasNulls = false;
+    for (int i = 0; i < count; i++) {
+      outputNulls[i] = !hasValue[start + i];
+      hasNulls |= outputNulls[i];
+    }
+    return new LongVector(output, hasNulls ? outputNulls : null);
+  }
+}
