@@ -139,7 +139,7 @@ public final class NumericMath {
   }
 
   /** Returns the largest unscaled value of a fixed-point type that also fits a long. */
-  static long getMaximum(DataType type) {
+  public static long getMaximum(DataType type) {
     if (type.isInteger()) {
       return Long.MAX_VALUE >> (Long.SIZE - getBitCount(type));
     }

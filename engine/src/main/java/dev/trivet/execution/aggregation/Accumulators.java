@@ -25,7 +25,8 @@ public final class Accumulators {
       case "min", "bool_and", "any_value" -> createExtreme(input, type, false);
       case "max", "bool_or" -> createExtreme(input, type, true);
       case "avg" -> new AverageAccumulator(input, call, columns);
-      case "string_agg" -> new ReducingAccumulator<>(input, resultType, new Reducers.Concatenation());
+      case "string_agg" ->
+          new ReducingAccumulator<>(input, resultType, new Reducers.Concatenation());
       default -> createStatistic(input, call.function(), type, resultType);
     };
   }
@@ -33,7 +34,8 @@ public final class Accumulators {
   private static Accumulator createSum(CallInput input, DataType type, DataType resultType) {
     return switch (type.kind()) {
       case REAL, DOUBLE -> new FloatSumAccumulator(input, resultType);
-      case NUMERIC -> new ReducingAccumulator<>(input, resultType, new Reducers.NumericSum(resultType));
+      case NUMERIC ->
+          new ReducingAccumulator<>(input, resultType, new Reducers.NumericSum(resultType));
       case INTERVAL -> new ReducingAccumulator<>(input, resultType, new Reducers.IntervalSum());
       default -> new ExactSumAccumulator(input, type, resultType);
     };

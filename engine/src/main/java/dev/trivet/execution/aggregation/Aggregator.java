@@ -11,7 +11,9 @@ public interface Aggregator extends AutoCloseable {
   /** Adds each row that passes the call's filter to its entry of {@code groups}. */
   void add(Batch batch, int[] groups);
 
-  /** Returns the results of the groups from {@code start} up to {@code end}, until the next call. */
+  /**
+   * Returns the results of the groups from {@code start} up to {@code end}, until the next call.
+   */
   Vector emit(int start, int end);
 
   /** Empties the groups from {@code start} up to {@code end}. */

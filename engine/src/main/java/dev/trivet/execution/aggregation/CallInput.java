@@ -18,7 +18,8 @@ final class CallInput {
   CallInput(AggregateCall call, List<Column> columns) {
     argumentIndexes = Column.findIndexes(call.arguments(), columns);
     // A NULL delimiter stands for an empty one.
-    strictIndexes = call.function().equals("string_agg") ? new int[] {argumentIndexes[0]} : argumentIndexes;
+    strictIndexes =
+        call.function().equals("string_agg") ? new int[] {argumentIndexes[0]} : argumentIndexes;
     filterIndex = call.filter() == null ? -1 : call.filter().findIndex(columns);
   }
 

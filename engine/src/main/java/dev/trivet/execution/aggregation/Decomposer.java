@@ -18,8 +18,9 @@ import java.util.List;
  * Builds the {@link Decomposition} of one call.
  *
  * <p>Statistical functions exchange their moments as an opaque TEXT value, through internal
- * functions named {@code FUNCTION:FORM:STEP}. The form is {@code exact} or {@code float}. Step {@code partial} turns rows into moments, {@code merge}
- * combines moments, and {@code final} turns moments into the result.
+ * functions named {@code FUNCTION:FORM:STEP}. The form is {@code exact} or {@code float}. Step
+ * {@code partial} turns rows into moments, {@code merge} combines moments, and {@code final} turns
+ * moments into the result.
  */
 final class Decomposer {
   private static final String EXACT_FORM = ":exact:";

@@ -27,11 +27,13 @@ record ExactMoments(long count, BigDecimal sum, BigDecimal squareSum) {
     if (numerator.signum() == 0) {
       return BigDecimal.ZERO;
     }
-    BigDecimal variance = NumericMath.divide(numerator, rowCount.multiply(BigDecimal.valueOf(freedom)));
+    BigDecimal variance =
+        NumericMath.divide(numerator, rowCount.multiply(BigDecimal.valueOf(freedom)));
     if (function.startsWith("var_")) {
       return variance;
     }
-    MathContext digits = new MathContext(variance.precision() + variance.scale() + 2, RoundingMode.DOWN);
+    MathContext digits =
+        new MathContext(variance.precision() + variance.scale() + 2, RoundingMode.DOWN);
     return variance.sqrt(digits).setScale(variance.scale(), RoundingMode.HALF_UP);
   }
 
@@ -51,8 +53,11 @@ record ExactMoments(long count, BigDecimal sum, BigDecimal squareSum) {
     public ExactMoments read(CallInput input, Batch batch, int row) {
       Vector argument = input.getArgument(batch, 0);
       if (readsMoments) {
-        String[] parts = new String(((ByteStringVector) argument).copyValue(row), StandardCharsets.US_ASCII).split(" ", 3);
-        return new ExactMoments(Long.parseLong(parts[0]), new BigDecimal(parts[1]), new BigDecimal(parts[2]));
+        String[] parts =
+            new String(((ByteStringVector) argument).copyValue(row), StandardCharsets.US_ASCII)
+                .split(" ", 3);
+        return new ExactMoments(
+            Long.parseLong(parts[0]), new BigDecimal(parts[1]), new BigDecimal(parts[2]));
       }
       BigDecimal value = Decimals.read(type, argument, row);
       return new ExactMoments(1, value, value.multiply(value));
@@ -61,7 +66,9 @@ record ExactMoments(long count, BigDecimal sum, BigDecimal squareSum) {
     @Override
     public ExactMoments combine(ExactMoments first, ExactMoments second) {
       return new ExactMoments(
-          first.count + second.count, first.sum.add(second.sum), first.squareSum.add(second.squareSum));
+          first.count + second.count,
+          first.sum.add(second.sum),
+          first.squareSum.add(second.squareSum));
     }
 
     @Override

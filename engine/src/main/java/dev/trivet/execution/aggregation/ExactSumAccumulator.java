@@ -51,7 +51,8 @@ final class ExactSumAccumulator extends LongStateAccumulator {
   }
 
   /** Returns the first row that needs a carry. The loop makes no call, so it stays in registers. */
-  private int addUntilOverflow(long[] values, boolean @Nullable [] skipped, int[] groups, int start, int end) {
+  private int addUntilOverflow(
+      long[] values, boolean @Nullable [] skipped, int[] groups, int start, int end) {
     long[] sums = states;
     boolean[] flags = hasValue;
     for (int row = start; row < end; row++) {
@@ -132,7 +133,8 @@ final class ExactSumAccumulator extends LongStateAccumulator {
         appendWide(states[group]);
       } else {
         BigInteger carry = getCarry(group);
-        BigInteger sum = BigInteger.valueOf(states[group]).add(carry == null ? BigInteger.ZERO : carry);
+        BigInteger sum =
+            BigInteger.valueOf(states[group]).add(carry == null ? BigInteger.ZERO : carry);
         NumericMath.append(resultType, new BigDecimal(sum, type.scale()), results);
       }
     }

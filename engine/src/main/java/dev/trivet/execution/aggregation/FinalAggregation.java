@@ -43,7 +43,8 @@ final class FinalAggregation implements BatchSink {
   public void accept(Batch batch) {
     GroupStates groups = getStates();
     if (partitions == null && !groups.tryReserve(batch.rowCount())) {
-      partitions = new SpillPartitions(Field.getTypes(fields), level, groups.getReservedBytes(), context);
+      partitions =
+          new SpillPartitions(Field.getTypes(fields), level, groups.getReservedBytes(), context);
     }
     if (partitions == null) {
       groups.add(batch);
@@ -82,7 +83,8 @@ final class FinalAggregation implements BatchSink {
       states = null;
     }
     for (SpillFile file : files) {
-      FinalAggregation partition = new FinalAggregation(node, fields, context, downstream, level + 1);
+      FinalAggregation partition =
+          new FinalAggregation(node, fields, context, downstream, level + 1);
       try (file;
           BatchReader reader = file.openReader()) {
         reader.transferTo(partition);

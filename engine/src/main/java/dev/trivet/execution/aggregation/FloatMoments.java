@@ -81,9 +81,15 @@ record FloatMoments(long count, double meanX, double meanY, double sxx, double s
             Double.longBitsToDouble(input.getLongs(batch, 0)[row]),
             Double.longBitsToDouble(input.getLongs(batch, lastArgument)[row]));
       }
-      ByteBuffer buffer = ByteBuffer.wrap(((ByteStringVector) input.getArgument(batch, 0)).copyValue(row));
+      ByteBuffer buffer =
+          ByteBuffer.wrap(((ByteStringVector) input.getArgument(batch, 0)).copyValue(row));
       return new FloatMoments(
-          buffer.getLong(), buffer.getDouble(), buffer.getDouble(), buffer.getDouble(), buffer.getDouble(), buffer.getDouble());
+          buffer.getLong(),
+          buffer.getDouble(),
+          buffer.getDouble(),
+          buffer.getDouble(),
+          buffer.getDouble(),
+          buffer.getDouble());
     }
 
     @Override

@@ -22,7 +22,8 @@ final class FloatSumAccumulator extends LongStateAccumulator {
   /** Returns {@code result}, unless it is infinite although its operands were finite. */
   static double checkOverflow(double result, double left, double right) {
     if (Double.isInfinite(result) && Double.isFinite(left) && Double.isFinite(right)) {
-      throw new TrivetException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: overflow");
+      throw new TrivetException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: overflow");
     }
     return result;
   }

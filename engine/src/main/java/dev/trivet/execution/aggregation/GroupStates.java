@@ -25,7 +25,8 @@ final class GroupStates implements AutoCloseable {
   private int capacity;
   private int[] rowNumbers = new int[0];
 
-  GroupStates(PlanNode.Aggregate node, List<Field> fields, int maxGroupCount, OperatorContext context) {
+  GroupStates(
+      PlanNode.Aggregate node, List<Field> fields, int maxGroupCount, OperatorContext context) {
     this.maxGroupCount = maxGroupCount;
     this.context = context;
     List<Column> input = node.input().outputs();
@@ -67,7 +68,8 @@ final class GroupStates implements AutoCloseable {
     if (neededCapacity > capacity) {
       bytes *= roundUpToPowerOfTwo(neededCapacity) / capacity;
     }
-    return neededCapacity <= maxGroupCount && (bytes <= memory.getBytes() || memory.tryResize(bytes));
+    return neededCapacity <= maxGroupCount
+        && (bytes <= memory.getBytes() || memory.tryResize(bytes));
   }
 
   void add(Batch batch) {
@@ -114,7 +116,9 @@ final class GroupStates implements AutoCloseable {
   /** Pushes all groups into {@code sink}, without finishing it. */
   void emit(BatchSink sink) {
     int groupCount = getGroupCount();
-    for (int start = 0; start < groupCount && sink.needsInput(); start += context.getBatchRowCount()) {
+    for (int start = 0;
+        start < groupCount && sink.needsInput();
+        start += context.getBatchRowCount()) {
       context.checkpoint();
       int end = Math.min(groupCount, start + context.getBatchRowCount());
       sink.accept(appendResults(table.getKeys(start, end), start));
@@ -148,9 +152,11 @@ final class GroupStates implements AutoCloseable {
   }
 
   private Batch appendResults(Batch keys, int firstGroup) {
-    Vector[] columns = Arrays.copyOf(keys.columns(), keyIndexes.length + aggregators.length, Vector[].class);
+    Vector[] columns =
+        Arrays.copyOf(keys.columns(), keyIndexes.length + aggregators.length, Vector[].class);
     for (int i = 0; i < aggregators.length; i++) {
-      columns[keyIndexes.length + i] = aggregators[i].emit(firstGroup, firstGroup + keys.rowCount());
+      columns[keyIndexes.length + i] =
+          aggregators[i].emit(firstGroup, firstGroup + keys.rowCount());
     }
     return new Batch(keys.rowCount(), columns);
   }

@@ -14,9 +14,7 @@ import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.RowPacker;
 import dev.trivet.columnar.RowUnpacker;
 import dev.trivet.columnar.Vector;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -56,11 +54,13 @@ final class GroupTable {
     RowLayout layout = new RowLayout(fields.stream().map(GroupTable::normalizeField).toList());
     packer = new RowPacker(layout);
     unpacker = new RowUnpacker(layout);
-    isKeyTag = layout.getStringCount() == 0 && layout.getWordCount() <= 1 && layout.getBitCount() <= maxTagBits;
+    isKeyTag =
+        layout.getStringCount() == 0
+            && layout.getWordCount() <= 1
+            && layout.getBitCount() <= maxTagBits;
     tagBits = isKeyTag ? layout.getBitCount() : maxTagBits;
     index = new GroupIndex(tagBits, isKeyTag);
-    List<DataType> packedTypes = new ArrayList<>(Collections.nCopies(layout.getWordCount(), DataType.BIGINT));
-    packedTypes.addAll(Collections.nCopies(layout.getStringCount(), DataType.TEXT));
+    List<DataType> packedTypes = layout.getPackedTypes();
     hasher = new KeyHasher(packedTypes, IntStream.range(0, packedTypes.size()).toArray());
     packedKeys = new BatchBuilder(packedTypes);
     originalKeys = types.stream().allMatch(DataType::isCanonical) ? null : new BatchBuilder(types);
@@ -174,7 +174,8 @@ final class GroupTable {
     for (int i = 0; i < packed.columns().length; i++) {
       boolean matches =
           packed.getColumn(i) instanceof LongVector words
-              ? matchWords(words.values(), ((LongVector) stored.getColumn(i)).values(), packed.rowCount())
+              ? matchWords(
+                  words.values(), ((LongVector) stored.getColumn(i)).values(), packed.rowCount())
               : matchStrings(packed.getColumn(i), stored.getColumn(i), packed.rowCount());
       if (!matches) {
         return false;
@@ -208,7 +209,8 @@ final class GroupTable {
         continue;
       }
       int collidingRow = row;
-      groups[row] = index.lookUpCollision(tags[row], group -> hasKey(group, packed, collidingRow), canAdd);
+      groups[row] =
+          index.lookUpCollision(tags[row], group -> hasKey(group, packed, collidingRow), canAdd);
       if (groups[row] == packedKeys.getRowCount()) {
         appendKeys(keys, packed, new int[] {row}, 1);
       }
@@ -236,6 +238,11 @@ final class GroupTable {
     ByteStringVector a = (ByteStringVector) left;
     ByteStringVector b = (ByteStringVector) right;
     return Arrays.equals(
-        a.data(), a.getStart(leftRow), a.getEnd(leftRow), b.data(), b.getStart(rightRow), b.getEnd(rightRow));
+        a.data(),
+        a.getStart(leftRow),
+        a.getEnd(leftRow),
+        b.data(),
+        b.getStart(rightRow),
+        b.getEnd(rightRow));
   }
 }

@@ -5,7 +5,9 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 
-/** The minimum or maximum of longs. States are encoded so that the result is always the smallest. */
+/**
+ * The minimum or maximum of longs. States are encoded so that the result is always the smallest.
+ */
 final class LongExtremeAccumulator extends LongStateAccumulator {
   private final boolean isFloatingPoint;
   private final long inversion;
@@ -50,7 +52,10 @@ final class LongExtremeAccumulator extends LongStateAccumulator {
 
   private long encode(long value) {
     // doubleToLongBits gives every NaN the positive form, which sorts above infinity.
-    return inversion ^ (isFloatingPoint ? flipNegative(Double.doubleToLongBits(Double.longBitsToDouble(value))) : value);
+    return inversion
+        ^ (isFloatingPoint
+            ? flipNegative(Double.doubleToLongBits(Double.longBitsToDouble(value)))
+            : value);
   }
 
   /** Converts between a double's bits and a long with the same order, in either direction. */

@@ -50,7 +50,8 @@ final class Reducers {
             Math.addExact(first.days(), second.days()),
             Math.addExact(first.microseconds(), second.microseconds()));
       } catch (ArithmeticException overflow) {
-        throw new TrivetException(SqlState.DATETIME_FIELD_OVERFLOW, "interval out of range", overflow);
+        throw new TrivetException(
+            SqlState.DATETIME_FIELD_OVERFLOW, "interval out of range", overflow);
       }
     }
 
@@ -75,12 +76,14 @@ final class Reducers {
 
     @Override
     public DelimitedText combine(DelimitedText first, DelimitedText second) {
-      return new DelimitedText(concatenate(first.data(), second.data()), first.firstDelimiterLength());
+      return new DelimitedText(
+          concatenate(first.data(), second.data()), first.firstDelimiterLength());
     }
 
     @Override
     public void write(DelimitedText state, VectorBuilder results) {
-      ((BytesVectorBuilder) results).append(state.data(), state.firstDelimiterLength(), state.data().length);
+      ((BytesVectorBuilder) results)
+          .append(state.data(), state.firstDelimiterLength(), state.data().length);
     }
 
     @Override

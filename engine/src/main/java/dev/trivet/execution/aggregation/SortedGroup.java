@@ -45,7 +45,8 @@ record SortedGroup(RowCursor cursor, long start, long count) {
       for (int argument = index == 0 ? 0 : 1; argument >= 0; argument--) {
         ByteStringVector strings = (ByteStringVector) cursor.getBatch().getColumn(argument);
         if (!strings.isNull(row)) {
-          text.write(strings.data(), strings.getStart(row), strings.getEnd(row) - strings.getStart(row));
+          text.write(
+              strings.data(), strings.getStart(row), strings.getEnd(row) - strings.getStart(row));
         }
       }
       if (text.size() > MAX_STRING_BYTES) {

@@ -42,7 +42,10 @@ final class SortingAggregator implements Aggregator {
     input = new CallInput(call, columns);
     counts = new CountAccumulator(input);
     List<Column> sortedColumns = new ArrayList<>(call.arguments());
-    call.order().stream().map(SortKey::column).filter(column -> !call.arguments().contains(column)).forEach(sortedColumns::add);
+    call.order().stream()
+        .map(SortKey::column)
+        .filter(column -> !call.arguments().contains(column))
+        .forEach(sortedColumns::add);
     columnIndexes = Column.findIndexes(sortedColumns, columns);
     sortedColumns.add(GROUP);
     List<SortKey> keys = new ArrayList<>(call.order());
@@ -50,7 +53,10 @@ final class SortingAggregator implements Aggregator {
     gatherer = new BatchGatherer(sortedColumns.size());
     sorter =
         new ExternalSorter(
-            Column.getTypes(sortedColumns), RowOrder.of(keys, sortedColumns), PlanNode.Sort.NO_LIMIT, context);
+            Column.getTypes(sortedColumns),
+            RowOrder.of(keys, sortedColumns),
+            PlanNode.Sort.NO_LIMIT,
+            context);
     results = VectorBuilder.create(call.output().type());
   }
 
@@ -71,7 +77,8 @@ final class SortingAggregator implements Aggregator {
         rows[count++] = row;
       }
     }
-    Vector[] columns = Arrays.copyOf(batch.selectColumns(columnIndexes).columns(), columnIndexes.length + 1);
+    Vector[] columns =
+        Arrays.copyOf(batch.selectColumns(columnIndexes).columns(), columnIndexes.length + 1);
     columns[columnIndexes.length] = new LongVector(groupNumbers, null);
     sorter.add(gatherer.filter(new Batch(batch.rowCount(), columns), rows, count));
   }

@@ -119,7 +119,8 @@ public final class ExternalSorter implements AutoCloseable {
         position = Math.min(sortedRows.length, start + context.getBatchRowCount());
         return position == start
             ? null
-            : gatherer.gather(rows, Arrays.copyOfRange(sortedRows, start, position), position - start);
+            : gatherer.gather(
+                rows, Arrays.copyOfRange(sortedRows, start, position), position - start);
       }
     };
   }

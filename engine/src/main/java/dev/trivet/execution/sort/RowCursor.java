@@ -10,6 +10,9 @@ public interface RowCursor extends AutoCloseable {
   /** Returns the batch that holds the row of the last {@link #seek}, valid until the next one. */
   Batch getBatch();
 
+  /** Returns whether the row at {@code position} is in the current batch. */
+  boolean isBuffered(long position);
+
   @Override
   default void close() {}
 
@@ -18,6 +21,11 @@ public interface RowCursor extends AutoCloseable {
     @Override
     public int seek(long position) {
       return sortedRows[(int) position];
+    }
+
+    @Override
+    public boolean isBuffered(long position) {
+      return position < sortedRows.length;
     }
 
     @Override

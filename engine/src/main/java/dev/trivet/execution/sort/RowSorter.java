@@ -116,7 +116,8 @@ final class RowSorter {
 
   private void sortEqualPrefixes(int start, int end, int keyIndex, int offset, int depth) {
     RowOrder.Key key = order.keys()[keyIndex];
-    long prefix = KeyPrefixes.getPrefix(key.type(), batch.getColumn(key.index()), rows[start], offset);
+    long prefix =
+        KeyPrefixes.getPrefix(key.type(), batch.getColumn(key.index()), rows[start], offset);
     if (KeyPrefixes.isComplete(key.type(), prefix)) {
       sortByKey(start, end, keyIndex + 1, depth);
     } else if (key.type().isString()) {

@@ -42,6 +42,11 @@ final class SpilledRowCursor implements RowCursor {
   }
 
   @Override
+  public boolean isBuffered(long position) {
+    return position >= batchStart && position < batchStart + batch.rowCount();
+  }
+
+  @Override
   public Batch getBatch() {
     return batch;
   }

@@ -1,21 +1,100 @@
 package dev.trivet.execution.window;
 
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.Field;
+import dev.trivet.columnar.Vector;
 import dev.trivet.execution.OperatorContext;
+import dev.trivet.execution.sort.ExternalSorter;
+import dev.trivet.execution.sort.RowCursor;
 import dev.trivet.plan.PlanNode;
+import java.util.Arrays;
 import java.util.List;
 
 /** The operator of a {@link PlanNode.Window}. */
-public final class WindowOperator {
-  private WindowOperator() {}
+public final class WindowOperator implements BatchSink {
+  private final PlanNode.Window node;
+  private final OperatorContext context;
+  private final BatchSink downstream;
+  private final ExternalSorter sorter;
+  private final BatchGatherer gatherer;
+  private long rowCount;
 
-  @SuppressWarnings("DoNotCallSuggester")
+  private WindowOperator(
+      PlanNode.Window node, List<Field> fields, OperatorContext context, BatchSink downstream) {
+    this.node = node;
+    this.context = context;
+    this.downstream = downstream;
+    sorter =
+        new ExternalSorter(
+            Field.getTypes(fields),
+            SortedInput.getPeerOrder(node),
+            PlanNode.Sort.NO_LIMIT,
+            context);
+    gatherer = new BatchGatherer(fields.size());
+  }
+
   public static BatchSink create(
       PlanNode.Window node,
       List<Field> inputFields,
       OperatorContext context,
       BatchSink downstream) {
-    throw new UnsupportedOperationException("window");
+    return new WindowOperator(node, inputFields, context, downstream);
+  }
+
+  @Override
+  public void accept(Batch batch) {
+    sorter.add(batch);
+    rowCount += batch.rowCount();
+  }
+
+  @Override
+  public void finish() {
+    try (sorter;
+        SortedInput input = new SortedInput(node, sorter.materialize(), rowCount, context)) {
+      emitRows(input);
+    }
+    downstream.finish();
+  }
+
+  @Override
+  public boolean needsInput() {
+    return downstream.needsInput();
+  }
+
+  private void emitRows(SortedInput input) {
+    WindowFunction[] functions =
+        node.calls().stream()
+            .map(call -> WindowFunction.create(call, input))
+            .toArray(WindowFunction[]::new);
+    CurrentRow current = new CurrentRow(input);
+    RowCursor cursor = input.openCursor();
+    int[] rows = new int[(int) Math.min(rowCount, context.getBatchRowCount())];
+    long position = 0;
+    while (position < rowCount && downstream.needsInput()) {
+      context.checkpoint();
+      int count = 0;
+      do {
+        rows[count++] = cursor.seek(position++);
+      } while (count < rows.length && cursor.isBuffered(position));
+      downstream.accept(
+          evaluate(functions, current, gatherer.gather(cursor.getBatch(), rows, count)));
+    }
+  }
+
+  private static Batch evaluate(WindowFunction[] functions, CurrentRow current, Batch batch) {
+    for (int row = 0; row < batch.rowCount(); row++) {
+      current.advance(batch, row);
+      for (WindowFunction function : functions) {
+        function.evaluateRow(current);
+      }
+    }
+    int inputCount = batch.columns().length;
+    Vector[] columns = Arrays.copyOf(batch.columns(), inputCount + functions.length);
+    for (int i = 0; i < functions.length; i++) {
+      columns[inputCount + i] = functions[i].getResults(batch.rowCount());
+    }
+    return new Batch(batch.rowCount(), columns);
   }
 }

@@ -1,0 +1,56 @@
+package dev.trivet.execution.window;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchBuilder;
+import dev.trivet.execution.sort.RowCursor;
+import dev.trivet.execution.sort.RowOrder;
+import dev.trivet.plan.Column;
+
+/** Finds the runs of rows that are equal in an order: partitions, or groups of peers. */
+final class RunScanner {
+  private final RowOrder order;
+  private final RowCursor cursor;
+  private final long rowCount;
+  private final BatchBuilder savedRow;
+  private long runIndex;
+  private long runStart;
+
+  RunScanner(SortedInput input, RowOrder order) {
+    this.order = order;
+    cursor = input.openCursor();
+    rowCount = input.getRowCount();
+    savedRow = new BatchBuilder(Column.getTypes(input.getColumns()));
+  }
+
+  /**
+   * Returns the position of the run with {@code index}, counted over all partitions, or the row
+   * count if there are fewer runs. The index must not decrease from one call to the next.
+   */
+  long findRunStart(long index) {
+    for (; runIndex < index && runStart < rowCount; runIndex++) {
+      runStart = order.keys().length == 0 ? rowCount : findRunEnd();
+    }
+    return runStart;
+  }
+
+  private long findRunEnd() {
+    int firstRow = cursor.seek(runStart);
+    Batch first = cursor.getBatch();
+    boolean isSaved = false;
+    long position = runStart + 1;
+    for (; position < rowCount; position++) {
+      if (!isSaved && !cursor.isBuffered(position)) {
+        savedRow.clear();
+        savedRow.appendRange(first, firstRow, firstRow + 1);
+        first = savedRow.build();
+        firstRow = 0;
+        isSaved = true;
+      }
+      int row = cursor.seek(position);
+      if (order.compare(first, firstRow, cursor.getBatch(), row) != 0) {
+        break;
+      }
+    }
+    return position;
+  }
+}
