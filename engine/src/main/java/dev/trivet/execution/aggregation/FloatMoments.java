@@ -5,8 +5,11 @@ import static dev.trivet.execution.aggregation.FloatSumAccumulator.checkOverflow
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.BytesVectorBuilder;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVectorBuilder;
 import dev.trivet.columnar.VectorBuilder;
+import dev.trivet.expression.Constants;
+import dev.trivet.plan.Expression.Constant;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -106,10 +109,11 @@ record FloatMoments(long count, double meanX, double meanY, double sxx, double s
         ((BytesVectorBuilder) results).append(buffer.array());
       } else if (function.equals("regr_count")) {
         ((LongVectorBuilder) results).append(state.count);
-      } else if (state.computeResult(function) instanceof Double result) {
-        ((LongVectorBuilder) results).append(Double.doubleToLongBits(result));
       } else {
-        results.appendNull();
+        Double result = state.computeResult(function);
+        Constants.append(
+            result == null ? Constant.ofNull(DataType.DOUBLE) : Constants.ofDouble(result),
+            results);
       }
     }
 
