@@ -3,12 +3,14 @@ package dev.trivet.io;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The I/O of one query or load on one node: its counters, and its priority on every bucket. */
 public final class IoAccount {
   private final long id;
   private final Map<TokenBucket, Usage> usages = new ConcurrentHashMap<>(4);
   private volatile double prioritySeconds;
+  private @Nullable IoAccount mergeTarget;
 
   /** Creates an account that no peer refers to. */
   public IoAccount() {
@@ -62,8 +64,19 @@ public final class IoAccount {
     return getBusySeconds(TokenBucket.Resource.LINK_SEND);
   }
 
-  void addUsage(TokenBucket bucket, Usage usage) {
-    usages.merge(bucket, usage, Usage::add);
+  /** Moves the past and future usage of this account to {@code target}. */
+  public synchronized void mergeInto(IoAccount target) {
+    mergeTarget = target;
+    usages.forEach(target::addUsage);
+    usages.clear();
+  }
+
+  synchronized void addUsage(TokenBucket bucket, Usage usage) {
+    if (mergeTarget == null) {
+      usages.merge(bucket, usage, Usage::add);
+    } else {
+      mergeTarget.addUsage(bucket, usage);
+    }
   }
 
   private long getBytes(TokenBucket.Resource resource) {

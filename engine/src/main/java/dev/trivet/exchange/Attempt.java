@@ -1,0 +1,176 @@
+package dev.trivet.exchange;
+
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Transport;
+import dev.trivet.plan.LaneLayout;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the exchanges of one fragment attempt share on one worker: the topology, the link and the
+ * failure state. Workers are numbered in the order of their first lanes.
+ */
+final class Attempt {
+  /** Parks one thread until a condition holds or the attempt fails. */
+  final class Signal {
+    private volatile @Nullable Thread waiter;
+
+    void await(BooleanSupplier condition) {
+      checkFailure();
+      if (condition.getAsBoolean()) {
+        return;
+      }
+      waiter = Thread.currentThread();
+      try {
+        while (!condition.getAsBoolean()) {
+          checkFailure();
+          Futures.checkInterrupted();
+          LockSupport.park(this);
+        }
+      } finally {
+        waiter = null;
+      }
+    }
+
+    /** Call after any change that can make the awaited condition true. */
+    void wake() {
+      LockSupport.unpark(waiter);
+    }
+  }
+
+  private final Transport transport;
+  private final long id;
+  private final LaneLayout layout;
+  private final BufferBudget budget;
+  private final int batchRowCount;
+  private final IoAccount account;
+  private final List<String> workerIds;
+  private final int[] laneWorkers;
+  private final int localWorker;
+  private final int[] localLanes;
+  private final Queue<Signal> signals = new ConcurrentLinkedQueue<>();
+  private final Signal completionSignal = createSignal();
+  private final AtomicInteger linkQueueLength = new AtomicInteger();
+  private final AtomicReference<@Nullable TrivetException> failure = new AtomicReference<>();
+
+  Attempt(
+      Transport transport,
+      long id,
+      LaneLayout layout,
+      BufferBudget budget,
+      int batchRowCount,
+      IoAccount account) {
+    this.transport = transport;
+    this.id = id;
+    this.layout = layout;
+    this.budget = budget;
+    this.batchRowCount = batchRowCount;
+    this.account = account;
+    Map<String, Integer> workers = new LinkedHashMap<>();
+    laneWorkers = new int[layout.getLaneCount()];
+    for (int lane = 0; lane < laneWorkers.length; lane++) {
+      Integer known = workers.putIfAbsent(layout.laneNodeIds().get(lane), workers.size());
+      laneWorkers[lane] = known == null ? workers.size() - 1 : known;
+    }
+    workerIds = List.copyOf(workers.keySet());
+    localWorker = workerIds.indexOf(transport.getNodeId());
+    if (localWorker < 0) {
+      throw new IllegalArgumentException("node " + transport.getNodeId() + " has no lane");
+    }
+    localLanes = IntStream.range(0, laneWorkers.length).filter(this::isLocalLane).toArray();
+  }
+
+  LaneLayout getLayout() {
+    return layout;
+  }
+
+  BufferBudget getBudget() {
+    return budget;
+  }
+
+  int getBatchRowCount() {
+    return batchRowCount;
+  }
+
+  IoAccount getAccount() {
+    return account;
+  }
+
+  List<String> getWorkerIds() {
+    return workerIds;
+  }
+
+  int getLocalWorker() {
+    return localWorker;
+  }
+
+  int[] getLocalLanes() {
+    return localLanes;
+  }
+
+  int getLaneWorker(int lane) {
+    return laneWorkers[lane];
+  }
+
+  boolean isLocalLane(int lane) {
+    return laneWorkers[lane] == localWorker;
+  }
+
+  Signal createSignal() {
+    Signal signal = new Signal();
+    signals.add(signal);
+    return signal;
+  }
+
+  /** Returns the signal that {@link FragmentExchanges#finish} waits on. */
+  Signal getCompletionSignal() {
+    return completionSignal;
+  }
+
+  boolean isLinkQueueEmpty() {
+    return linkQueueLength.get() == 0;
+  }
+
+  /** Sends a message to another worker; {@code onSent} runs when it has left the link's queue. */
+  void sendMessage(int worker, Header header, byte[] payload, Runnable onSent) {
+    if (failure.get() != null) {
+      return;
+    }
+    linkQueueLength.incrementAndGet();
+    transport.sendMessage(
+        workerIds.get(worker),
+        id,
+        header.encode(),
+        payload,
+        account,
+        () -> {
+          onSent.run();
+          if (linkQueueLength.decrementAndGet() == 0) {
+            completionSignal.wake();
+          }
+        });
+  }
+
+  void fail(TrivetException error) {
+    failure.compareAndSet(null, error);
+    signals.forEach(Signal::wake);
+  }
+
+  void checkFailure() {
+    TrivetException error = failure.get();
+    if (error != null) {
+      throw error;
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.trivet.exchange;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.BytesVectorBuilder;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.RowLayout;
+import dev.trivet.columnar.RowUnpacker;
+import dev.trivet.columnar.Vector;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the {@link Blocks blocks} of an inbox into full batches, however small the blocks. */
+final class BlockReader implements BatchReader {
+  /** Ends a batch of long strings early. */
+  private static final int MAX_BATCH_STRING_BYTES = 256 << 10;
+
+  private final RowLayout layout;
+  private final int rowBits;
+  private final int batchRowCount;
+  private final Inbox inbox;
+  private final RowUnpacker unpacker;
+  private final long[][] words;
+  private final BytesVectorBuilder[] strings;
+  private ByteBuffer payload = ByteBuffer.allocate(0);
+  private long[] blockWords = new long[0];
+  private int blockRowCount;
+  private int blockRow;
+  private int batchStringBytes;
+
+  BlockReader(RowLayout layout, int batchRowCount, Inbox inbox) {
+    this.layout = layout;
+    this.batchRowCount = batchRowCount;
+    this.inbox = inbox;
+    rowBits = Blocks.getRowBits(layout);
+    unpacker = new RowUnpacker(layout);
+    words = new long[layout.getWordCount()][0];
+    strings = new BytesVectorBuilder[layout.getStringCount()];
+    Arrays.setAll(strings, _ -> new BytesVectorBuilder());
+  }
+
+  @Override
+  public @Nullable Batch read() {
+    for (BytesVectorBuilder column : strings) {
+      column.clear();
+    }
+    batchStringBytes = 0;
+    int rowCount = 0;
+    while (rowCount < batchRowCount
+        && batchStringBytes < MAX_BATCH_STRING_BYTES
+        && (blockRow < blockRowCount || openNextBlock())) {
+      int count = Math.min(batchRowCount - rowCount, blockRowCount - blockRow);
+      decodeRows(rowCount, count);
+      rowCount += count;
+    }
+    return rowCount == 0 ? null : unpacker.unpack(buildPackedBatch(rowCount));
+  }
+
+  @Override
+  public void close() {
+    inbox.discard();
+  }
+
+  private boolean openNextBlock() {
+    if (!payload.hasRemaining()) {
+      byte[] next = inbox.take();
+      if (next == null) {
+        return false;
+      }
+      payload = Blocks.wrap(next);
+    }
+    blockRowCount = Blocks.getRowCount(payload, payload.position());
+    blockRow = 0;
+    int longCount = Math.ceilDiv(blockRowCount * rowBits, Long.SIZE);
+    if (blockWords.length <= longCount) {
+      blockWords = new long[Math.max(longCount + 1, blockWords.length * 2)];
+    }
+    int wordOffset = payload.position() + Blocks.HEADER_BYTES;
+    payload.position(wordOffset).asLongBuffer().get(blockWords, 0, longCount);
+    payload.position(wordOffset + longCount * Long.BYTES);
+    return true;
+  }
+
+  private void decodeRows(int firstRow, int count) {
+    int firstBit = blockRow * rowBits;
+    for (int word = 0; word < words.length; word++) {
+      if (words[word].length < firstRow + count) {
+        words[word] = Arrays.copyOf(words[word], Math.min(batchRowCount, 4 * (firstRow + count)));
+      }
+      int bitCount = layout.getWordBits(word);
+      gatherWord(firstBit, -1L >>> -bitCount, words[word], firstRow, firstRow + count);
+      firstBit += bitCount;
+    }
+    int stringOffset = payload.position();
+    for (int row = 0; row < count && strings.length > 0; row++) {
+      for (BytesVectorBuilder column : strings) {
+        StringBuffers.readString(payload, column);
+      }
+    }
+    batchStringBytes += payload.position() - stringOffset;
+    blockRow += count;
+  }
+
+  private void gatherWord(int firstBit, long mask, long[] output, int start, int end) {
+    long[] input = blockWords;
+    int stride = rowBits;
+    int bit = firstBit;
+    for (int row = start; row < end; row++, bit += stride) {
+      int index = bit >>> 6;
+      output[row] = ((input[index] >>> bit) | ((input[index + 1] << 1) << ~bit)) & mask;
+    }
+  }
+
+  private Batch buildPackedBatch(int rowCount) {
+    Vector[] columns = new Vector[words.length + strings.length];
+    for (int word = 0; word < words.length; word++) {
+      columns[word] = new LongVector(words[word], null);
+    }
+    for (int i = 0; i < strings.length; i++) {
+      columns[words.length + i] = strings[i].build();
+    }
+    return new Batch(rowCount, columns);
+  }
+}

@@ -1,0 +1,110 @@
+package dev.trivet.exchange;
+
+import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.IoAccount;
+import dev.trivet.plan.Routing;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One worker's part of the exchanges of one fragment attempt.
+ *
+ * <p>Senders and receivers block, so those of one exchange need different threads. If a connection
+ * to another worker of the attempt breaks, all of them throw CONNECTION_FAILURE.
+ */
+public final class FragmentExchanges implements AutoCloseable {
+  private final Attempt attempt;
+  private final Runnable onClose;
+  private final Map<Integer, Exchange> exchanges = new HashMap<>();
+
+  FragmentExchanges(Attempt attempt, List<ExchangeSpec> specs, Runnable onClose) {
+    this.attempt = attempt;
+    this.onClose = onClose;
+    Messenger messenger = new Messenger(attempt);
+    for (ExchangeSpec spec : specs) {
+      exchanges.put(
+          spec.id(),
+          spec.routing() instanceof Routing.Broadcast broadcast
+              ? new BroadcastExchange(attempt, messenger, spec, broadcast.estimatedBytes())
+              : new PartitionedExchange(attempt, messenger, spec));
+    }
+  }
+
+  /** Opens the input of an exchange. Every lane must open one and finish it, even if empty. */
+  public BatchSink openSender(int exchangeId, int lane) {
+    return getExchange(exchangeId).openSender(lane);
+  }
+
+  /**
+   * Opens a lane's output of an exchange; for a broadcast, the worker's single output. Closing it
+   * early discards the remaining rows, so that senders do not wait.
+   */
+  public BatchReader openReceiver(int exchangeId, int lane) {
+    return getExchange(exchangeId).openReceiver(lane);
+  }
+
+  /**
+   * Ends normally, after all local senders have finished: discards unread rows, and waits until no
+   * other worker depends on this one for rows, credits or relaying.
+   */
+  public void finish() {
+    exchanges.values().forEach(Exchange::discardInput);
+    attempt
+        .getCompletionSignal()
+        .await(
+            () ->
+                exchanges.values().stream().allMatch(Exchange::isComplete)
+                    && attempt.isLinkQueueEmpty());
+  }
+
+  /** Releases the buffers. Without {@link #finish}, it aborts: blocked calls throw. */
+  @Override
+  public void close() {
+    onClose.run();
+    attempt.fail(new TrivetException(SqlState.QUERY_CANCELED, "the fragment was aborted"));
+    exchanges.values().forEach(Exchange::releaseBuffers);
+  }
+
+  IoAccount getAccount() {
+    return attempt.getAccount();
+  }
+
+  void onMessage(String sourceNodeId, byte[] encodedHeader, byte[] payload) {
+    try {
+      Header header = Header.decode(encodedHeader);
+      int[] values = header.values();
+      if (header.kind() != Header.Kind.COUNTS) {
+        for (int i = 0; i < values.length; i += Messenger.CREDIT_LENGTH) {
+          getExchange(values[i]).onCredit(values[i + 1], values[i + 2]);
+        }
+      }
+      if (header.kind() != Header.Kind.CREDITS) {
+        getExchange(header.exchangeId()).onMessage(header, payload);
+      }
+    } catch (RuntimeException e) {
+      attempt.fail(
+          new TrivetException(
+              SqlState.INTERNAL_ERROR,
+              "cannot process an exchange message from node " + sourceNodeId + ": " + e,
+              e));
+    }
+  }
+
+  void onDisconnect(String nodeId, TrivetException error) {
+    if (!exchanges.isEmpty() && attempt.getWorkerIds().contains(nodeId)) {
+      attempt.fail(error);
+    }
+  }
+
+  private Exchange getExchange(int exchangeId) {
+    Exchange exchange = exchanges.get(exchangeId);
+    if (exchange == null) {
+      throw new IllegalArgumentException("the fragment has no exchange " + exchangeId);
+    }
+    return exchange;
+  }
+}

@@ -1,0 +1,171 @@
+package dev.trivet.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.RowLayout;
+import dev.trivet.plan.Routing;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+
+/** A gather or hash exchange: one stream from every lane to every lane that can receive rows. */
+final class PartitionedExchange implements Exchange {
+  /** The sending ends of one local lane's streams. */
+  private final class Outbox implements BlockWriter.Output {
+    private final int lane;
+    private final Attempt.Signal signal = attempt.createSignal();
+    private final int[] sentCounts = new int[targetCount];
+    private final AtomicIntegerArray creditCounts = new AtomicIntegerArray(targetCount);
+    private final AtomicInteger linkQueueLength = new AtomicInteger();
+
+    /** Long enough to keep the link busy while this lane waits for a core. */
+    private final int maxLinkQueueLength = Math.max(8, targetCount / 3);
+
+    private volatile int awaitedTarget;
+
+    Outbox(int lane) {
+      this.lane = lane;
+    }
+
+    @Override
+    public void emitBlock(int target, byte[] block, boolean isLast) {
+      awaitedTarget = target;
+      signal.await(
+          () ->
+              sentCounts[target] - creditCounts.get(target) < share.getWindow()
+                  && linkQueueLength.get() < maxLinkQueueLength);
+      sentCounts[target]++;
+      if (attempt.isLocalLane(target)) {
+        getInbox(target).add(block, () -> addCredit(target));
+        return;
+      }
+      linkQueueLength.incrementAndGet();
+      messenger.sendRows(
+          attempt.getLaneWorker(target),
+          new Messenger.Stream(spec.id(), lane, target),
+          isLast ? sentCounts[target] : 0,
+          block,
+          this::onSent);
+    }
+
+    void addCredit(int target) {
+      creditCounts.incrementAndGet(target);
+      if (target == awaitedTarget) {
+        signal.wake();
+      }
+    }
+
+    private void onSent() {
+      // Waking at half the limit lets the lane send several blocks for each wakeup.
+      if (linkQueueLength.decrementAndGet() == maxLinkQueueLength / 2) {
+        signal.wake();
+      }
+    }
+  }
+
+  private final Attempt attempt;
+  private final Messenger messenger;
+  private final ExchangeSpec spec;
+  private final RowLayout layout;
+  private final int targetCount;
+  private final BufferBudget.Share share;
+  private final CountReduction reduction;
+  private final Map<Integer, Outbox> outboxes = new HashMap<>();
+  private final Map<Integer, Inbox> inboxes = new HashMap<>();
+  private volatile boolean countsKnown;
+
+  PartitionedExchange(Attempt attempt, Messenger messenger, ExchangeSpec spec) {
+    this.attempt = attempt;
+    this.messenger = messenger;
+    this.spec = spec;
+    layout = new RowLayout(spec.fields());
+    targetCount = Router.getTargetCount(spec.routing(), attempt.getLayout());
+    int[] localLanes = attempt.getLocalLanes();
+    share =
+        attempt
+            .getBudget()
+            .createShare(
+                attempt.getLayout().getLaneCount() * Math.min(targetCount, localLanes.length));
+    reduction = new CountReduction(attempt, messenger, spec.id(), targetCount, this::onTotals);
+    for (int lane : localLanes) {
+      outboxes.put(lane, new Outbox(lane));
+      inboxes.put(lane, new Inbox(attempt, this::checkCompletion));
+    }
+  }
+
+  @Override
+  public BatchSink openSender(int lane) {
+    Outbox outbox = getOutbox(lane);
+    Sender.Partitioning partitioning =
+        spec.routing() instanceof Routing.Hash hash
+            ? new Sender.Partitioning(
+                new Router(spec, hash, attempt.getLayout(), lane), targetCount, lane)
+            : null;
+    return new Sender(
+        layout,
+        partitioning,
+        new BlockWriter(layout, targetCount, lane, share::acquireBlockBytes, outbox),
+        () -> reduction.addCounts(outbox.sentCounts));
+  }
+
+  @Override
+  public BatchReader openReceiver(int lane) {
+    if (lane >= targetCount) {
+      getInbox(lane).setTotalCount(0);
+    }
+    return new BlockReader(layout, attempt.getBatchRowCount(), getInbox(lane));
+  }
+
+  @Override
+  public void onMessage(Header header, byte[] payload) {
+    if (header.kind() == Header.Kind.COUNTS) {
+      reduction.onCounts(header.source(), header.values());
+    } else {
+      int worker = attempt.getLaneWorker(header.source());
+      getInbox(header.target()).add(payload, () -> messenger.returnCredit(worker, header));
+    }
+  }
+
+  @Override
+  public void onCredit(int source, int target) {
+    getOutbox(source).addCredit(target);
+  }
+
+  @Override
+  public void discardInput() {
+    inboxes.values().forEach(Inbox::discard);
+  }
+
+  @Override
+  public boolean isComplete() {
+    return countsKnown && inboxes.values().stream().allMatch(Inbox::hasEnded);
+  }
+
+  @Override
+  public void releaseBuffers() {
+    share.release();
+  }
+
+  private void onTotals(int[] totals) {
+    countsKnown = true;
+    inboxes.forEach((lane, inbox) -> inbox.setTotalCount(lane < targetCount ? totals[lane] : 0));
+  }
+
+  private void checkCompletion() {
+    if (isComplete()) {
+      share.release();
+      attempt.getCompletionSignal().wake();
+    }
+  }
+
+  private Outbox getOutbox(int lane) {
+    return requireNonNull(outboxes.get(lane), "the sending lane is on another worker");
+  }
+
+  private Inbox getInbox(int lane) {
+    return requireNonNull(inboxes.get(lane), "the receiving lane is on another worker");
+  }
+}

@@ -1,0 +1,68 @@
+package dev.trivet.exchange;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchGatherer;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.RowLayout;
+import dev.trivet.columnar.RowPacker;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** One lane's input to an exchange: routes, packs and scatters its rows. */
+final class Sender implements BatchSink {
+  /** The lanes to which a hash exchange sends. */
+  record Partitioning(Router router, int laneCount, int localLane) {}
+
+  private final RowPacker packer;
+  private final BatchGatherer replicatedRows;
+  private final @Nullable Partitioning partitioning;
+  private final BlockWriter writer;
+  private final Runnable onFinish;
+  private int[] targets = new int[0];
+
+  /** Creates a sender. Without a {@code partitioning}, all rows go to the writer's target 0. */
+  Sender(
+      RowLayout layout,
+      @Nullable Partitioning partitioning,
+      BlockWriter writer,
+      Runnable onFinish) {
+    this.partitioning = partitioning;
+    this.writer = writer;
+    this.onFinish = onFinish;
+    packer = new RowPacker(layout);
+    replicatedRows = new BatchGatherer(layout.getWordCount() + layout.getStringCount());
+  }
+
+  @Override
+  public void accept(Batch batch) {
+    if (targets.length < batch.rowCount()) {
+      targets = new int[Math.max(batch.rowCount(), targets.length * 2)];
+    }
+    Batch packed = packer.pack(batch);
+    if (partitioning != null) {
+      partitioning.router.routeRows(batch, targets);
+    }
+    writer.appendRows(packed, targets);
+    if (partitioning != null && partitioning.router.getReplicatedRowCount() > 0) {
+      replicateRows(packed, partitioning);
+    }
+  }
+
+  @Override
+  public void finish() {
+    writer.finish();
+    onFinish.run();
+  }
+
+  private void replicateRows(Batch packed, Partitioning lanes) {
+    Batch rows =
+        replicatedRows.gather(
+            packed, lanes.router.getReplicatedRows(), lanes.router.getReplicatedRowCount());
+    for (int lane = 0; lane < lanes.laneCount; lane++) {
+      if (lane != lanes.localLane) {
+        Arrays.fill(targets, 0, rows.rowCount(), lane);
+        writer.appendRows(rows, targets);
+      }
+    }
+  }
+}
