@@ -34,7 +34,8 @@ final class StringBuffers {
     } else {
       int start = input.position();
       input.position(start + code - 1);
-      output.append(input.array(), input.arrayOffset() + start, input.arrayOffset() + input.position());
+      output.append(
+          input.array(), input.arrayOffset() + start, input.arrayOffset() + input.position());
     }
   }
 
