@@ -1,5 +1,8 @@
 package dev.trivet.sql;
 
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+
 /** The limits on a statement. Each bounds the time, memory or stack depth of planning. */
 public final class SqlLimits {
   /** The characters of one query string. */
@@ -24,4 +27,37 @@ public final class SqlLimits {
   public static final int MAX_PARAMETER_COUNT = 65_535;
 
   private SqlLimits() {}
+
+  public static void checkNestingDepth(int depth, int position) {
+    if (depth > MAX_NESTING_DEPTH) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "statement exceeds the nesting depth limit of " + MAX_NESTING_DEPTH,
+          position);
+    }
+  }
+
+  public static void checkTableCount(int tableCount, int position) {
+    if (tableCount > MAX_TABLE_COUNT) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "statement exceeds the limit of " + MAX_TABLE_COUNT + " table references",
+          position);
+    }
+  }
+
+  public static void checkColumnCount(int columnCount) {
+    if (columnCount > MAX_COLUMN_COUNT) {
+      throw new TrivetException(
+          SqlState.TOO_MANY_COLUMNS,
+          "column count %d exceeds the limit of %d".formatted(columnCount, MAX_COLUMN_COUNT));
+    }
+  }
+
+  /** Lets a cancel request or the statement timeout end the parsing or binding of a statement. */
+  public static void checkInterrupted() {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new TrivetException(SqlState.QUERY_CANCELED, "canceling statement");
+    }
+  }
 }

@@ -46,7 +46,7 @@ public sealed interface Statement {
   /** TRUNCATE. */
   record Truncate(List<QualifiedName> tables) implements Statement {}
 
-  /** ANALYZE or VACUUM, which {@code command} names. Empty {@code tables} means all. */
+  /** ANALYZE, VACUUM or CREATE INDEX, as {@code command} says. None of them has any effect. */
   record Analyze(String command, List<QualifiedName> tables) implements Statement {}
 
   /**

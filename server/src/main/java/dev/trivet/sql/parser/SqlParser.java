@@ -1,17 +1,94 @@
 package dev.trivet.sql.parser;
 
+import dev.trivet.columnar.SqlState;
 import dev.trivet.sql.SqlException;
+import dev.trivet.sql.SqlLimits;
+import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.ast.SqlExpression;
+import dev.trivet.sql.ast.Statement;
+import dev.trivet.sql.ast.QueryBody;
+import dev.trivet.sql.parser.PostgresParser.ScriptContext;
 import java.util.List;
+import org.antlr.v4.runtime.BailErrorStrategy;
+import org.antlr.v4.runtime.CharStreams;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.atn.PredictionMode;
+import org.antlr.v4.runtime.misc.ParseCancellationException;
 
-/** Parses SQL text. */
+/** Parses SQL text. Safe for concurrent use. */
 public final class SqlParser {
   private SqlParser() {}
 
   /** Returns the statements of {@code text}, which semicolons separate. There may be none. */
   public static List<ParsedStatement> parse(String text) {
-    if (text.isBlank()) {
-      return List.of();
+    return parseScript(tokenize(text)).statement().stream()
+        .map(
+            statement ->
+                new ParsedStatement(
+                    StatementBuilder.build(statement), Tokens.getSourceText(statement)))
+        .toList();
+  }
+
+  /** Parses text that is known to be one query, such as a view's definition. */
+  public static Query parseQuery(String text) {
+    return ((Statement.Select) parse(text).getFirst().statement()).query();
+  }
+
+  /** Parses text that is known to be one expression. */
+  public static SqlExpression parseExpression(String text) {
+    QueryBody.SelectBlock block = (QueryBody.SelectBlock) parseQuery("SELECT " + text).body();
+    return block.items().getFirst().expression();
+  }
+
+  private static CommonTokenStream tokenize(String text) {
+    if (text.length() > SqlLimits.MAX_STATEMENT_LENGTH) {
+      throw createSizeError("characters", SqlLimits.MAX_STATEMENT_LENGTH);
     }
-    throw SqlException.unsupported(text, 1);
+    PostgresLexer lexer = new PostgresLexer(CharStreams.fromString(text));
+    lexer.removeErrorListeners();
+    CommonTokenStream tokens = new CommonTokenStream(lexer);
+    // Prediction looks ahead across parentheses, so their depth is checked before any rule runs.
+    int depth = 0;
+    for (Token token = tokens.LT(1); token.getType() != Token.EOF; token = tokens.LT(1)) {
+      if (token.getTokenIndex() >= SqlLimits.MAX_TOKEN_COUNT) {
+        throw createSizeError("tokens", SqlLimits.MAX_TOKEN_COUNT);
+      }
+      depth = Math.max(0, depth + Tokens.getDepthChange(token));
+      SqlLimits.checkNestingDepth(depth, Tokens.getPosition(token));
+      tokens.consume();
+    }
+    return tokens;
+  }
+
+  /** Tries fast SLL prediction first. Full LL then accepts the text or locates its error. */
+  private static ScriptContext parseScript(CommonTokenStream tokens) {
+    try {
+      return createParser(tokens, PredictionMode.SLL).script();
+    } catch (ParseCancellationException _) {
+      try {
+        return createParser(tokens, PredictionMode.LL).script();
+      } catch (ParseCancellationException error) {
+        Token offending = ((RecognitionException) error.getCause()).getOffendingToken();
+        throw UnsupportedSyntax.diagnose(tokens.getTokens(), offending);
+      }
+    }
+  }
+
+  private static PostgresParser createParser(CommonTokenStream tokens, PredictionMode mode) {
+    tokens.seek(0);
+    PostgresParser parser = new BoundedParser(tokens);
+    parser.removeErrorListeners();
+    parser.setErrorHandler(new BailErrorStrategy());
+    parser.getInterpreter().setPredictionMode(mode);
+    return parser;
+  }
+
+  private static SqlException createSizeError(String unit, int limit) {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "statement exceeds the limit of %d %s; use COPY to load many rows".formatted(limit, unit),
+        0);
   }
 }

@@ -1,0 +1,348 @@
+// The part of PostgreSQL's syntax that Trivet implements, with PostgreSQL's precedence and keyword
+// classes. UnsupportedSyntax names the features that are absent here.
+grammar Postgres;
+
+options { caseInsensitive = true; }
+
+// Statements
+
+script: statement? (';' statement?)* EOF;
+
+statement
+  : query                                                                         #selectStatement
+  | 'insert' 'into' qualifiedName nameList? query                                 #insert
+  | 'create' 'table' ifNotExists? qualifiedName
+    '(' columnDefinition (',' columnDefinition)* ')' placement                    #createTable
+  | 'create' 'table' ifNotExists? qualifiedName nameList? before=placement
+    'as' query ('with' noData='no'? 'data')? after=placement                      #createTableAs
+  | 'create' ('or' replace='replace')? 'view' qualifiedName nameList? 'as' query  #createView
+  | 'create' 'index' ifNotExists? identifier? 'on' qualifiedName
+    '(' orderItem (',' orderItem)* ')'                                            #createIndex
+  | 'drop' (view='view' | 'table') ifExists? qualifiedNames
+    (cascade='cascade' | 'restrict')?                                             #dropRelation
+  | 'truncate' 'table'? qualifiedNames (('restart' | 'continue') 'identity')?
+    ('cascade' | 'restrict')?                                                     #truncate
+  | ('analyze' | vacuum='vacuum' 'full'? 'analyze'?) optionList? 'verbose'?
+    qualifiedNames?                                                               #analyze
+  | 'copy' qualifiedName nameList? 'from' ('stdin' | file=string) copyOptions     #copyFrom
+  | 'copy' (qualifiedName nameList? | '(' query ')')
+    'to' ('stdout' | file=string) copyOptions                                     #copyTo
+  | 'explain' (optionList | analyze='analyze'? 'verbose'?) statement              #explain
+  | sessionStatement                                                              #session
+  ;
+
+sessionStatement
+  : ('begin' transactionWord? | 'start' 'transaction') transactionModes?          #begin
+  | ('commit' | 'end') transactionWord?                                           #commit
+  | ('rollback' | 'abort') transactionWord? ('to' 'savepoint'? identifier)?       #rollback
+  | 'savepoint' identifier                                                        #savepoint
+  | 'release' 'savepoint'? identifier                                             #release
+  | 'set' (session='session' 'characteristics' 'as')? 'transaction'
+    transactionModes                                                              #setTransaction
+  | 'set' (local='local' | 'session')? (settingName ('to' | '=') | specialSetting)
+    ('default' | optionValue (',' optionValue)*)                                  #set
+  | 'reset' ('all' | specialSetting | settingName)                                #reset
+  | 'show' ('all' | specialSetting | settingName)                                 #show
+  | 'discard' label                                                               #discard
+  | 'prepare' identifier ('(' typeName (',' typeName)* ')')? 'as' statement       #prepare
+  | 'execute' identifier ('(' expressions ')')?                                   #execute
+  | 'deallocate' 'prepare'? ('all' | identifier)                                  #deallocate
+  | 'call' qualifiedName '(' expressions? ')'                                     #call
+  | 'unlisten' ('*' | identifier)                                                 #unlisten
+  | 'declare' identifier (binary='binary' | 'insensitive' | 'no' 'scroll')* 'cursor'
+    ((hold='with' | 'without') 'hold')? 'for' query                               #declare
+  | (move='move' | 'fetch') ('next' | 'forward')? (NUMBER | all='all')?
+    ('from' | 'in')? identifier                                                   #fetch
+  | 'close' ('all' | identifier)                                                  #close
+  | (create='create' | 'alter') ('user' | 'role') identifier 'with'? userOption*  #defineUser
+  | 'drop' ('user' | 'role') ifExists? identifier (',' identifier)*               #dropUser
+  ;
+
+ifExists: 'if' 'exists';
+ifNotExists: 'if' 'not' 'exists';
+columnDefinition: identifier typeName (notNull='not' 'null' | 'null' | collation)*;
+
+placement
+  : ('distributed' ('by' nameList | replicated='replicated' | random='randomly'))?
+    ('sorted' 'by' '(' sortColumn=identifier ')')?
+  ;
+
+copyOptions: 'with'? (optionList | legacyCopyOption*);
+
+legacyCopyOption
+  : format=('csv' | 'binary')
+  | name=('header' | 'freeze')
+  | name=('delimiter' | 'null' | 'quote' | 'escape' | 'encoding') 'as'? string
+  | 'force' (name='quote' | not='not'? name='null') ('*' | identifier (',' identifier)*)
+  ;
+
+optionList: '(' option (',' option)* ')';
+option: label (optionValue | star='*' | nameList)?;
+optionValue: string | ('+' | '-')? NUMBER | identifier | typeFunctionKeyword | 'true' | 'false' | 'on';
+settingName: identifier ('.' label)*;
+
+specialSetting
+  : 'time' 'zone' | 'names' | 'schema' | 'role' | 'session' 'authorization'
+  | 'transaction' 'isolation' 'level'
+  ;
+
+transactionWord: 'work' | 'transaction';
+transactionModes: transactionMode (','? transactionMode)*;
+transactionMode: 'isolation' 'level' isolationLevel | accessMode | 'not'? 'deferrable';
+isolationLevel: 'serializable' | 'repeatable' 'read' | 'read' ('committed' | 'uncommitted');
+accessMode: 'read' (only='only' | 'write');
+userOption: 'encrypted'? 'password' string | accessMode | IDENTIFIER;
+
+// Queries
+
+query
+  : withClause? queryTerm (setOperator queryTerm)* orderBy?
+    (limitClause offsetClause? | offsetClause limitClause?)?
+  ;
+
+withClause: 'with' commonTable (',' commonTable)*;
+commonTable: identifier nameList? 'as' ('not'? 'materialized')? '(' query ')';
+setOperator: ('union' | 'except') quantifier?;
+intersectOperator: 'intersect' quantifier?;
+quantifier: all='all' | 'distinct';
+queryTerm: queryPrimary (intersectOperator queryPrimary)*;
+
+queryPrimary
+  : selectBlock
+  | 'values' valueRow (',' valueRow)*
+  | 'table' qualifiedName
+  | '(' query ')'
+  ;
+
+valueRow: '(' expressions ')';
+
+selectBlock
+  : 'select' ('all' | distinct='distinct' ('on' '(' distinctOn=expressions ')')?)?
+    (selectItem (',' selectItem)*)?
+    ('from' fromItem (',' fromItem)*)?
+    ('where' where=expression)?
+    ('group' 'by' quantifier? groupingElement (',' groupingElement)*)?
+    ('having' having=expression)?
+    ('window' namedWindow (',' namedWindow)*)?
+  ;
+
+selectItem: '*' | expression ('as' label | identifier)?;
+orderBy: 'order' 'by' orderItem (',' orderItem)*;
+orderItem: expression ('asc' | descending='desc')? ('nulls' (first='first' | last='last'))?;
+offsetClause: 'offset' expression ('row' | 'rows')?;
+
+limitClause
+  : 'limit' (all='all' | expression)
+  | 'fetch' ('first' | 'next') expression? ('row' | 'rows') ('only' | 'with' ties='ties')
+  ;
+
+groupingElement
+  : (rollup='rollup' | 'cube') '(' expressions ')'
+  | 'grouping' 'sets' '(' groupingElement (',' groupingElement)* ')'
+  | '(' ')'
+  | expression
+  ;
+
+namedWindow: identifier 'as' window;
+
+window
+  : '(' identifier? ('partition' 'by' expressions)? orderBy?
+    (unit=('rows' | 'range' | 'groups') ('between' frameBound 'and')? frameBound)? ')'
+  ;
+
+frameBound: 'current' 'row' | ('unbounded' | value) direction=('preceding' | 'following');
+
+fromItem: tablePrimary joinClause*;
+
+joinClause
+  : (natural='natural' joinType? | 'cross') 'join' tablePrimary
+  | joinType? 'join' fromItem ('on' expression | 'using' nameList)
+  ;
+
+joinType: 'inner' | ('left' | 'right' | 'full') 'outer'?;
+
+tablePrimary
+  : ( 'only'? qualifiedName
+    | lateral='lateral'? '(' query ')'
+    | 'lateral'? functionCall ('with' ordinality='ordinality')?
+    | '(' fromItem ')'
+    ) ('as'? identifier nameList?)?
+  ;
+
+// Expressions, tightest operator first
+
+expressions: expression (',' expression)*;
+
+expression
+  : value predicate?                                                              #predicated
+  | expression comparisonOperator quantifiedSource                                #quantifiedComparison
+  | expression comparisonOperator expression                                      #comparison
+  | expression 'is' not='not'? 'distinct' 'from' expression                       #distinctTest
+  | expression ('is' not='not'? test=('null' | 'true' | 'false' | 'unknown')
+                | 'isnull' | not='notnull')                                       #isTest
+  | 'not' expression                                                              #negation
+  | expression connective='and' expression                                        #logical
+  | expression connective='or' expression                                         #logical
+  ;
+
+predicate
+  : not='not'? 'between' (symmetric='symmetric' | 'asymmetric')? value 'and' value  #between
+  | not='not'? 'in' '(' (query | expressions) ')'                                   #in
+  | not='not'? kind=('like' | 'ilike' | 'similar') 'to'?
+    (quantifiedSource | pattern=value ('escape' escape=value)?)                     #like
+  ;
+
+comparisonOperator: '=' | '<>' | '!=' | '<' | '<=' | '>' | '>=';
+quantifiedSource: ('any' | 'some' | all='all') '(' (query | expression) ')';
+
+value
+  : primary                                                                       #primaryValue
+  | value '[' expression ']'                                                      #subscript
+  | value '::' typeName                                                           #postfixCast
+  | sign=('+' | '-') value                                                        #signed
+  | value collation                                                               #collated
+  | value 'at' 'time' 'zone' value                                                #atTimeZone
+  | value symbol='^' value                                                        #arithmetic
+  | value symbol=('*' | '/' | '%') value                                          #arithmetic
+  | value symbol=('+' | '-') value                                                #arithmetic
+  | value operator quantifiedSource                                               #quantifiedOperation
+  | OPERATOR value                                                                #prefixOperation
+  | value operator value                                                          #binaryOperation
+  ;
+
+operator: OPERATOR | 'operator' '(' (identifier '.')? operatorSymbol ')';
+operatorSymbol: OPERATOR | comparisonOperator | '+' | '-' | '*' | '/' | '%' | '^';
+collation: 'collate' (identifier '.')? name=label;
+
+primary
+  : NUMBER                                                                        #number
+  | string                                                                        #stringLiteral
+  | ('true' | 'false')                                                            #booleanLiteral
+  | 'null'                                                                        #nullLiteral
+  | 'default'                                                                     #defaultValue
+  | PARAMETER                                                                     #parameter
+  | 'interval' string (from=intervalField ('to' to=intervalField)?)?              #intervalLiteral
+  | baseType string                                                               #typedLiteral
+  | '(' query ')'                                                                 #subquery
+  | '(' expressions ')' ('.' field=label)?                                        #parenthesized
+  | 'row' '(' expressions ')'                                                     #row
+  | 'exists' '(' query ')'                                                        #exists
+  | 'array' ('[' expressions? ']' | '(' query ')')                                #array
+  | 'case' operand=expression? ('when' conditions+=expression 'then' results+=expression)+
+    ('else' otherwise=expression)? 'end'                                          #case
+  | 'cast' '(' expression 'as' typeName ')'                                       #cast
+  | specialCall                                                                   #special
+  | functionCall ('within' 'group' '(' orderBy ')')?
+    ('filter' '(' 'where' expression ')')? ('over' (identifier | window))?        #function
+  | identifier ('.' label)* ('.' star='*')?                                       #columnName
+  ;
+
+specialCall
+  : 'extract' '(' (label | string) 'from' expression ')'                          #extract
+  | 'position' '(' value 'in' value ')'                                           #position
+  | 'substring' '(' expressions ('from' from=expression)? ('for' length=expression)? ')'  #substring
+  | 'overlay' '(' expression 'placing' expression 'from' expression ('for' expression)? ')'  #overlay
+  | 'trim' '(' side=('both' | 'leading' | 'trailing')?
+    (first=expressions ('from' source=expression)? | 'from' source=expression) ')'  #trim
+  | 'grouping' '(' expressions ')'                                                #grouping
+  | ( 'current_date' | 'current_timestamp' | 'localtimestamp' | 'current_time' | 'localtime'
+    | 'current_user' | 'current_role' | 'session_user' | 'user' | 'current_catalog'
+    | 'current_schema' ) ('(' NUMBER? ')')?                                       #sessionValue
+  ;
+
+functionCall
+  : (schema=identifier '.' label | functionName)
+    '(' (star='*' | quantifier? expressions orderBy?)? ')'
+  ;
+
+typeName: baseType (array='[' NUMBER? ']' | array='array')*;
+
+baseType
+  : 'double' 'precision'?                                                         #doubleType
+  | ('character' | 'char') varying='varying'? typeModifiers?                      #characterType
+  | name=('timestamp' | 'time') typeModifiers?
+    ((withZone='with' | 'without') 'time' 'zone')?                                #timeType
+  | 'interval'                                                                    #intervalType
+  | (identifier '.' label | functionName) typeModifiers?                          #namedType
+  ;
+
+typeModifiers: '(' NUMBER (',' NUMBER)* ')';
+intervalField: 'year' | 'month' | 'day' | 'hour' | 'minute' | 'second';
+string: STRING | ESCAPE_STRING | DOLLAR_STRING;
+
+// Names
+
+qualifiedNames: qualifiedName (',' qualifiedName)*;
+qualifiedName: identifier ('.' label)*;
+nameList: '(' identifier (',' identifier)* ')';
+identifier: IDENTIFIER | QUOTED_IDENTIFIER | unreservedKeyword | columnKeyword;
+functionName: IDENTIFIER | QUOTED_IDENTIFIER | unreservedKeyword | 'left' | 'right';
+label: identifier | typeFunctionKeyword | reservedKeyword;
+
+unreservedKeyword
+  : 'abort' | 'alter' | 'at' | 'begin' | 'by' | 'call' | 'cascade' | 'characteristics' | 'close'
+  | 'commit' | 'committed' | 'continue' | 'copy' | 'csv' | 'cube' | 'current' | 'cursor' | 'data'
+  | 'day' | 'deallocate' | 'declare' | 'delimiter' | 'discard' | 'distributed' | 'drop'
+  | 'encoding' | 'encrypted' | 'escape' | 'execute' | 'explain' | 'filter' | 'first' | 'following'
+  | 'force' | 'forward' | 'groups' | 'header' | 'hold' | 'hour' | 'identity' | 'if' | 'index'
+  | 'insensitive' | 'insert' | 'isolation' | 'last' | 'level' | 'local' | 'materialized'
+  | 'minute' | 'month' | 'move' | 'names' | 'next' | 'no' | 'nulls' | 'operator' | 'ordinality'
+  | 'over' | 'partition' | 'password' | 'preceding' | 'prepare' | 'quote' | 'randomly' | 'range'
+  | 'read' | 'release' | 'repeatable' | 'replace' | 'replicated' | 'reset' | 'restart'
+  | 'restrict' | 'role' | 'rollback' | 'rollup' | 'rows' | 'savepoint' | 'schema' | 'scroll'
+  | 'second' | 'serializable' | 'session' | 'set' | 'sets' | 'show' | 'sorted' | 'start' | 'stdin'
+  | 'stdout' | 'ties' | 'transaction' | 'truncate' | 'unbounded' | 'uncommitted' | 'unknown'
+  | 'unlisten' | 'vacuum' | 'varying' | 'view' | 'within' | 'without' | 'work' | 'write' | 'year'
+  | 'zone'
+  ;
+
+// Valid as the name of a column, but not of a function or a type.
+columnKeyword
+  : 'char' | 'character' | 'double' | 'exists' | 'extract' | 'grouping' | 'interval' | 'overlay'
+  | 'position' | 'precision' | 'row' | 'substring' | 'time' | 'timestamp' | 'trim' | 'values'
+  ;
+
+typeFunctionKeyword
+  : 'authorization' | 'between' | 'binary' | 'cross' | 'freeze' | 'full' | 'ilike' | 'inner' | 'is'
+  | 'isnull' | 'join' | 'left' | 'like' | 'natural' | 'notnull' | 'outer' | 'overlaps' | 'right'
+  | 'similar' | 'tablesample' | 'verbose'
+  ;
+
+reservedKeyword
+  : 'all' | 'analyze' | 'and' | 'any' | 'array' | 'as' | 'asc' | 'asymmetric' | 'both' | 'case'
+  | 'cast' | 'check' | 'collate' | 'constraint' | 'create' | 'current_catalog' | 'current_date'
+  | 'current_role' | 'current_schema' | 'current_time' | 'current_timestamp' | 'current_user'
+  | 'default' | 'deferrable' | 'desc' | 'distinct' | 'else' | 'end' | 'except' | 'false' | 'fetch'
+  | 'for' | 'foreign' | 'from' | 'group' | 'having' | 'in' | 'intersect' | 'into' | 'lateral'
+  | 'leading' | 'limit' | 'localtime' | 'localtimestamp' | 'not' | 'null' | 'offset' | 'on'
+  | 'only' | 'or' | 'order' | 'placing' | 'primary' | 'references' | 'returning' | 'select'
+  | 'session_user' | 'some' | 'symmetric' | 'table' | 'then' | 'to' | 'trailing' | 'true'
+  | 'union' | 'unique' | 'user' | 'using' | 'variadic' | 'when' | 'where' | 'window' | 'with'
+  ;
+
+// Tokens
+
+NUMBER: (DIGIT+ ('.' DIGIT*)? | '.' DIGIT+) ('e' [+-]? DIGIT+)?;
+PARAMETER: '$' DIGIT+;
+
+// Whitespace with a line break between two quoted strings joins them.
+STRING: 'n'? QUOTED (CONTINUATION QUOTED)*;
+ESCAPE_STRING: 'e\'' (~['\\] | '\'\'' | '\\' .)* '\'';
+DOLLAR_STRING: '$' (LETTER (LETTER | DIGIT)*)? '$' { LexerActions.consumeDollarString(this); };
+UNSUPPORTED_STRING: ([bx] | 'u&') QUOTED | 'u&' QUOTED_IDENTIFIER;
+IDENTIFIER: LETTER (LETTER | DIGIT | '$')*;
+QUOTED_IDENTIFIER: '"' (~'"' | '""')+ '"';
+OPERATOR: '->' '>'? | '<<' | '>>' | '<->' | '=>' | ':=' | '<@' | SYMBOL (SYMBOL | [<>=*])*;
+
+// No rule accepts this token, so that 1_000 and 0x1f are not read as a number with an alias.
+MALFORMED_NUMBER: NUMBER LETTER;
+LINE_COMMENT: '--' ~[\r\n]* -> skip;
+BLOCK_COMMENT: '/*' { LexerActions.consumeBlockComment(this); } -> skip;
+WHITESPACE: [ \t\r\n\f]+ -> skip;
+UNRECOGNIZED: .;
+
+fragment DIGIT: [0-9];
+fragment LETTER options { caseInsensitive = false; }: [a-zA-Z_\u0080-\u{10FFFF}];
+fragment SYMBOL: [~!@#&|?];
+fragment QUOTED: '\'' (~'\'' | '\'\'')* '\'';
+fragment CONTINUATION: [ \t\f]* [\r\n] [ \t\r\n\f]*;

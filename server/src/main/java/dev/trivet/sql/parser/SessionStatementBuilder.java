@@ -1,0 +1,188 @@
+package dev.trivet.sql.parser;
+
+import static dev.trivet.sql.parser.Tokens.getName;
+import static dev.trivet.sql.parser.Tokens.getOptionalName;
+
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.SqlExpression;
+import dev.trivet.sql.ast.Statement;
+import dev.trivet.sql.parser.PostgresParser.BeginContext;
+import dev.trivet.sql.parser.PostgresParser.CallContext;
+import dev.trivet.sql.parser.PostgresParser.CloseContext;
+import dev.trivet.sql.parser.PostgresParser.CommitContext;
+import dev.trivet.sql.parser.PostgresParser.DeallocateContext;
+import dev.trivet.sql.parser.PostgresParser.DeclareContext;
+import dev.trivet.sql.parser.PostgresParser.DefineUserContext;
+import dev.trivet.sql.parser.PostgresParser.DiscardContext;
+import dev.trivet.sql.parser.PostgresParser.DropUserContext;
+import dev.trivet.sql.parser.PostgresParser.ExecuteContext;
+import dev.trivet.sql.parser.PostgresParser.ExpressionsContext;
+import dev.trivet.sql.parser.PostgresParser.FetchContext;
+import dev.trivet.sql.parser.PostgresParser.InsertContext;
+import dev.trivet.sql.parser.PostgresParser.PrepareContext;
+import dev.trivet.sql.parser.PostgresParser.ReleaseContext;
+import dev.trivet.sql.parser.PostgresParser.ResetContext;
+import dev.trivet.sql.parser.PostgresParser.RollbackContext;
+import dev.trivet.sql.parser.PostgresParser.SavepointContext;
+import dev.trivet.sql.parser.PostgresParser.SelectStatementContext;
+import dev.trivet.sql.parser.PostgresParser.SessionStatementContext;
+import dev.trivet.sql.parser.PostgresParser.SetContext;
+import dev.trivet.sql.parser.PostgresParser.SetTransactionContext;
+import dev.trivet.sql.parser.PostgresParser.SettingNameContext;
+import dev.trivet.sql.parser.PostgresParser.ShowContext;
+import dev.trivet.sql.parser.PostgresParser.SpecialSettingContext;
+import dev.trivet.sql.parser.PostgresParser.StatementContext;
+import dev.trivet.sql.parser.PostgresParser.TransactionModeContext;
+import dev.trivet.sql.parser.PostgresParser.TransactionModesContext;
+import dev.trivet.sql.parser.PostgresParser.UnlistenContext;
+import dev.trivet.sql.parser.PostgresParser.UserOptionContext;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the statements about transactions, settings, cursors and users. */
+final class SessionStatementBuilder {
+  private static final Set<String> DISCARD_TARGETS = Set.of("ALL", "PLANS", "SEQUENCES", "TEMP");
+
+  private SessionStatementBuilder() {}
+
+  static Statement build(SessionStatementContext context) {
+    return switch (context) {
+      case BeginContext begin -> new Statement.Begin(buildModes(begin.transactionModes()));
+      case CommitContext _ -> new Statement.Commit();
+      case RollbackContext rollback ->
+          rollback.identifier() == null
+              ? new Statement.Rollback()
+              : new Statement.RollbackToSavepoint(getName(rollback.identifier()));
+      case SavepointContext savepoint -> new Statement.Savepoint(getName(savepoint.identifier()));
+      case ReleaseContext release -> new Statement.ReleaseSavepoint(getName(release.identifier()));
+      case SetTransactionContext set ->
+          new Statement.SetTransaction(buildModes(set.transactionModes()), set.session != null);
+      case SetContext set -> buildSet(set);
+      case ResetContext reset -> {
+        String name = getSettingName(reset.settingName(), reset.specialSetting());
+        yield name.equals("all")
+            ? new Statement.ResetAll()
+            : new Statement.SetSetting(name, null, false, true);
+      }
+      case ShowContext show ->
+          new Statement.Show(getSettingName(show.settingName(), show.specialSetting()));
+      case DiscardContext discard -> buildDiscard(discard);
+      case PrepareContext prepare -> buildPrepare(prepare);
+      case ExecuteContext execute ->
+          new Statement.Execute(
+              getName(execute.identifier()), buildArguments(execute.expressions()));
+      case DeallocateContext deallocate ->
+          new Statement.Deallocate(getOptionalName(deallocate.identifier()));
+      case CallContext call ->
+          new Statement.Call(
+              Tokens.getQualifiedName(call.qualifiedName()), buildArguments(call.expressions()));
+      case UnlistenContext _ -> new Statement.Unlisten();
+      case DeclareContext declare ->
+          new Statement.DeclareCursor(
+              getName(declare.identifier()),
+              declare.binary != null,
+              declare.hold != null,
+              StatementBuilder.buildQuery(declare.query()));
+      case FetchContext fetch -> {
+        long rowCount = fetch.NUMBER() == null ? 1 : Tokens.getInteger(fetch.NUMBER());
+        yield new Statement.Fetch(
+            getName(fetch.identifier()),
+            fetch.all == null ? rowCount : Long.MAX_VALUE,
+            fetch.move != null);
+      }
+      case CloseContext close -> new Statement.CloseCursor(getOptionalName(close.identifier()));
+      case DefineUserContext user ->
+          user.create != null
+              ? new Statement.CreateUser(getName(user.identifier()), buildUserOptions(user))
+              : new Statement.AlterUser(getName(user.identifier()), buildUserOptions(user));
+      case DropUserContext drop ->
+          new Statement.DropUser(Tokens.getNames(drop.identifier()), drop.ifExists() != null);
+      default -> throw Tokens.createSyntaxError(context.getStart());
+    };
+  }
+
+  private static List<SqlExpression> buildArguments(@Nullable ExpressionsContext arguments) {
+    return new QueryBuilder().getExpressionBuilder().buildAll(arguments);
+  }
+
+  private static Statement buildSet(SetContext set) {
+    String name = getSettingName(set.settingName(), set.specialSetting());
+    String value =
+        set.optionValue().stream()
+            .map(StatementBuilder::getOptionValue)
+            .collect(Collectors.joining(", "));
+    boolean isDefault =
+        set.optionValue().isEmpty() || (name.equals("timezone") && value.equals("local"));
+    return new Statement.SetSetting(name, isDefault ? null : value, set.local != null, false);
+  }
+
+  private static String getSettingName(
+      @Nullable SettingNameContext name, @Nullable SpecialSettingContext special) {
+    if (name != null) {
+      return String.join(".", Tokens.getNameParts(name)).toLowerCase(Locale.ROOT);
+    }
+    return switch (special == null ? "all" : Tokens.getKeywords(special)) {
+      case "time zone" -> "timezone";
+      case "names" -> "client_encoding";
+      case "schema" -> "search_path";
+      case "transaction isolation level" -> "transaction_isolation";
+      case String keywords -> keywords.replace(' ', '_');
+    };
+  }
+
+  private static Statement buildDiscard(DiscardContext discard) {
+    String target = getName(discard.label()).toUpperCase(Locale.ROOT).replace("TEMPORARY", "TEMP");
+    if (!DISCARD_TARGETS.contains(target)) {
+      throw Tokens.createSyntaxError(discard.label().getStart());
+    }
+    return new Statement.Discard(target);
+  }
+
+  private static Statement buildPrepare(PrepareContext prepare) {
+    StatementContext target = prepare.statement();
+    if (!(target instanceof SelectStatementContext || target instanceof InsertContext)) {
+      throw Tokens.createSyntaxError(target.getStart());
+    }
+    return new Statement.Prepare(
+        getName(prepare.identifier()),
+        prepare.typeName().stream().map(TypeBuilder::build).toList(),
+        StatementBuilder.build(target));
+  }
+
+  private static Statement.TransactionModes buildModes(@Nullable TransactionModesContext modes) {
+    String isolationLevel = null;
+    Boolean readOnly = null;
+    if (modes != null) {
+      for (TransactionModeContext mode : modes.transactionMode()) {
+        if (mode.isolationLevel() != null) {
+          isolationLevel = Tokens.getKeywords(mode.isolationLevel());
+        } else if (mode.accessMode() != null) {
+          readOnly = mode.accessMode().only != null;
+        }
+      }
+    }
+    return new Statement.TransactionModes(isolationLevel, readOnly);
+  }
+
+  private static Statement.UserOptions buildUserOptions(DefineUserContext user) {
+    String password = null;
+    Boolean readOnly = null;
+    Boolean superuser = null;
+    for (UserOptionContext option : user.userOption()) {
+      String word = option.getStart().getText().toUpperCase(Locale.ROOT);
+      if (option.string() != null) {
+        password = StringLiterals.decode(option.string());
+      } else if (option.accessMode() != null) {
+        readOnly = option.accessMode().only != null;
+      } else if (word.equals("SUPERUSER") || word.equals("NOSUPERUSER")) {
+        superuser = word.equals("SUPERUSER");
+      } else if (!word.equals("LOGIN")) {
+        throw SqlException.unsupported("user option " + word, Tokens.getPosition(option));
+      }
+    }
+    return new Statement.UserOptions(password, readOnly, superuser);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.trivet.sql.parser;
+
+import dev.trivet.sql.SqlException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.antlr.v4.runtime.Token;
+
+/**
+ * Tells valid PostgreSQL that the grammar lacks from a syntax error, by the tokens at the start of
+ * the statement and around the error. It runs only on rejected text, so a wrong match changes only
+ * the error.
+ */
+final class UnsupportedSyntax {
+  private static final int CONTEXT_TOKEN_COUNT = 6;
+
+  private static final String OBJECT_KINDS =
+      "ACCESS METHOD|AGGREGATE|CAST|COLLATION|CONVERSION|DATABASE|DEFAULT PRIVILEGES|DOMAIN"
+          + "|EVENT TRIGGER|EXTENSION|FOREIGN \\w+|FUNCTION|GROUP|LANGUAGE|MATERIALIZED VIEW"
+          + "|OPERATOR|OWNED|POLICY|PROCEDURE|PUBLICATION|RECURSIVE VIEW|ROUTINE|RULE|SCHEMA"
+          + "|SEQUENCE|SERVER|STATISTICS|SUBSCRIPTION|SYSTEM|TABLESPACE|TEXT SEARCH|TRIGGER|TYPE"
+          + "|(?:UNIQUE )?INDEX|(?:GLOBAL |LOCAL )?(?:TEMP|TEMPORARY|UNLOGGED) \\w+";
+
+  /** Matches from the first token of a statement. Group 1 is the feature's name. */
+  private static final Pattern STATEMENT =
+      Pattern.compile(
+          "(?:EXPLAIN (?:ANALYZE )?)?(UPDATE|DELETE|MERGE|GRANT|REVOKE|COMMENT|DO|LISTEN|NOTIFY|LOCK"
+              + "|LOAD|CHECKPOINT|CLUSTER|REINDEX|REFRESH|REASSIGN|IMPORT|SECURITY LABEL"
+              + "|SET CONSTRAINTS|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) (?:PREPARED|AND CHAIN)"
+              + "|FETCH (?:PRIOR|FIRST|LAST|ABSOLUTE|RELATIVE|BACKWARD)"
+              + "|ALTER (?:TABLE|VIEW|USER|ROLE)|(?:CREATE(?: OR REPLACE)?|ALTER|DROP) (?:"
+              + OBJECT_KINDS
+              + "))\\b.*");
+
+  /** Matches from the rejected token or one shortly before it. Group 1 is the feature's name. */
+  private static final Pattern CLAUSE =
+      Pattern.compile(
+          "(WITH RECURSIVE|TABLESAMPLE|RETURNING|ON CONFLICT|OVERLAPS|VARIADIC|DEFAULT VALUES"
+              + "|FOR (?:UPDATE|SHARE|NO KEY UPDATE|KEY SHARE)|PRIMARY KEY|FOREIGN KEY|REFERENCES"
+              + "|UNIQUE|CHECK|CONSTRAINT|GENERATED|INHERITS|ON COMMIT|TABLESPACE|OVERRIDING"
+              + "|PARTITION (?:OF|BY (?:RANGE|LIST|HASH))|EXCLUDE (?:CURRENT ROW|GROUP|TIES|NO OTHERS)"
+              + "|ROWS FROM|(?:FROM|TO) PROGRAM|SCROLL|WITH (?:CASCADED |LOCAL )?CHECK OPTION"
+              + "|IS (?:NOT )?(?:NORMALIZED|DOCUMENT)|BIT VARYING|VALID UNTIL|CONNECTION LIMIT)\\b.*",
+          Pattern.DOTALL);
+
+  private UnsupportedSyntax() {}
+
+  static SqlException diagnose(List<Token> tokens, Token offending) {
+    int index = offending.getTokenIndex();
+    int start = index;
+    while (start > 0 && !tokens.get(start - 1).getText().equals(";")) {
+      start--;
+    }
+    String opening = getText(tokens, start);
+    Optional<String> feature = match(STATEMENT, opening);
+    for (int first = index; first >= Math.max(start, index - 3); first--) {
+      String text = getText(tokens, first);
+      feature = feature.or(() -> match(CLAUSE, text));
+    }
+    return feature
+        .or(() -> findByToken(opening, offending))
+        .map(name -> SqlException.unsupported(name, Tokens.getPosition(offending)))
+        .orElseGet(() -> Tokens.createSyntaxError(offending));
+  }
+
+  /** Finds the features that a single token identifies, given the kind of statement. */
+  private static Optional<String> findByToken(String opening, Token offending) {
+    if (offending.getType() == PostgresLexer.UNSUPPORTED_STRING) {
+      return Optional.of("a B'', X'' or U&'' constant");
+    }
+    boolean definesTable = opening.startsWith("CREATE TABLE");
+    boolean hasWith = opening.startsWith("WITH");
+    return Optional.ofNullable(
+        switch (Tokens.getKeyword(offending)) {
+          case "default" -> definesTable ? "a column DEFAULT" : null;
+          case "like" -> definesTable ? "CREATE TABLE LIKE" : null;
+          case "with" -> definesTable ? "a storage parameter list" : null;
+          case "into" -> hasWith || opening.startsWith("SELECT") ? "SELECT INTO" : null;
+          case "insert", "update", "delete" -> hasWith ? "WITH in a data-modifying statement" : null;
+          case "using" -> opening.startsWith("SELECT") ? "ORDER BY USING" : null;
+          case "where" -> opening.startsWith("COPY") ? "COPY with WHERE" : null;
+          case ":" -> opening.startsWith("SELECT") ? "an array slice" : null;
+          default -> null;
+        });
+  }
+
+  private static Optional<String> match(Pattern pattern, String text) {
+    Matcher matcher = pattern.matcher(text);
+    return matcher.matches() ? Optional.of(matcher.group(1)) : Optional.empty();
+  }
+
+  private static String getText(List<Token> tokens, int first) {
+    return tokens.subList(first, Math.min(tokens.size(), first + CONTEXT_TOKEN_COUNT)).stream()
+        .map(token -> token.getText().toUpperCase(Locale.ROOT).replace('\n', ' '))
+        .collect(Collectors.joining(" "));
+  }
+}
