@@ -55,7 +55,8 @@ final class BoundedParser extends PostgresParser {
   }
 
   private void increaseDepth() {
-    SqlLimits.checkNestingDepth(++ruleDepth / RULES_PER_LEVEL, Tokens.getPosition(getCurrentToken()));
+    SqlLimits.checkNestingDepth(
+        ++ruleDepth / RULES_PER_LEVEL, Tokens.getPosition(getCurrentToken()));
     SqlLimits.checkInterrupted();
   }
 

@@ -76,7 +76,8 @@ final class CallBuilder {
     String name = Tokens.getKeyword(context.getStart());
     List<SqlExpression> arguments =
         switch (context) {
-          case ExtractContext extract -> List.of(buildField(extract), expressions.build(extract.expression()));
+          case ExtractContext extract ->
+              List.of(buildField(extract), expressions.build(extract.expression()));
           case PositionContext position -> expressions.buildAll(position.value());
           case SubstringContext substring -> buildSubstringArguments(substring);
           case OverlayContext overlay -> expressions.buildAll(overlay.expression());
@@ -111,14 +112,17 @@ final class CallBuilder {
   private @Nullable WindowDefinition buildOverClause(FunctionContext function) {
     IdentifierContext name = function.identifier();
     if (name != null) {
-      return new WindowDefinition(getName(name), true, List.of(), List.of(), null, getPosition(name));
+      return new WindowDefinition(
+          getName(name), true, List.of(), List.of(), null, getPosition(name));
     }
     return function.window() == null ? null : queries.buildWindow(function.window());
   }
 
   private static SqlExpression buildField(ExtractContext extract) {
     String field =
-        extract.label() == null ? StringLiterals.decode(extract.string()) : getName(extract.label());
+        extract.label() == null
+            ? StringLiterals.decode(extract.string())
+            : getName(extract.label());
     return new Literal(LiteralKind.STRING, field, getPosition(extract));
   }
 

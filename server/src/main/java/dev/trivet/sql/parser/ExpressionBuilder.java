@@ -202,7 +202,8 @@ final class ExpressionBuilder {
       case PrimaryValueContext primary -> buildPrimary(primary.primary());
       case PostfixCastContext cast ->
           new TypeCast(build(cast.value()), TypeBuilder.build(cast.typeName()), position);
-      case SignedContext signed -> applySign(signed.sign.getText(), build(signed.value()), position);
+      case SignedContext signed ->
+          applySign(signed.sign.getText(), build(signed.value()), position);
       case CollatedContext collated -> {
         TypeBuilder.checkCollation(collated.collation());
         yield build(collated.value());
@@ -233,7 +234,8 @@ final class ExpressionBuilder {
 
   /** The sign is part of a number, so that -2147483648 is an INTEGER. */
   private static SqlExpression applySign(String sign, SqlExpression operand, int position) {
-    if (sign.equals("-") && operand instanceof Literal(LiteralKind kind, String text, _)
+    if (sign.equals("-")
+        && operand instanceof Literal(LiteralKind kind, String text, _)
         && kind == LiteralKind.NUMBER) {
       return new Literal(kind, text.startsWith("-") ? text.substring(1) : "-" + text, position);
     }
@@ -243,7 +245,8 @@ final class ExpressionBuilder {
   private SqlExpression buildPrimary(PrimaryContext context) {
     int position = getPosition(context);
     return switch (context) {
-      case NumberContext _ -> new Literal(LiteralKind.NUMBER, context.getStart().getText(), position);
+      case NumberContext _ ->
+          new Literal(LiteralKind.NUMBER, context.getStart().getText(), position);
       case StringLiteralContext literal ->
           new Literal(LiteralKind.STRING, StringLiterals.decode(literal.string()), position);
       case ColumnNameContext column -> buildColumnName(column);

@@ -91,7 +91,9 @@ final class QueryBuilder {
   }
 
   List<Query.OrderItem> buildOrder(@Nullable OrderByContext order) {
-    return order == null ? List.of() : order.orderItem().stream().map(this::buildOrderItem).toList();
+    return order == null
+        ? List.of()
+        : order.orderItem().stream().map(this::buildOrderItem).toList();
   }
 
   WindowDefinition buildWindow(WindowContext window) {
@@ -286,7 +288,8 @@ final class QueryBuilder {
     IdentifierContext alias = table.identifier();
     return alias == null
         ? item
-        : new FromItem.Aliased(item, getName(alias), getNames(table.nameList()), getPosition(alias));
+        : new FromItem.Aliased(
+            item, getName(alias), getNames(table.nameList()), getPosition(alias));
   }
 
   private static <E extends Enum<E>> E getEnumValue(Class<E> type, Token keyword) {

@@ -169,7 +169,8 @@ final class StatementBuilder {
       if (option.format != null) {
         addOption(options, "format", Tokens.getKeyword(option.format), option);
       } else if (option.getStart() != option.name) {
-        String name = (option.not == null ? "force_" : "force_not_") + Tokens.getKeyword(option.name);
+        String name =
+            (option.not == null ? "force_" : "force_not_") + Tokens.getKeyword(option.name);
         List<String> columns = getNames(option.identifier());
         addOption(options, name, columns.isEmpty() ? "*" : String.join(",", columns), option);
       } else {

@@ -100,7 +100,8 @@ final class TypeBuilder {
     if (type instanceof CharacterTypeContext && name.equals("bpchar") && modifiers.isEmpty()) {
       modifiers = characterModifiers;
     }
-    return new TypeName(INTERNAL_NAMES.getOrDefault(name, name), modifiers, false, getPosition(type));
+    return new TypeName(
+        INTERNAL_NAMES.getOrDefault(name, name), modifiers, false, getPosition(type));
   }
 
   private static List<Integer> getModifiers(@Nullable TypeModifiersContext modifiers) {

@@ -79,7 +79,8 @@ final class UnsupportedSyntax {
           case "like" -> definesTable ? "CREATE TABLE LIKE" : null;
           case "with" -> definesTable ? "a storage parameter list" : null;
           case "into" -> hasWith || opening.startsWith("SELECT") ? "SELECT INTO" : null;
-          case "insert", "update", "delete" -> hasWith ? "WITH in a data-modifying statement" : null;
+          case "insert", "update", "delete" ->
+              hasWith ? "WITH in a data-modifying statement" : null;
           case "using" -> opening.startsWith("SELECT") ? "ORDER BY USING" : null;
           case "where" -> opening.startsWith("COPY") ? "COPY with WHERE" : null;
           case ":" -> opening.startsWith("SELECT") ? "an array slice" : null;
