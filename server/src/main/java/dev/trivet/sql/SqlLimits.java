@@ -14,8 +14,14 @@ public final class SqlLimits {
   /** The nesting depth of expressions, subqueries and views. */
   public static final int MAX_NESTING_DEPTH = 200;
 
-  /** The table references of one statement, after views and CTEs are expanded. */
+  /** The table references of one statement, including those of its views. */
   public static final int MAX_TABLE_COUNT = 256;
+
+  /** The plan nodes that repeated uses of CTEs and correlated subqueries add to one statement. */
+  public static final int MAX_COPIED_NODE_COUNT = 5000;
+
+  /** The terms of one expression, counting an operand once for each use. */
+  public static final int MAX_EXPRESSION_NODE_COUNT = 500_000;
 
   /** The columns of a table or a select list. */
   public static final int MAX_COLUMN_COUNT = 1600;

@@ -4,6 +4,6 @@
  * execution}.
  *
  * <p>{@code parser} turns text into the records of {@code ast}. {@code binder} resolves their names
- * and types, and {@code subquery} turns each subquery into joins.
+ * and types, and {@code planner} builds the plan and turns each subquery into joins.
  */
 package dev.trivet.sql;

@@ -1,6 +1,8 @@
 package dev.trivet.sql.binder;
 
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Optional;
 
 /** The session values that a statement can read. The binder turns each into a constant. */
@@ -17,6 +19,11 @@ public interface SessionContext {
 
   /** Returns the value of {@code now()}. */
   Instant getTransactionStartTime();
+
+  /** Returns the zone in which TIMESTAMPTZ values are read and converted. */
+  default ZoneId getTimeZone() {
+    return ZoneOffset.UTC;
+  }
 
   /** Returns the value that SHOW gives for {@code name}, if there is such a setting. */
   Optional<String> findSetting(String name);

@@ -1,5 +1,7 @@
 package dev.trivet.sql.parser;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.columnar.SqlState;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
@@ -70,7 +72,8 @@ public final class SqlParser {
       try {
         return createParser(tokens, PredictionMode.LL).script();
       } catch (ParseCancellationException error) {
-        Token offending = ((RecognitionException) error.getCause()).getOffendingToken();
+        Token offending =
+            ((RecognitionException) requireNonNull(error.getCause())).getOffendingToken();
         throw UnsupportedSyntax.diagnose(tokens.getTokens(), offending);
       }
     }

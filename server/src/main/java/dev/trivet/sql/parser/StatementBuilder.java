@@ -168,7 +168,7 @@ final class StatementBuilder {
     for (LegacyCopyOptionContext option : context.legacyCopyOption()) {
       if (option.format != null) {
         addOption(options, "format", Tokens.getKeyword(option.format), option);
-      } else if (option.getStart() != option.name) {
+      } else if (Tokens.getKeyword(option.getStart()).equals("force")) {
         String name =
             (option.not == null ? "force_" : "force_not_") + Tokens.getKeyword(option.name);
         List<String> columns = getNames(option.identifier());

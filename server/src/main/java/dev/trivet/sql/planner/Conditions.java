@@ -1,0 +1,80 @@
+package dev.trivet.sql.planner;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.plan.AggregateCall;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Call;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
+import dev.trivet.sql.SqlLimits;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Constructs expressions whose operands already have the right types. */
+public final class Conditions {
+  private Conditions() {}
+
+  public static Expression compare(String operator, Expression left, Expression right) {
+    return new Call(operator, List.of(left, right), DataType.BOOLEAN);
+  }
+
+  public static Expression isNotDistinct(Expression left, Expression right) {
+    return compare("is_not_distinct_from", left, right);
+  }
+
+  /** Returns whether two lists are equal by position, with NULL equal to NULL. */
+  public static List<Expression> areNotDistinct(
+      List<? extends Expression> left, List<? extends Expression> right) {
+    return IntStream.range(0, left.size())
+        .mapToObj(index -> isNotDistinct(left.get(index), right.get(index)))
+        .toList();
+  }
+
+  public static Expression isNull(Expression operand) {
+    return new Call("is_null", List.of(operand), DataType.BOOLEAN);
+  }
+
+  public static Expression negate(Expression operand) {
+    return operand instanceof Call call && call.function().equals("not")
+        ? call.arguments().getFirst()
+        : new Call("not", List.of(operand), DataType.BOOLEAN);
+  }
+
+  public static Expression combineDisjuncts(List<Expression> disjuncts) {
+    return switch (disjuncts.size()) {
+      case 0 -> Constant.FALSE;
+      case 1 -> disjuncts.getFirst();
+      default -> new Expression.Or(List.copyOf(disjuncts));
+    };
+  }
+
+  /** Returns {@code value} where {@code condition} is true, and NULL elsewhere. */
+  public static Expression nullUnless(Expression condition, Expression value) {
+    return new Expression.Case(List.of(condition), List.of(value), Constant.ofNull(value.type()));
+  }
+
+  /** Returns an aggregate's value after an outer join, where no match stands for no input rows. */
+  static Expression fillEmptyGroup(AggregateCall call, Expression value) {
+    return call.function().equals("count") || call.function().equals("regr_count")
+        ? new Expression.Coalesce(List.of(value, Constant.ofLong(DataType.BIGINT, 0)))
+        : value;
+  }
+
+  /** Refuses an expression that grew exponentially because an operand is used more than once. */
+  public static Expression checkSize(Expression expression) {
+    Deque<Expression> pending = new ArrayDeque<>(List.of(expression));
+    for (int nodeCount = 1; !pending.isEmpty(); nodeCount++) {
+      if (nodeCount > SqlLimits.MAX_EXPRESSION_NODE_COUNT) {
+        throw new TrivetException(
+            SqlState.STATEMENT_TOO_COMPLEX,
+            "expression exceeds the limit of " + SqlLimits.MAX_EXPRESSION_NODE_COUNT + " terms");
+      }
+      pending.addAll(Expressions.getChildren(pending.removeLast()));
+    }
+    return expression;
+  }
+}

@@ -1,0 +1,112 @@
+package dev.trivet.sql.planner;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.ColumnAllocator;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.sql.SqlLimits;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What the plans of one statement share: identifiers, limits and subqueries not yet joined. */
+public final class PlanContext {
+  private final ColumnAllocator allocator = new ColumnAllocator();
+  private final Map<Column, Subquery> subqueries = new HashMap<>();
+  private final Set<Column> joinedPlaceholders = new HashSet<>();
+  private int sharedCount;
+  private int tableCount;
+  private int copiedNodeCount;
+
+  public ColumnAllocator getAllocator() {
+    return allocator;
+  }
+
+  public Column allocate(String name, DataType type) {
+    return allocator.allocate(name, type);
+  }
+
+  /** Returns a new column with the name and type of {@code column}. */
+  public Column allocateLike(Column column) {
+    return allocate(column.name(), column.type());
+  }
+
+  public List<Column> allocateLike(List<Column> columns) {
+    return columns.stream().map(this::allocateLike).toList();
+  }
+
+  /** Marks {@code plan} so that all its copies return the same rows. */
+  public PlanNode share(PlanNode plan) {
+    return new PlanNode.Shared(sharedCount++, plan);
+  }
+
+  public void countTable() {
+    SqlLimits.checkTableCount(++tableCount, 0);
+  }
+
+  /** Returns a copy of {@code plan} that defines new columns and reads the same outer ones. */
+  public Copy copy(PlanNode plan) {
+    Map<Column, Column> columns = new HashMap<>();
+    for (PlanNode node : Plans.listNodes(plan)) {
+      if (++copiedNodeCount > SqlLimits.MAX_COPIED_NODE_COUNT) {
+        throw new TrivetException(
+            SqlState.STATEMENT_TOO_COMPLEX,
+            "the statement's CTEs and subqueries expand beyond the limit of "
+                + SqlLimits.MAX_COPIED_NODE_COUNT
+                + " operators");
+      }
+      node.outputs().forEach(column -> columns.computeIfAbsent(column, this::allocateLike));
+    }
+    return new Copy(
+        ColumnRenamer.rename(plan, column -> columns.getOrDefault(column, column)), columns);
+  }
+
+  /** Returns the placeholder column that stands for {@code subquery} in expressions. */
+  public Column addSubquery(Subquery subquery) {
+    Column placeholder = allocate("subquery", subquery.expression().type());
+    subqueries.put(placeholder, subquery);
+    return placeholder;
+  }
+
+  public @Nullable Subquery findSubquery(Expression placeholder) {
+    return placeholder instanceof Column column ? subqueries.get(column) : null;
+  }
+
+  public void replaceSubquery(Column placeholder, Subquery subquery) {
+    subqueries.put(placeholder, subquery);
+  }
+
+  public boolean containsSubquery(Expression expression) {
+    return !subqueries.isEmpty()
+        && Expressions.findColumns(expression).stream().anyMatch(subqueries::containsKey);
+  }
+
+  /** Returns the subquery to join for {@code placeholder}: a copy if it was joined before. */
+  Subquery takeSubquery(Column placeholder) {
+    Subquery subquery = Objects.requireNonNull(subqueries.get(placeholder));
+    if (joinedPlaceholders.add(placeholder)) {
+      return subquery;
+    }
+    Copy copy = copy(subquery.plan());
+    return new Subquery(subquery.kind(), copy.plan(), copy.rewrite(subquery.expression()));
+  }
+
+  /** A copied plan, and the copy of each column that the original defines. */
+  public record Copy(PlanNode plan, Map<Column, Column> columns) {
+    public Expression rewrite(Expression expression) {
+      return Expressions.substitute(expression, columns);
+    }
+
+    public Column getColumn(Column original) {
+      return columns.getOrDefault(original, original);
+    }
+  }
+}

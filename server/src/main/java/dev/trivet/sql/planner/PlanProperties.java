@@ -1,0 +1,105 @@
+package dev.trivet.sql.planner;
+
+import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.plan.AggregateCall;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.sql.SqlLimits;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Facts about a logical plan that decide how a subquery is joined. */
+public final class PlanProperties {
+  private PlanProperties() {}
+
+  /** Returns those of {@code candidates} that an expression anywhere in {@code plan} reads. */
+  public static Set<Column> findReadColumns(PlanNode plan, Collection<Column> candidates) {
+    Set<Column> columns = new LinkedHashSet<>();
+    streamExpressions(plan)
+        .forEach(expression -> columns.addAll(Expressions.findColumns(expression)));
+    columns.retainAll(Set.copyOf(candidates));
+    return columns;
+  }
+
+  static boolean readsAny(PlanNode plan, Set<Column> columns) {
+    SqlLimits.checkInterrupted();
+    return streamExpressions(plan).anyMatch(expression -> readsAny(expression, columns));
+  }
+
+  static boolean readsAny(Expression expression, Collection<Column> columns) {
+    return !Collections.disjoint(Expressions.findColumns(expression), columns);
+  }
+
+  static boolean canFail(PlanNode plan) {
+    return streamExpressions(plan).anyMatch(ExpressionProperties::canFail)
+        || Plans.listNodes(plan).stream()
+            .anyMatch(node -> node instanceof PlanNode.Join join && join.type() == JoinType.SINGLE);
+  }
+
+  /** Returns whether two copies of {@code plan} are certain to return the same rows. */
+  static boolean isRepeatable(PlanNode plan) {
+    if (plan instanceof PlanNode.Shared) {
+      return true;
+    }
+    boolean repeatable =
+        switch (plan) {
+          case PlanNode.Sort _, PlanNode.Window _ -> false;
+          case PlanNode.Aggregate aggregate ->
+              aggregate.calls().stream().noneMatch(PlanProperties::dependsOnRowOrder);
+          default -> streamOwnExpressions(plan).noneMatch(ExpressionProperties::isVolatile);
+        };
+    return repeatable && plan.children().stream().allMatch(PlanProperties::isRepeatable);
+  }
+
+  /** Returns false only if {@code expression} is never NULL on the rows of {@code plan}. */
+  static boolean isNullable(Expression expression, PlanNode plan) {
+    return switch (expression) {
+      case Expression.Constant constant -> constant.isNull();
+      case Expression.Cast cast -> isNullable(cast.argument(), plan);
+      case Column column -> !plan.outputs().contains(column) || isNullableOutput(column, plan);
+      default -> true;
+    };
+  }
+
+  private static boolean isNullableOutput(Column column, PlanNode plan) {
+    return switch (plan) {
+      case PlanNode.Scan scan ->
+          scan.columns().get(column.findIndex(scan.outputs())).domain().nullable();
+      case PlanNode.Join join ->
+          join.left().outputs().contains(column)
+              ? join.type().keepsUnmatchedRight() || isNullable(column, join.left())
+              : join.type().keepsUnmatchedLeft() || isNullable(column, join.right());
+      case PlanNode.Unary unary -> isNullable(column, unary.input());
+      default -> true;
+    };
+  }
+
+  private static boolean dependsOnRowOrder(AggregateCall call) {
+    return call.output().type().isFloatingPoint()
+        || call.function().equals("any_value")
+        || call.function().equals("string_agg");
+  }
+
+  private static Stream<Expression> streamExpressions(PlanNode plan) {
+    return Plans.listNodes(plan).stream().flatMap(PlanProperties::streamOwnExpressions);
+  }
+
+  /** Other nodes read only their input's columns, so only these can read an outer column. */
+  private static Stream<Expression> streamOwnExpressions(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Filter filter -> Stream.of(filter.predicate());
+      case PlanNode.Join join -> Stream.of(join.residual());
+      case PlanNode.Project project -> project.expressions().stream();
+      case PlanNode.Expand expand -> expand.projections().stream().flatMap(List::stream);
+      case PlanNode.Values values -> values.rows().stream().flatMap(List::stream);
+      default -> Stream.empty();
+    };
+  }
+}
