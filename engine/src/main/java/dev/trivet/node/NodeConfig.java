@@ -23,7 +23,7 @@ public record NodeConfig(
     long memoryBytes,
     int laneCount,
     Throttles throttles,
-    boolean allowFaultInjection,
+    boolean faultInjection,
     Timing timing,
     @Nullable CoordinatorOptions coordinatorOptions) {
   public static final String LOOPBACK = "127.0.0.1";
@@ -34,14 +34,16 @@ public record NodeConfig(
   private static final int MAX_WORKER_COUNT = 4096;
 
   /** Token bucket rates that stand in for hardware. A rate of 0 is unlimited. */
-  public record Throttles(long diskBytesPerSecond, long seekBytes, long linkBytesPerSecond) {
-    public static final Throttles NONE = new Throttles(0, 0, 0);
+  public record Throttles(
+      long diskBytesPerSecond, long seekBytes, long linkBytesPerSecond, boolean enabled) {
+    public static final Throttles NONE = new Throttles(0, 0, 0, true);
 
     private static Throttles read(TomlTable table) {
       return new Throttles(
           table.getLong("disk_bytes_per_second", 0, Long.MAX_VALUE, 0),
           table.getLong("seek_bytes", 0, Long.MAX_VALUE, 0),
-          table.getLong("link_bytes_per_second", 0, Long.MAX_VALUE, 0));
+          table.getLong("link_bytes_per_second", 0, Long.MAX_VALUE, 0),
+          table.getBoolean("enabled", true));
     }
   }
 
@@ -123,7 +125,7 @@ public record NodeConfig(
             table.getLong("memory_bytes", MIN_MEMORY_BYTES, Long.MAX_VALUE, defaultMemoryBytes),
             (int) table.getLong("lane_count", 1, MAX_LANE_COUNT, defaultLaneCount),
             Throttles.read(table.getTable("throttles")),
-            table.getBoolean("allow_fault_injection", false),
+            table.getBoolean("fault_injection", false),
             Timing.read(table.getTable("timing")),
             listedAddress != null ? CoordinatorOptions.read(table) : null);
     table.rejectUnknownKeys();

@@ -1,5 +1,6 @@
 package dev.trivet.storage;
 
+import dev.trivet.io.Request;
 import java.util.List;
 
 /** The requests by which coordinators manage a worker's sections, and their replies. */
@@ -8,21 +9,24 @@ public final class StorageMessages {
 
   /**
    * Sorts, encodes and syncs the staged rows of a load. Fails unless the worker staged exactly
-   * {@code rowCounts[i]} rows for {@code buckets[i]}. Idempotent. Reply: {@link SealedSections}.
+   * {@code rowCounts[i]} rows for {@code buckets[i]}. Idempotent.
    */
-  public record SealLoad(long loadId, TableLayout layout, int[] buckets, long[] rowCounts) {}
+  public record SealLoad(long loadId, TableLayout layout, int[] buckets, long[] rowCounts)
+      implements Request<SealedSections> {}
 
   /**
    * Writes the rows that the loads of {@code source} have in {@code buckets} as the new load {@code
-   * loadId}, and syncs it. The source loads stay. Reply: {@link SealedSections}.
+   * loadId}, and syncs it. The source loads stay.
    */
-  public record CompactLoads(long loadId, TableLayout layout, TableVersion source, int[] buckets) {}
+  public record CompactLoads(long loadId, TableLayout layout, TableVersion source, int[] buckets)
+      implements Request<SealedSections> {}
 
   /**
    * Copies, verifies and syncs those of {@code sections} that the worker lacks or knows to be
-   * corrupt. Idempotent. Reply: {@link SealedSections}, for all of {@code sections}.
+   * corrupt. Idempotent. The reply covers all of {@code sections}.
    */
-  public record CopySections(long loadId, List<SectionSource> sections) {}
+  public record CopySections(long loadId, List<SectionSource> sections)
+      implements Request<SealedSections> {}
 
   /** The nodes from which a bucket's section may be read, in order of preference. */
   public record SectionSource(int bucket, List<String> nodeIds) {}
@@ -40,18 +44,15 @@ public final class StorageMessages {
 
   /**
    * Discards the staged rows and all sections of loads that were aborted, dropped or compacted, and
-   * refuses later rows for them. Idempotent. Reply: {@link Deleted}.
+   * refuses later rows for them. Idempotent.
    */
-  public record DeleteLoads(List<Long> loadIds) {}
+  public record DeleteLoads(List<Long> loadIds) implements Request<Void> {}
 
-  /** Deletes a live load's sections in buckets that moved away. Reply: {@link Deleted}. */
-  public record DeleteSections(long loadId, BucketSet buckets) {}
+  /** Deletes a live load's sections in buckets that moved away. */
+  public record DeleteSections(long loadId, BucketSet buckets) implements Request<Void> {}
 
-  /** The acknowledgment of a deletion. */
-  public record Deleted() {}
-
-  /** Lists what the worker stores, without disk I/O. Reply: {@link Inventory}. */
-  public record ListInventory() {}
+  /** Lists what the worker stores, without disk I/O. */
+  public record ListInventory() implements Request<Inventory> {}
 
   /**
    * A worker's sections. One that a read found corrupt or unreadable is left out, so the repair of

@@ -115,6 +115,7 @@ public final class CatalogSnapshot implements AutoCloseable {
             state.loadHistory().stream(),
             state.labels().values().stream().map(CatalogState.LabelCommit::load))
         .flatMap(Function.identity())
+        .filter(load -> !load.compaction())
         .distinct()
         .sorted(Comparator.comparingLong(LoadRecord::loadId))
         .toList();

@@ -1,8 +1,11 @@
 package dev.trivet.catalog;
 
 import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StoredLoad;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,17 @@ public record CatalogState(
 
   /** The first load that committed under a label, and the version at which it did. */
   public record LabelCommit(long version, LoadRecord load) {}
+
+  /** Returns the loads of all tables, by id. */
+  public Map<Long, StoredLoad> getStoredLoads() {
+    return tables.values().stream()
+        .flatMap(table -> table.loads().stream())
+        .collect(Collectors.toMap(StoredLoad::loadId, load -> load));
+  }
+
+  public ReplicaMap getReplicaMap(StoredLoad load) {
+    return Objects.requireNonNull(replicaMaps.get(load.replicaMapId()));
+  }
 
   /** Returns the next version. Throws, with the client's SQLSTATE, if a change conflicts. */
   public CatalogState applyChanges(List<? extends Change> changes) {

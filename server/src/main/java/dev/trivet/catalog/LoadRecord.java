@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param startMillis the start, in milliseconds since 1970-01-01 UTC
  * @param coordinatorId the coordinator that drives the load
+ * @param compaction whether it merges earlier loads; users do not see such a load
  */
 public record LoadRecord(
     long loadId,
@@ -15,6 +16,7 @@ public record LoadRecord(
     @Nullable String label,
     String coordinatorId,
     long startMillis,
+    boolean compaction,
     State state,
     long rowCount) {
   /** A load leaves {@code RUNNING} once, by a catalog entry. */
@@ -26,11 +28,27 @@ public record LoadRecord(
 
   public LoadRecord withId(long newLoadId) {
     return new LoadRecord(
-        newLoadId, tableId, tableName, label, coordinatorId, startMillis, state, rowCount);
+        newLoadId,
+        tableId,
+        tableName,
+        label,
+        coordinatorId,
+        startMillis,
+        compaction,
+        state,
+        rowCount);
   }
 
   LoadRecord withOutcome(State newState, long newRowCount) {
     return new LoadRecord(
-        loadId, tableId, tableName, label, coordinatorId, startMillis, newState, newRowCount);
+        loadId,
+        tableId,
+        tableName,
+        label,
+        coordinatorId,
+        startMillis,
+        compaction,
+        newState,
+        newRowCount);
   }
 }

@@ -12,6 +12,12 @@ public interface Membership {
     void close();
   }
 
+  /**
+   * Blocks while this coordinator is so new that a worker may be missing only because it has not
+   * registered yet. Returns at once afterwards.
+   */
+  default void awaitStartup() {}
+
   /** Returns every worker that has registered since this coordinator started, by node id. */
   List<WorkerStatus> getWorkers();
 

@@ -1,7 +1,7 @@
 package dev.trivet.coordinator.membership;
 
+import dev.trivet.io.NodeRates;
 import dev.trivet.node.NodeAddress;
-import dev.trivet.node.NodeRates;
 import dev.trivet.node.NodeState;
 
 /**

@@ -1,0 +1,206 @@
+package dev.trivet.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
+import dev.trivet.io.Credential;
+import dev.trivet.io.Disk;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.IoControl;
+import dev.trivet.io.Link;
+import dev.trivet.io.Transport;
+import dev.trivet.io.TransportConfig;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The disks, transport and service lifetimes that workers and coordinators have in common. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final String OWNER_FILE_NAME = "node.toml";
+  private static final String LOCK_FILE_NAME = "lock";
+  private static final long FORMAT_VERSION = 1;
+  private static final int LANES_PER_EVENT_LOOP = 4;
+
+  private final NodeConfig config;
+  private final Clock clock = Clock.getSystemClock();
+  private final Deque<AutoCloseable> services = new ArrayDeque<>();
+  private final List<Disk> disks;
+  private final Transport transport;
+
+  private Node(NodeConfig config) {
+    this.config = config;
+    try {
+      disks = openDisks();
+      transport = addService(openTransport());
+      new IoControl(transport, disks, config.faultInjection())
+          .setThrottled(config.throttles().enabled());
+    } catch (RuntimeException e) {
+      closeServices();
+      throw e;
+    }
+  }
+
+  /** Opens a node and builds its services with {@code assembler}, closing it if that fails. */
+  public static <T> T assemble(NodeConfig config, Function<Node, T> assembler) {
+    Node node = new Node(config);
+    try {
+      return assembler.apply(node);
+    } catch (RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  /** Returns the contents of a file that holds a secret, without surrounding white space. */
+  public static String readSecret(Path file) {
+    try {
+      String secret = Files.readString(file).strip();
+      if (secret.isEmpty()) {
+        throw new TrivetException(SqlState.CONFIG_FILE_ERROR, file + " is empty");
+      }
+      return secret;
+    } catch (IOException e) {
+      throw new TrivetException(SqlState.CONFIG_FILE_ERROR, "cannot read " + file + ": " + e, e);
+    }
+  }
+
+  public NodeConfig getConfig() {
+    return config;
+  }
+
+  public Clock getClock() {
+    return clock;
+  }
+
+  /** Returns the disks that could be opened, at least one. */
+  public List<Disk> getDisks() {
+    return disks;
+  }
+
+  public Transport getTransport() {
+    return transport;
+  }
+
+  /** Returns the advertised address, with the port that was bound. */
+  public NodeAddress getAddress() {
+    return new NodeAddress(
+        config.getNodeId(), config.address().host(), transport.getAddress().getPort());
+  }
+
+  /** Has {@link #close} close {@code service}, before the services that were added earlier. */
+  public synchronized <T extends AutoCloseable> T addService(T service) {
+    services.push(service);
+    return service;
+  }
+
+  /** Drops every connection first, so that peers see what a crash would show them. */
+  public void crash() {
+    transport.close();
+    close();
+  }
+
+  @Override
+  public void close() {
+    closeServices();
+  }
+
+  private synchronized void closeServices() {
+    while (!services.isEmpty()) {
+      try {
+        services.pop().close();
+      } catch (Exception e) {
+        LOG.warn("a service of node {} did not stop cleanly", config.getNodeId(), e);
+      }
+    }
+  }
+
+  /** A worker starts without a disk that has failed; repair restores its sections on the rest. */
+  private List<Disk> openDisks() {
+    List<Disk> opened = new ArrayList<>();
+    List<Path> directories = config.dataDirectories();
+    for (Path directory : directories) {
+      try {
+        opened.add(openDisk(directory));
+      } catch (TrivetException e) {
+        boolean isLastChance = opened.isEmpty() && directory.equals(directories.getLast());
+        if (e.getSqlState() != SqlState.IO_ERROR
+            || isLastChance
+            || config.coordinatorOptions() != null) {
+          throw e;
+        }
+        LOG.error("starting without data directory {}: {}", directory, e.getMessage());
+      }
+    }
+    return List.copyOf(opened);
+  }
+
+  private Disk openDisk(Path directory) {
+    NodeConfig.Throttles throttles = config.throttles();
+    Disk disk = new Disk(directory, clock, throttles.diskBytesPerSecond(), throttles.seekBytes());
+    lockDirectory(directory);
+    if (disk.exists(OWNER_FILE_NAME)) {
+      checkOwner(TomlTable.read(directory.resolve(OWNER_FILE_NAME)));
+    } else {
+      String owner =
+          "format_version = %d%nnode_id = \"%s\"%n".formatted(FORMAT_VERSION, config.getNodeId());
+      disk.replaceFile(OWNER_FILE_NAME, owner.getBytes(UTF_8), new IoAccount());
+    }
+    return disk;
+  }
+
+  private void checkOwner(TomlTable owner) {
+    if (owner.getLong("format_version", 1, Long.MAX_VALUE) != FORMAT_VERSION) {
+      throw owner.createError("format_version", FORMAT_VERSION + ", which this release reads");
+    }
+    if (!owner.getString("node_id").equals(config.getNodeId())) {
+      throw owner.createError("node_id", "a data directory of node " + config.getNodeId());
+    }
+  }
+
+  private void lockDirectory(Path directory) {
+    Path file = directory.resolve(LOCK_FILE_NAME);
+    boolean locked;
+    try {
+      FileChannel channel =
+          FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      locked = addService(channel).tryLock() != null;
+    } catch (OverlappingFileLockException _) {
+      locked = false;
+    } catch (IOException e) {
+      throw new TrivetException(SqlState.IO_ERROR, "could not lock " + file + ": " + e, e);
+    }
+    if (!locked) {
+      throw new TrivetException(
+          SqlState.CONFIG_FILE_ERROR, "data directory " + directory + " is in use by another node");
+    }
+  }
+
+  private Transport openTransport() {
+    Transport opened =
+        new Transport(
+            new TransportConfig(
+                config.getNodeId(),
+                ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
+                new InetSocketAddress(config.listenHost(), config.address().port()),
+                Credential.ofClusterSecret(readSecret(config.secretFile())),
+                Math.ceilDiv(config.laneCount(), LANES_PER_EVENT_LOOP)),
+            new Link(clock, config.throttles().linkBytesPerSecond()));
+    config.coordinators().forEach(peer -> opened.setAddress(peer.nodeId(), peer.toSocketAddress()));
+    return opened;
+  }
+}

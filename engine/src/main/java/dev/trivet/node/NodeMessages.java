@@ -1,0 +1,59 @@
+package dev.trivet.node;
+
+import dev.trivet.io.NodeRates;
+import dev.trivet.io.Request;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The control messages of membership. None is charged to a link, so none waits behind data. */
+public final class NodeMessages {
+  private NodeMessages() {}
+
+  /** What stays the same for the life of a worker's process. */
+  public record WorkerDescription(
+      NodeAddress address, long incarnation, int laneCount, int diskCount, long memoryBytes) {}
+
+  /**
+   * From a worker to each coordinator. The first one registers the worker.
+   *
+   * @param sequence increases, because calls may overtake each other
+   * @param rates null until the worker has been calibrated
+   * @param caughtUp the last value of {@link SetCaughtUp}
+   * @param lastReply proves that the coordinator's messages reach the worker too
+   */
+  public record Heartbeat(
+      WorkerDescription worker,
+      long sequence,
+      @Nullable NodeRates rates,
+      boolean caughtUp,
+      @Nullable HeartbeatReply lastReply)
+      implements Request<HeartbeatReply> {}
+
+  /** The time on one coordinator's failure detector. */
+  public record HeartbeatReply(long coordinatorIncarnation, long tick) {}
+
+  /** Tells a worker where the other workers listen. */
+  public record SetAddresses(List<NodeAddress> addresses) implements Request<Void> {}
+
+  /** Has a worker measure its rates: only once, unless {@code repeat} is set. */
+  public record CalibrateWorker(String peerNodeId, boolean repeat) implements Request<NodeRates> {}
+
+  /** The catalog leader's verdict on whether a worker has every section that it should. */
+  public record SetCaughtUp(long incarnation, boolean caughtUp) implements Request<Void> {}
+
+  /** Asks any coordinator to have all workers measure their rates again, at the same time. */
+  public record MeasureRates() implements Request<Void> {}
+
+  /** Asks a coordinator for its own view of the cluster. It answers without a quorum. */
+  public record GetStatus() implements Request<ClusterStatus> {}
+
+  /**
+   * One coordinator's view.
+   *
+   * @param state the coordinator's own: {@code READY} or {@code CATCHING_UP}
+   * @param workers the workers that have registered with it, by node id
+   */
+  public record ClusterStatus(
+      NodeState state, boolean leader, int sqlPort, Map<String, NodeState> workers) {}
+}

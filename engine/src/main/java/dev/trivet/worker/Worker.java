@@ -1,0 +1,57 @@
+package dev.trivet.worker;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.NodeRates;
+import dev.trivet.io.RateCalibrator;
+import dev.trivet.io.Transport;
+import dev.trivet.node.MembershipAgent;
+import dev.trivet.node.Node;
+import dev.trivet.node.NodeConfig;
+import dev.trivet.node.NodeProcess;
+import org.jspecify.annotations.Nullable;
+
+/** A running worker: stores buckets and runs fragments. Several can share one JVM. */
+public final class Worker implements AutoCloseable {
+  private final Node node;
+
+  private Worker(Node node, @Nullable NodeRates fixedRates) {
+    this.node = node;
+    NodeConfig config = node.getConfig();
+    Transport transport = node.getTransport();
+    RateCalibrator calibrator =
+        new RateCalibrator(transport, node.getDisks(), node.getClock(), config.laneCount());
+    // Last, because the first heartbeat invites requests to every other service.
+    node.addService(
+        new MembershipAgent(node, fixedRates == null ? calibrator::measureRates : _ -> fixedRates));
+  }
+
+  /** Runs the worker that the TOML file {@code arguments[0]} configures. */
+  public static void main(String[] arguments) {
+    NodeProcess.runNode(arguments, config -> start(config, null).node);
+  }
+
+  /**
+   * Starts a worker and returns before it has registered.
+   *
+   * @param fixedRates rates to report in place of a calibration, or null to measure them
+   */
+  public static Worker start(NodeConfig config, @Nullable NodeRates fixedRates) {
+    if (config.coordinatorOptions() != null) {
+      throw new TrivetException(
+          SqlState.CONFIG_FILE_ERROR,
+          "node_id = \"%s\" is listed in coordinators; expected the id of a worker"
+              .formatted(config.getNodeId()));
+    }
+    return Node.assemble(config, node -> new Worker(node, fixedRates));
+  }
+
+  public Node getNode() {
+    return node;
+  }
+
+  @Override
+  public void close() {
+    node.close();
+  }
+}

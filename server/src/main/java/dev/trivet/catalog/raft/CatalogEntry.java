@@ -1,0 +1,25 @@
+package dev.trivet.catalog.raft;
+
+import dev.trivet.catalog.Change;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry of the Raft log. It may be submitted many times and is applied once.
+ *
+ * @param baseVersion a version from before its first submission
+ */
+record CatalogEntry(UUID requestId, long baseVersion, List<Change> changes) {
+  /** What applying an entry did. {@code sqlState} is null if its changes took effect. */
+  record Outcome(UUID requestId, long version, @Nullable SqlState sqlState, String message) {
+    long getVersionOrThrow() {
+      if (sqlState != null) {
+        throw new TrivetException(sqlState, message);
+      }
+      return version;
+    }
+  }
+}

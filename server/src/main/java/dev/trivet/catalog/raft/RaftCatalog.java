@@ -1,0 +1,232 @@
+package dev.trivet.catalog.raft;
+
+import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.raft.RaftMember.ReadVersion;
+import dev.trivet.catalog.raft.RaftMember.SubmitEntry;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
+import dev.trivet.io.Disk;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Request;
+import dev.trivet.io.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.apache.ratis.protocol.exceptions.ChecksumException;
+import org.apache.ratis.protocol.exceptions.RaftException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The catalog on one coordinator. It forwards to the leader, and retries across elections. */
+public final class RaftCatalog implements Catalog, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftCatalog.class);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(10);
+  private static final int ELECTION_TIMEOUTS_PER_FAILURE_TIMEOUT = 6;
+
+  private final Transport transport;
+  private final Clock clock;
+  private final Duration attemptTimeout;
+  private final Duration quorumTimeout;
+  private final RaftMember member;
+  private final Map<Object, Long> leasedVersions = new ConcurrentHashMap<>();
+  private volatile boolean hasCaughtUp;
+
+  /** Starts this node's member of the group {@code memberIds}, with its log on {@code disk}. */
+  public RaftCatalog(
+      Transport transport,
+      Disk disk,
+      Clock clock,
+      List<String> memberIds,
+      Duration failureTimeout) {
+    this.transport = transport;
+    this.clock = clock;
+    Duration electionTimeout = failureTimeout.dividedBy(ELECTION_TIMEOUTS_PER_FAILURE_TIMEOUT);
+    attemptTimeout = electionTimeout.multipliedBy(2);
+    quorumTimeout = failureTimeout.plus(attemptTimeout);
+    member = startMember(transport, disk, memberIds, electionTimeout);
+  }
+
+  @Override
+  public CatalogSnapshot openSnapshot() {
+    // The lease precedes the read. A collector that misses it has read the catalog earlier, so it
+    // deletes only what this snapshot no longer contains.
+    Object lease = new Object();
+    leasedVersions.put(lease, getLocalState().version());
+    try {
+      CatalogState state = retryOnLeader(this::readState);
+      leasedVersions.put(lease, state.version());
+      hasCaughtUp = true;
+      return new CatalogSnapshot(state, () -> leasedVersions.remove(lease));
+    } catch (RuntimeException e) {
+      leasedVersions.remove(lease);
+      throw e;
+    }
+  }
+
+  @Override
+  public long commitChanges(List<? extends Change> changes) {
+    Futures.checkInterrupted();
+    SubmitEntry request = new SubmitEntry(encodeEntry(changes));
+    AtomicBoolean mayBeAppended = new AtomicBoolean();
+    CatalogEntry.Outcome outcome;
+    try {
+      outcome = retryOnLeader(leaderId -> submitEntry(leaderId, request, mayBeAppended));
+    } catch (TrivetException e) {
+      if (!mayBeAppended.get()) {
+        throw e;
+      }
+      throw new TrivetException(
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+          "the commit may or may not take effect: " + e.getMessage(),
+          e);
+    }
+    return outcome.getVersionOrThrow();
+  }
+
+  @Override
+  public CatalogState getLocalState() {
+    return member.getStateMachine().getState();
+  }
+
+  public boolean isLeader() {
+    return member.isLeader();
+  }
+
+  public boolean isAbstaining() {
+    return member.isAbstaining();
+  }
+
+  /** Returns whether a quorum has confirmed this copy since the start, and a leader is known. */
+  public boolean isReady() {
+    return hasCaughtUp && member.findLeaderId().isPresent();
+  }
+
+  /** Returns the lowest version that an open snapshot may read, or {@code Long.MAX_VALUE}. */
+  public long getOldestLeasedVersion() {
+    return leasedVersions.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
+  }
+
+  /** Makes this member fail every read and write that it would serve as leader, from now on. */
+  public void refuseRequests(String reason) {
+    member.refuseRequests(reason);
+  }
+
+  @Override
+  public void close() throws IOException {
+    member.close();
+  }
+
+  private byte[] encodeEntry(List<? extends Change> changes) {
+    byte[] entry =
+        StoredFormat.encode(
+            new CatalogEntry(UUID.randomUUID(), getLocalState().version(), List.copyOf(changes)));
+    if (entry.length > RaftSettings.MAX_ENTRY_BYTES) {
+      throw new TrivetException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the transaction's catalog entry has %d bytes, over the limit of %d; commit fewer loads"
+              .formatted(entry.length, RaftSettings.MAX_ENTRY_BYTES));
+    }
+    return entry;
+  }
+
+  private CatalogState readState(String leaderId) {
+    long version = callLeader(leaderId, new ReadVersion());
+    if (!member.getStateMachine().awaitVersion(version, attemptTimeout)) {
+      throw new TrivetException(
+          SqlState.CANNOT_CONNECT_NOW, "it has not yet received catalog version " + version);
+    }
+    return getLocalState();
+  }
+
+  private CatalogEntry.Outcome submitEntry(
+      String leaderId, SubmitEntry request, AtomicBoolean mayBeAppended) {
+    try {
+      return callLeader(leaderId, request);
+    } catch (TrivetException e) {
+      if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW
+          && e.getSqlState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+        mayBeAppended.set(true);
+      }
+      throw e;
+    }
+  }
+
+  private <R> R callLeader(String leaderId, Request<R> request) {
+    CompletableFuture<R> reply = transport.call(leaderId, request);
+    try {
+      return Futures.await(reply, attemptTimeout);
+    } finally {
+      reply.cancel(false);
+    }
+  }
+
+  private <R> R retryOnLeader(Function<String, R> attempt) {
+    long deadlineNanos = clock.getNanoTime() + quorumTimeout.toNanos();
+    while (true) {
+      try {
+        return attempt.apply(member.findLeaderId().orElseThrow(this::createNoLeaderError));
+      } catch (TrivetException e) {
+        if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW
+            && e.getSqlState() != SqlState.CONNECTION_FAILURE) {
+          throw e;
+        }
+        if (clock.getNanoTime() - deadlineNanos >= 0) {
+          throw new TrivetException(
+              SqlState.CANNOT_CONNECT_NOW,
+              "coordinator %s has no quorum: %s".formatted(transport.getNodeId(), e.getMessage()),
+              e);
+        }
+        clock.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  private TrivetException createNoLeaderError() {
+    return new TrivetException(
+        SqlState.CANNOT_CONNECT_NOW,
+        member.isAbstaining()
+            ? "it has restarted, and abstains until all other coordinators have answered"
+            : "no leader is elected");
+  }
+
+  /** A member of a group starts again from nothing if its files are corrupt. */
+  private static RaftMember startMember(
+      Transport transport, Disk disk, List<String> memberIds, Duration electionTimeout) {
+    for (boolean mayReset = memberIds.size() > 1; ; mayReset = false) {
+      try {
+        return new RaftMember(transport, disk, memberIds, electionTimeout);
+      } catch (IOException | RuntimeException e) {
+        if (!mayReset || !isCorruption(e)) {
+          throw new TrivetException(
+              SqlState.IO_ERROR, "cannot open the catalog in " + disk.getRoot() + ": " + e, e);
+        }
+        String name = RaftMember.DIRECTORY_NAME + ".corrupt-" + UUID.randomUUID();
+        LOG.error(
+            "the catalog is corrupt; moving it to {} and copying it from the leader", name, e);
+        disk.rename(RaftMember.DIRECTORY_NAME, name);
+      }
+    }
+  }
+
+  private static boolean isCorruption(Throwable error) {
+    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      if (cause instanceof ChecksumException
+          || cause instanceof RaftException
+          || (cause instanceof TrivetException known
+              && known.getSqlState() == SqlState.DATA_CORRUPTED)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

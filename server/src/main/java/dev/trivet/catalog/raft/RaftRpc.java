@@ -1,0 +1,200 @@
+package dev.trivet.catalog.raft;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Request;
+import dev.trivet.io.Transport;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/** Carries Ratis's messages over the transport, through the {@link RestartGuard}. */
+final class RaftRpc implements ServerFactory, RaftServerRpc {
+  enum Operation {
+    VOTE,
+    APPEND,
+    INSTALL_SNAPSHOT
+  }
+
+  /** A serialized Ratis request. The response is the serialized reply. */
+  record RaftMessage(Operation operation, byte[] protobuf) implements Request<byte[]> {}
+
+  private final Transport transport;
+  private final RestartGuard guard;
+  private final Duration timeout;
+  private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
+
+  RaftRpc(Transport transport, RestartGuard guard, Duration timeout) {
+    this.transport = transport;
+    this.guard = guard;
+    this.timeout = timeout;
+  }
+
+  /** Sends the commit index now, because a follower's reads wait for it. */
+  void triggerHeartbeats() {
+    appenders.values().forEach(LogAppender::triggerHeartbeat);
+  }
+
+  /** Forgets what a restarted follower has acknowledged; Ratis never lowers that by itself. */
+  void resetFollower(String nodeId) {
+    LogAppender appender = appenders.get(nodeId);
+    if (appender != null && appender.isRunning()) {
+      synchronized (appender.getServer()) {
+        appender.getLeaderState().restart(appender);
+      }
+    }
+  }
+
+  /** Starts passing incoming messages to {@code server}. */
+  void serveMessages(RaftServer server) {
+    transport.register(RaftMessage.class, message -> handleMessage(server, message));
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+    LogAppender appender = LogAppender.newLogAppenderDefault(division, leader, follower);
+    appenders.put(follower.getId().toString(), appender);
+    return appender;
+  }
+
+  @Override
+  public void notifyNotLeader(RaftGroupId groupId) {
+    appenders.values().removeIf(appender -> !appender.isRunning());
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    try {
+      guard.checkCandidate(request);
+    } catch (TrivetException e) {
+      throw toIoException(e);
+    }
+    return RequestVoteReplyProto.parseFrom(
+        sendMessage(request.getServerRequest(), Operation.VOTE, request));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return AppendEntriesReplyProto.parseFrom(
+        sendMessage(request.getServerRequest(), Operation.APPEND, request));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        sendMessage(request.getServerRequest(), Operation.INSTALL_SNAPSHOT, request));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new IOException("leadership is never transferred: all coordinators have one priority");
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new TransportRpcType();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return transport.getAddress();
+  }
+
+  // The transport has its own life cycle and addresses, and reconnects by itself.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void close() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peerId, Exception error, boolean reconnect) {}
+
+  private byte[] sendMessage(RaftRpcRequestProto header, Operation operation, MessageLite request)
+      throws IOException {
+    String nodeId = header.getReplyId().toStringUtf8();
+    CompletableFuture<byte[]> reply =
+        transport.call(nodeId, new RaftMessage(operation, request.toByteArray()));
+    try {
+      return Futures.await(reply, timeout);
+    } catch (TrivetException e) {
+      throw toIoException(e);
+    } finally {
+      reply.cancel(false);
+    }
+  }
+
+  private byte[] handleMessage(RaftServer server, RaftMessage message) {
+    try {
+      return dispatchMessage(server, message).toByteArray();
+    } catch (IOException e) {
+      throw new TrivetException(SqlState.CANNOT_CONNECT_NOW, e.toString(), e);
+    }
+  }
+
+  private MessageLite dispatchMessage(RaftServer server, RaftMessage message) throws IOException {
+    return switch (message.operation) {
+      case VOTE -> {
+        RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message.protobuf);
+        guard.checkCandidate(request);
+        yield server.requestVote(request);
+      }
+      case APPEND -> {
+        AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.protobuf);
+        guard.checkLeader(request.getLeaderTerm());
+        yield server.appendEntries(request);
+      }
+      case INSTALL_SNAPSHOT -> {
+        InstallSnapshotRequestProto request =
+            InstallSnapshotRequestProto.parseFrom(message.protobuf);
+        guard.checkLeader(request.getLeaderTerm());
+        yield server.installSnapshot(request);
+      }
+    };
+  }
+
+  private static IOException toIoException(TrivetException error) {
+    return error.getSqlState() == SqlState.QUERY_CANCELED
+        ? new InterruptedIOException(error.getMessage())
+        : new IOException(error.getMessage(), error);
+  }
+}

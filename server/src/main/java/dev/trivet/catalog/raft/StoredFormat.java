@@ -1,0 +1,50 @@
+package dev.trivet.catalog.raft;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Serialization;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/** The bytes of log entries and snapshots: a format version, a checksum, and the Smile record. */
+final class StoredFormat {
+  /** Increase it with any change to a record that an entry or a snapshot contains. */
+  private static final int VERSION = 1;
+
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  private StoredFormat() {}
+
+  static byte[] encode(Object value) {
+    byte[] body = Serialization.toBytes(value);
+    return ByteBuffer.allocate(HEADER_BYTES + body.length)
+        .putInt(VERSION)
+        .putInt(computeChecksum(body))
+        .put(body)
+        .array();
+  }
+
+  static <T> T decode(byte[] bytes, Class<T> type) {
+    ByteBuffer header = ByteBuffer.wrap(Arrays.copyOf(bytes, HEADER_BYTES));
+    byte[] body = Arrays.copyOfRange(bytes, Math.min(HEADER_BYTES, bytes.length), bytes.length);
+    if (header.getInt(Integer.BYTES) != computeChecksum(body)) {
+      throw new TrivetException(
+          SqlState.DATA_CORRUPTED,
+          "the checksum of a stored " + type.getSimpleName() + " is wrong");
+    }
+    if (header.getInt(0) != VERSION) {
+      throw new TrivetException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the catalog has format version %d; this release reads version %d"
+              .formatted(header.getInt(0), VERSION));
+    }
+    return Serialization.fromBytes(body, type);
+  }
+
+  private static int computeChecksum(byte[] body) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(body);
+    return (int) checksum.getValue();
+  }
+}

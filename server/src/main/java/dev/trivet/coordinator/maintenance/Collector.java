@@ -1,0 +1,169 @@
+package dev.trivet.coordinator.maintenance;
+
+import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.LoadRecord;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.WorkerReplies;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Request;
+import dev.trivet.io.Transport;
+import dev.trivet.node.Node;
+import dev.trivet.node.NodeConfig;
+import dev.trivet.storage.BucketSet;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StorageMessages.DeleteLoads;
+import dev.trivet.storage.StorageMessages.DeleteSections;
+import dev.trivet.storage.StoredLoad;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aborts the loads that no coordinator drives, and deletes the files that nothing can read.
+ *
+ * <p>It deletes by a <em>horizon</em>: a state that was read from a quorum, and that no open
+ * snapshot on any coordinator predates. A load that began by then and is neither running nor in a
+ * table can never be in one again. Every later load has a higher id, and is left alone.
+ */
+final class Collector {
+  /** Asks a coordinator about its snapshots, and about the running loads that it began. */
+  record GetActivity(List<Long> runningLoadIds) implements Request<Activity> {}
+
+  record Activity(long oldestLeasedVersion, List<Long> abandonedLoadIds) {}
+
+  private final Node node;
+  private final Transport transport;
+  private final Catalog catalog;
+  private final Membership membership;
+  private final Map<String, Long> silentSinceNanos = new HashMap<>();
+  private @Nullable CatalogState pendingHorizon;
+
+  Collector(Node node, Catalog catalog, Membership membership) {
+    this.node = node;
+    this.catalog = catalog;
+    this.membership = membership;
+    transport = node.getTransport();
+  }
+
+  /**
+   * Returns whether the workers hold nothing that {@code current} has given up.
+   *
+   * @param isRepaired false if repair may have moved replicas since {@code current}
+   */
+  boolean collectGarbage(CatalogState current, ClusterInventory inventory, boolean isRepaired) {
+    long oldestLeasedVersion = pollCoordinators(current);
+    CatalogState horizon =
+        oldestLeasedVersion >= current.version() || pendingHorizon == null
+            ? current
+            : pendingHorizon;
+    if (oldestLeasedVersion < horizon.version()) {
+      // Under constant traffic some snapshot is always older than the current state.
+      pendingHorizon = horizon;
+      return false;
+    }
+    pendingHorizon = null;
+    deleteLoads(horizon, inventory);
+    if (isRepaired) {
+      deleteSurplusSections(horizon, current, inventory);
+    }
+    return horizon.version() == current.version();
+  }
+
+  /** Aborts abandoned loads, and returns the oldest version that any coordinator may still read. */
+  private long pollCoordinators(CatalogState current) {
+    NodeConfig config = node.getConfig();
+    long oldestVersion = Long.MAX_VALUE;
+    List<Long> abandonedIds = new ArrayList<>();
+    for (String coordinatorId : config.getCoordinatorIds()) {
+      List<Long> runningIds =
+          current.runningLoads().values().stream()
+              .filter(load -> load.coordinatorId().equals(coordinatorId))
+              .map(LoadRecord::loadId)
+              .toList();
+      Activity activity = fetchActivity(coordinatorId, runningIds);
+      oldestVersion = Math.min(oldestVersion, activity.oldestLeasedVersion);
+      abandonedIds.addAll(activity.abandonedLoadIds);
+    }
+    if (!abandonedIds.isEmpty()) {
+      catalog.commitChanges(List.of(new Change.AbortLoads(abandonedIds)));
+    }
+    return oldestVersion;
+  }
+
+  /** A silent coordinator may hold any lease until the lease timeout, and none after it. */
+  private Activity fetchActivity(String coordinatorId, List<Long> runningIds) {
+    NodeConfig.Timing timing = node.getConfig().timing();
+    CompletableFuture<Activity> reply = transport.call(coordinatorId, new GetActivity(runningIds));
+    try {
+      Activity activity = Futures.await(reply, timing.failureTimeout().dividedBy(3));
+      silentSinceNanos.remove(coordinatorId);
+      return activity;
+    } catch (TrivetException _) {
+      Futures.checkInterrupted();
+      long nowNanos = node.getClock().getNanoTime();
+      long silentNanos = nowNanos - silentSinceNanos.computeIfAbsent(coordinatorId, _ -> nowNanos);
+      return silentNanos < timing.leaseTimeout().toNanos()
+          ? new Activity(0, List.of())
+          : new Activity(Long.MAX_VALUE, runningIds);
+    }
+  }
+
+  private void deleteLoads(CatalogState horizon, ClusterInventory inventory) {
+    Map<Long, StoredLoad> liveLoads = horizon.getStoredLoads();
+    Map<String, DeleteLoads> requests = new HashMap<>();
+    inventory
+        .loadsByNode()
+        .forEach(
+            (nodeId, loads) -> {
+              List<Long> deadIds =
+                  loads.keySet().stream()
+                      .filter(id -> id <= horizon.version() && !liveLoads.containsKey(id))
+                      .filter(id -> !horizon.runningLoads().containsKey(id))
+                      .toList();
+              if (!deadIds.isEmpty()) {
+                requests.put(nodeId, new DeleteLoads(deadIds));
+              }
+            });
+    WorkerReplies.callWorkers(transport, membership, requests);
+  }
+
+  /** Deletes a third copy only while both recorded copies are known to be intact. */
+  private void deleteSurplusSections(
+      CatalogState horizon, CatalogState current, ClusterInventory inventory) {
+    Map<Long, StoredLoad> currentLoads = current.getStoredLoads();
+    for (StoredLoad load : horizon.getStoredLoads().values()) {
+      if (load.equals(currentLoads.get(load.loadId()))) {
+        Map<String, DeleteSections> requests = new HashMap<>();
+        for (String nodeId : inventory.getNodeIds()) {
+          BucketSet surplus = findSurplus(nodeId, load, current, inventory);
+          if (surplus.stream().findAny().isPresent()) {
+            requests.put(nodeId, new DeleteSections(load.loadId(), surplus));
+          }
+        }
+        WorkerReplies.callWorkers(transport, membership, requests);
+      }
+    }
+  }
+
+  private static BucketSet findSurplus(
+      String nodeId, StoredLoad load, CatalogState current, ClusterInventory inventory) {
+    ReplicaMap map = current.getReplicaMap(load);
+    return BucketSet.of(
+        inventory.getBuckets(nodeId, load.loadId()).stream()
+            .filter(
+                bucket ->
+                    map.getReplicas(bucket).stream()
+                        .allMatch(
+                            replica ->
+                                !replica.equals(nodeId)
+                                    && inventory
+                                        .getBuckets(replica, load.loadId())
+                                        .contains(bucket))));
+  }
+}

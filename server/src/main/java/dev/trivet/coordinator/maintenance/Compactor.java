@@ -1,0 +1,103 @@
+package dev.trivet.coordinator.maintenance;
+
+import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.Table;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.transaction.LoadReplicas;
+import dev.trivet.coordinator.transaction.Transactions;
+import dev.trivet.io.Transport;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableVersion;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Merges a table's small loads, since a scan pays a seek for each. It merges only loads of similar
+ * size, so a row is rewritten a logarithmic number of times.
+ */
+final class Compactor {
+  static final int MIN_SOURCE_COUNT = 8;
+  private static final int MAX_SOURCE_COUNT = 64;
+
+  /** Loads whose sections are larger than this, on average, gain little from a merge. */
+  private static final long MAX_SECTION_BYTES = 64 << 10;
+
+  private final Catalog catalog;
+  private final Transactions transactions;
+  private final Membership membership;
+  private final Transport transport;
+
+  Compactor(
+      Catalog catalog, Transactions transactions, Membership membership, Transport transport) {
+    this.catalog = catalog;
+    this.transactions = transactions;
+    this.membership = membership;
+    this.transport = transport;
+  }
+
+  /** Returns the loads to merge: the smallest ones, if none of them outweighs all the others. */
+  static List<StoredLoad> chooseSources(List<StoredLoad> loads) {
+    List<StoredLoad> small =
+        loads.stream()
+            .filter(
+                load -> load.storedBytes() <= MAX_SECTION_BYTES * load.buckets().stream().count())
+            .sorted(Comparator.comparingLong(StoredLoad::rowCount))
+            .limit(MAX_SOURCE_COUNT)
+            .toList();
+    long rowCount = small.stream().mapToLong(StoredLoad::rowCount).sum();
+    for (int count = small.size(); count >= MIN_SOURCE_COUNT; count--) {
+      long largestRowCount = small.get(count - 1).rowCount();
+      if (2 * largestRowCount <= rowCount) {
+        return small.subList(0, count);
+      }
+      rowCount -= largestRowCount;
+    }
+    return List.of();
+  }
+
+  /** Compacts each table at most once. The snapshot's lease keeps the sources on disk. */
+  void compactTables(CatalogSnapshot snapshot) {
+    for (Table table : snapshot.getTables()) {
+      List<StoredLoad> sources = chooseSources(table.loads());
+      if (!sources.isEmpty()) {
+        TableVersion whole = snapshot.getTableVersion(table.id());
+        compactLoads(
+            table,
+            snapshot.getPlacement(),
+            new TableVersion(
+                table.id(), table.name(), whole.types(), sources, whole.replicaMaps()));
+      }
+    }
+  }
+
+  private void compactLoads(Table table, Placement placement, TableVersion source) {
+    List<List<String>> nodeIds = LoadReplicas.chooseNodes(membership, placement, table.name());
+    long loadId = transactions.registerLoad(table, null, true).loadId();
+    try {
+      LoadReplicas replicas = new LoadReplicas(transport, membership, table, loadId, nodeIds);
+      replicas.compactRows(source);
+      replicas.restoreCopies(placement);
+      StoredLoad merged = replicas.getStoredLoad();
+      long expectedRowCount = source.loads().stream().mapToLong(StoredLoad::rowCount).sum();
+      if (merged.rowCount() != expectedRowCount) {
+        throw new TrivetException(
+            SqlState.INTERNAL_ERROR,
+            "compaction of \"%s\" wrote %d rows; expected %d"
+                .formatted(table.name(), merged.rowCount(), expectedRowCount));
+      }
+      List<Long> sourceIds = source.loads().stream().map(StoredLoad::loadId).toList();
+      catalog.commitChanges(
+          List.of(
+              new Change.RequireEpoch(placement.epoch()),
+              new Change.RequireRunning(loadId),
+              new Change.CompactLoads(table.id(), sourceIds, merged, replicas.getReplicaMap())));
+    } finally {
+      transactions.releaseLoad(loadId);
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.trivet.coordinator.maintenance;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.User;
+import dev.trivet.catalog.raft.RaftCatalog;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.maintenance.Collector.Activity;
+import dev.trivet.coordinator.maintenance.Collector.GetActivity;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.coordinator.transaction.Transactions;
+import dev.trivet.node.Node;
+import dev.trivet.node.PeriodicTask;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the rounds on the leader. On an idle cluster it rarely contacts a worker. */
+public final class Maintenance implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
+
+  /** Only a worker's inventory tells of a corrupt section, so rounds also run without a cause. */
+  private static final int MAX_SKIPPED_ROUNDS = 10;
+
+  /** A round that left nothing to do need not repeat until one of these changes. */
+  private record Inputs(long catalogVersion, List<String> workerStates) {}
+
+  private final Node node;
+  private final RaftCatalog catalog;
+  private final Membership membership;
+  private final Transactions transactions;
+  private final int workerCount;
+  private final Supplier<User> createAdmin;
+  private final PeriodicTask rounds;
+  private @Nullable Leadership leadership;
+
+  /** Starts maintenance. A new catalog gets {@code workerCount} workers and the given user. */
+  public Maintenance(
+      Node node,
+      RaftCatalog catalog,
+      Membership membership,
+      Transactions transactions,
+      int workerCount,
+      Supplier<User> createAdmin) {
+    this.node = node;
+    this.catalog = catalog;
+    this.membership = membership;
+    this.transactions = transactions;
+    this.workerCount = workerCount;
+    this.createAdmin = createAdmin;
+    node.getTransport()
+        .register(
+            GetActivity.class,
+            request ->
+                new Activity(
+                    catalog.getOldestLeasedVersion(),
+                    transactions.findAbandonedLoads(request.runningLoadIds())));
+    rounds =
+        new PeriodicTask(
+            "maintenance", node.getConfig().timing().maintenanceInterval(), this::runRound);
+    rounds.start();
+  }
+
+  @Override
+  public void close() {
+    rounds.close();
+  }
+
+  private void runRound() {
+    if (!catalog.isLeader()) {
+      leadership = null;
+    }
+    if (!catalog.isReady()) {
+      catalog.openSnapshot().close();
+    }
+    if (catalog.isLeader()) {
+      membership.awaitStartup();
+      if (leadership == null) {
+        leadership = new Leadership();
+      }
+      leadership.runRound();
+    }
+  }
+
+  private void initializeCatalog(List<WorkerStatus> workers) {
+    if (workers.size() >= workerCount) {
+      fetchInventory(workers);
+      List<Placement.Node> nodes =
+          workers.stream()
+              .map(
+                  worker ->
+                      new Placement.Node(
+                          worker.getNodeId(), worker.address().host(), worker.diskCount()))
+              .toList();
+      catalog.commitChanges(
+          List.of(new Change.Initialize(Placement.create(nodes), createAdmin.get())));
+      rounds.trigger();
+    }
+  }
+
+  /**
+   * A load's id is a catalog version, so a higher one on a worker proves that every coordinator has
+   * lost entries. That catalog would delete acknowledged loads and reuse their ids.
+   */
+  private ClusterInventory fetchInventory(List<WorkerStatus> workers) {
+    ClusterInventory inventory = ClusterInventory.fetch(node.getTransport(), membership, workers);
+    try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+      if (inventory.getMaxLoadId() > snapshot.getState().version()) {
+        String message =
+            ("the catalog is at version %d, but workers store load %d: restore the coordinators'"
+                    + " data directories, or empty the workers' to start a new cluster")
+                .formatted(snapshot.getState().version(), inventory.getMaxLoadId());
+        LOG.error(message);
+        catalog.refuseRequests(message);
+        throw new TrivetException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+      }
+    }
+    return inventory;
+  }
+
+  /** The timers of one term of leadership. A later term starts them again. */
+  private final class Leadership {
+    private final Repairer repairer =
+        new Repairer(
+            catalog, membership, node.getTransport(), node.getClock(), node.getConfig().timing());
+    private final Collector collector = new Collector(node, catalog, membership);
+    private final Compactor compactor =
+        new Compactor(catalog, transactions, membership, node.getTransport());
+    private @Nullable Inputs settledInputs;
+    private int skippedRoundCount;
+
+    void runRound() {
+      List<WorkerStatus> workers = membership.getUpWorkers();
+      Placement placement = catalog.getLocalState().placement();
+      if (placement == null) {
+        initializeCatalog(workers);
+        return;
+      }
+      repairer.updatePlacement(placement, workers);
+      Inputs inputs =
+          new Inputs(
+              catalog.getLocalState().version(),
+              workers.stream().map(worker -> worker.incarnation() + " " + worker.state()).toList());
+      if (!inputs.equals(settledInputs) || ++skippedRoundCount >= MAX_SKIPPED_ROUNDS) {
+        skippedRoundCount = 0;
+        settledInputs = null;
+        if (reconcileWorkers(workers)) {
+          settledInputs = inputs;
+        }
+      }
+    }
+
+    /** The inventory follows the snapshot, so it shows every committed section that is intact. */
+    private boolean reconcileWorkers(List<WorkerStatus> workers) {
+      try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+        ClusterInventory inventory = fetchInventory(workers);
+        boolean isRepaired = repairer.repairLoads(snapshot, inventory, workers);
+        boolean isCollected = collector.collectGarbage(snapshot.getState(), inventory, isRepaired);
+        if (isRepaired) {
+          compactor.compactTables(snapshot);
+        }
+        return isRepaired && isCollected && inventory.getNodeIds().size() == workers.size();
+      }
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package dev.trivet.coordinator.maintenance;
+
+import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.Table;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.WorkerReplies;
+import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.io.Clock;
+import dev.trivet.io.Transport;
+import dev.trivet.node.NodeConfig;
+import dev.trivet.node.NodeMessages.SetCaughtUp;
+import dev.trivet.node.NodeState;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StorageMessages.SealedSections;
+import dev.trivet.storage.StoredLoad;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps two copies of every section, on the workers that the placement names. */
+final class Repairer {
+  private static final Logger LOG = LoggerFactory.getLogger(Repairer.class);
+
+  /** A round ends after this many maintenance intervals, so that it never acts on an old view. */
+  private static final int MAX_ROUND_INTERVALS = 10;
+
+  private record Repair(Table table, StoredLoad load, RepairPlan plan) {}
+
+  private final Catalog catalog;
+  private final Membership membership;
+  private final Transport transport;
+  private final Clock clock;
+  private final NodeConfig.Timing timing;
+  private final Map<String, Long> absentSinceNanos = new HashMap<>();
+  private final Map<String, Long> unwritableSinceNanos = new HashMap<>();
+
+  Repairer(
+      Catalog catalog,
+      Membership membership,
+      Transport transport,
+      Clock clock,
+      NodeConfig.Timing timing) {
+    this.catalog = catalog;
+    this.membership = membership;
+    this.transport = transport;
+    this.clock = clock;
+    this.timing = timing;
+  }
+
+  /** Replaces the workers that have stayed away, and reinstates those that have returned. */
+  void updatePlacement(Placement placement, List<WorkerStatus> upWorkers) {
+    Set<String> absentIds = new TreeSet<>(placement.getNodeIds());
+    upWorkers.forEach(worker -> absentIds.remove(worker.getNodeId()));
+    absentSinceNanos.keySet().retainAll(absentIds);
+    absentIds.forEach(nodeId -> absentSinceNanos.putIfAbsent(nodeId, clock.getNanoTime()));
+    List<String> replacedIds =
+        absentIds.stream()
+            .filter(
+                nodeId ->
+                    placement.replacedNodeIds().contains(nodeId)
+                        || hasElapsed(
+                            absentSinceNanos.getOrDefault(nodeId, 0L), timing.replacementDelay()))
+            .toList();
+    // With most workers away the fault is probably the network's, and copying would fill the rest.
+    int remainingCount = placement.nodes().size() - replacedIds.size();
+    boolean isTolerable =
+        remainingCount >= Math.max(replacedIds.size(), placement.getReplicaCount())
+            || placement.replacedNodeIds().containsAll(replacedIds);
+    if (isTolerable && !replacedIds.equals(placement.replacedNodeIds())) {
+      LOG.info("placement epoch {} replaces workers {}", placement.epoch() + 1, replacedIds);
+      catalog.commitChanges(
+          List.of(
+              new Change.RequireEpoch(placement.epoch()), new Change.ReplaceNodes(replacedIds)));
+    }
+  }
+
+  /** Repairs some loads. Returns whether there was nothing to do. */
+  boolean repairLoads(
+      CatalogSnapshot snapshot, ClusterInventory inventory, List<WorkerStatus> workers) {
+    unwritableSinceNanos
+        .values()
+        .removeIf(since -> hasElapsed(since, timing.failureTimeout().multipliedBy(2)));
+    List<Repair> repairs = new ArrayList<>();
+    Set<String> laggingIds = new HashSet<>();
+    for (Table table : snapshot.getTables()) {
+      for (StoredLoad load : table.loads()) {
+        RepairPlan plan =
+            new RepairPlan(
+                load,
+                snapshot.getState().getReplicaMap(load),
+                snapshot.getPlacement(),
+                inventory,
+                unwritableSinceNanos.keySet());
+        laggingIds.addAll(plan.getLaggingNodeIds());
+        if (!plan.isEmpty()) {
+          repairs.add(new Repair(table, load, plan));
+        }
+      }
+    }
+    reportProgress(workers, inventory, laggingIds);
+    long startNanos = clock.getNanoTime();
+    for (Repair repair : repairs) {
+      if (!hasElapsed(startNanos, timing.maintenanceInterval().multipliedBy(MAX_ROUND_INTERVALS))) {
+        runRepair(repair);
+      }
+    }
+    return repairs.isEmpty();
+  }
+
+  private void reportProgress(
+      List<WorkerStatus> workers, ClusterInventory inventory, Set<String> laggingIds) {
+    Map<String, SetCaughtUp> verdicts = new HashMap<>();
+    for (WorkerStatus worker : workers) {
+      boolean caughtUp = !laggingIds.contains(worker.getNodeId());
+      if (inventory.getNodeIds().contains(worker.getNodeId())
+          && caughtUp != (worker.state() == NodeState.READY)) {
+        verdicts.put(worker.getNodeId(), new SetCaughtUp(worker.incarnation(), caughtUp));
+      }
+    }
+    WorkerReplies.callWorkers(transport, membership, verdicts);
+  }
+
+  /** Copies first and records afterwards, so the catalog never names a copy that is not synced. */
+  private void runRepair(Repair repair) {
+    long startNanos = clock.getNanoTime();
+    WorkerReplies<SealedSections> replies =
+        WorkerReplies.callWorkers(transport, membership, repair.plan.getCopies());
+    replies
+        .errors()
+        .forEach(
+            (nodeId, error) -> {
+              LOG.warn(
+                  "could not copy load {} to {}: {}",
+                  repair.load.loadId(),
+                  nodeId,
+                  error.getMessage());
+              if (error.getSqlState() == SqlState.DISK_FULL
+                  || error.getSqlState() == SqlState.IO_ERROR) {
+                unwritableSinceNanos.put(nodeId, clock.getNanoTime());
+              }
+            });
+    Duration copyTime = Duration.ofNanos(clock.getNanoTime() - startNanos);
+    ReplicaMap repaired = repair.plan.getRepairedMap(replies.errors().keySet());
+    if (repaired.id() != repair.load.replicaMapId()) {
+      catalog.commitChanges(
+          List.of(
+              new Change.MoveReplicas(
+                  repair.table.id(), repair.load.loadId(), repair.load.replicaMapId(), repaired)));
+    }
+    if (replies.errors().isEmpty()) {
+      // Repair takes at most half of any disk's or link's time.
+      clock.sleep(copyTime);
+    }
+  }
+
+  private boolean hasElapsed(long startNanos, Duration duration) {
+    return clock.getNanoTime() - startNanos >= duration.toNanos();
+  }
+}

@@ -1,0 +1,241 @@
+package dev.trivet.coordinator.membership;
+
+import dev.trivet.coordinator.membership.WorkerEntry.Phase;
+import dev.trivet.io.Futures;
+import dev.trivet.io.NodeRates;
+import dev.trivet.io.Transport;
+import dev.trivet.node.NodeConfig;
+import dev.trivet.node.NodeMessages.Heartbeat;
+import dev.trivet.node.NodeMessages.HeartbeatReply;
+import dev.trivet.node.NodeMessages.WorkerDescription;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The failure detector. A closed connection or a new incarnation ends a worker at once. Silence is
+ * measured in ticks and not in time, and a tick passes only while this coordinator could have
+ * received heartbeats, so its own stalls never count against a worker.
+ *
+ * <p>A worker is alive as of the tick that it echoes, which detects a cut in either direction.
+ */
+final class HeartbeatMonitor implements Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(HeartbeatMonitor.class);
+  private static final int MAX_SUSPECT_TIMEOUTS = 16;
+
+  private final Transport transport;
+  private final long timeoutTicks;
+  private final Runnable onChange;
+  private final Map<String, WorkerEntry> workers = new TreeMap<>();
+  private final List<Consumer<WorkerStatus>> failureListeners = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Boolean> started = new CompletableFuture<>();
+  private final int workerCount;
+  private long tick;
+  private long lastConnectTick;
+
+  /**
+   * Creates a monitor that calls {@code onChange}, which must not block, on each new connection.
+   */
+  HeartbeatMonitor(
+      Transport transport, NodeConfig.Timing timing, int workerCount, Runnable onChange) {
+    this.workerCount = workerCount;
+    this.transport = transport;
+    this.onChange = onChange;
+    timeoutTicks = timing.failureTimeout().dividedBy(timing.heartbeatInterval());
+  }
+
+  @Override
+  public void awaitStartup() {
+    Futures.await(started);
+  }
+
+  @Override
+  public synchronized List<WorkerStatus> getWorkers() {
+    Map<String, Double> laneShares = getLaneShares();
+    return workers.values().stream().map(entry -> createStatus(entry, laneShares)).toList();
+  }
+
+  @Override
+  public synchronized Optional<WorkerStatus> findWorker(String nodeId) {
+    return Optional.ofNullable(workers.get(nodeId)).map(entry -> createStatus(entry, Map.of()));
+  }
+
+  @Override
+  public Subscription addFailureListener(Consumer<WorkerStatus> listener) {
+    failureListeners.add(listener);
+    return () -> failureListeners.remove(listener);
+  }
+
+  @Override
+  public void reportSuspect(String nodeId, String reason) {
+    failWorkers(
+        entry -> entry.getNodeId().equals(nodeId) && entry.getState(tick).isUp(),
+        this::suspectWorker,
+        reason);
+  }
+
+  void acceptDisconnect(String nodeId, String reason) {
+    // A silent worker's connection is closed by this monitor, which is no news about its process.
+    failWorkers(
+        entry -> entry.getNodeId().equals(nodeId) && entry.isConnected(),
+        entry -> entry.phase = Phase.DISCONNECTED,
+        reason);
+  }
+
+  /** Advances the time by one heartbeat interval. */
+  void advanceTick() {
+    synchronized (this) {
+      tick++;
+      if (tick > timeoutTicks) {
+        started.complete(true);
+      }
+    }
+    List<String> silentIds =
+        failWorkers(
+            entry -> entry.isConnected() && tick - entry.aliveTick > timeoutTicks,
+            entry -> entry.phase = Phase.SILENT,
+            "its heartbeats have stopped");
+    // Calls have no timeout, so this is what ends those that wait for a frozen worker.
+    silentIds.forEach(nodeId -> transport.disconnect(nodeId, "its heartbeats have stopped"));
+  }
+
+  HeartbeatReply acceptHeartbeat(Heartbeat heartbeat) {
+    WorkerDescription worker = heartbeat.worker();
+    String nodeId = worker.address().nodeId();
+    if (findWorker(nodeId).filter(old -> old.incarnation() != worker.incarnation()).isPresent()) {
+      acceptDisconnect(nodeId, "it has restarted");
+    }
+    synchronized (this) {
+      WorkerEntry entry = workers.get(nodeId);
+      if (entry == null || entry.description.incarnation() != worker.incarnation()) {
+        entry = new WorkerEntry(worker);
+        workers.put(nodeId, entry);
+      }
+      entry.copyReport(heartbeat);
+      HeartbeatReply echo = heartbeat.lastReply();
+      if (echo != null && echo.coordinatorIncarnation() == transport.getIncarnation()) {
+        acceptEcho(entry, echo.tick());
+      }
+      return new HeartbeatReply(transport.getIncarnation(), tick);
+    }
+  }
+
+  /** Returns the workers whose heartbeats make the round trip. */
+  synchronized List<WorkerDescription> getConnectedWorkers() {
+    return describeWorkers(WorkerEntry::isConnected);
+  }
+
+  synchronized List<WorkerDescription> getUnadmittedWorkers() {
+    return describeWorkers(entry -> entry.phase == Phase.CONNECTED);
+  }
+
+  synchronized long getTicksSinceLastConnect() {
+    return tick - lastConnectTick;
+  }
+
+  /** Makes a worker usable, unless it has failed or restarted meanwhile. */
+  synchronized void admitWorker(WorkerDescription worker, NodeRates rates) {
+    WorkerEntry entry = workers.get(worker.address().nodeId());
+    if (entry != null && entry.description.equals(worker) && entry.isConnected()) {
+      entry.phase = Phase.ADMITTED;
+      entry.rates = rates;
+    }
+    if (!started.isDone()
+        && describeWorkers(other -> other.phase == Phase.ADMITTED).size() >= workerCount) {
+      started.complete(true);
+    }
+  }
+
+  private void acceptEcho(WorkerEntry entry, long echoedTick) {
+    entry.aliveTick = Math.max(entry.aliveTick, echoedTick);
+    if (!entry.isConnected() && tick - entry.aliveTick < timeoutTicks) {
+      entry.phase = Phase.CONNECTED;
+      lastConnectTick = tick;
+      onChange.run();
+    }
+  }
+
+  /** Doubles the exclusion of a worker that is reported again soon after its last one ended. */
+  private void suspectWorker(WorkerEntry entry) {
+    long maxTickCount = MAX_SUSPECT_TIMEOUTS * timeoutTicks;
+    boolean isRepeat = tick - entry.suspectUntilTick < maxTickCount;
+    entry.suspectTickCount =
+        Math.clamp(isRepeat ? 2 * entry.suspectTickCount : 0, 2 * timeoutTicks, maxTickCount);
+    entry.suspectUntilTick = tick + entry.suspectTickCount;
+  }
+
+  /** Applies {@code transition} to the matching workers, and returns their ids. */
+  private List<String> failWorkers(
+      Predicate<WorkerEntry> condition, Consumer<WorkerEntry> transition, String reason) {
+    List<WorkerStatus> failed = new ArrayList<>();
+    synchronized (this) {
+      for (WorkerEntry entry : workers.values()) {
+        if (condition.test(entry)) {
+          failed.add(createStatus(entry, Map.of()));
+          transition.accept(entry);
+        }
+      }
+    }
+    // Outside the lock, because listeners take their own.
+    for (WorkerStatus status : failed) {
+      if (status.isUp()) {
+        LOG.warn("worker {} has failed: {}", status.getNodeId(), reason);
+        failureListeners.forEach(listener -> listener.accept(status));
+      }
+    }
+    return failed.stream().map(WorkerStatus::getNodeId).toList();
+  }
+
+  private List<WorkerDescription> describeWorkers(Predicate<WorkerEntry> condition) {
+    return workers.values().stream().filter(condition).map(entry -> entry.description).toList();
+  }
+
+  /**
+   * Returns each host's median of cores per lane. Workers of one host draw on the same cores, so
+   * differences between them are scheduling noise, or come from calibrating alone after a restart.
+   */
+  private Map<String, Double> getLaneShares() {
+    Map<String, List<Double>> samples = new HashMap<>();
+    for (WorkerEntry entry : workers.values()) {
+      if (entry.rates != null) {
+        samples
+            .computeIfAbsent(entry.description.address().host(), _ -> new ArrayList<>())
+            .add(entry.rates.coreCount() / entry.description.laneCount());
+      }
+    }
+    Map<String, Double> medians = new HashMap<>();
+    samples.forEach(
+        (host, shares) -> {
+          Collections.sort(shares);
+          medians.put(host, shares.get(shares.size() / 2));
+        });
+    return medians;
+  }
+
+  private WorkerStatus createStatus(WorkerEntry entry, Map<String, Double> laneShares) {
+    WorkerDescription worker = entry.description;
+    NodeRates rates = entry.rates == null ? new NodeRates(List.of(), 0, 0) : entry.rates;
+    Double laneShare = laneShares.get(worker.address().host());
+    return new WorkerStatus(
+        worker.address(),
+        worker.incarnation(),
+        entry.getState(tick),
+        worker.laneCount(),
+        worker.diskCount(),
+        worker.memoryBytes(),
+        new NodeRates(
+            rates.diskBytesPerSecond(),
+            rates.linkBytesPerSecond(),
+            laneShare == null ? rates.coreCount() : laneShare * worker.laneCount()));
+  }
+}

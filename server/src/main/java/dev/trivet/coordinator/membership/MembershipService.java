@@ -1,0 +1,145 @@
+package dev.trivet.coordinator.membership;
+
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
+import dev.trivet.io.NodeRates;
+import dev.trivet.io.Request;
+import dev.trivet.io.Transport;
+import dev.trivet.node.NodeAddress;
+import dev.trivet.node.NodeConfig;
+import dev.trivet.node.NodeMessages.CalibrateWorker;
+import dev.trivet.node.NodeMessages.Heartbeat;
+import dev.trivet.node.NodeMessages.MeasureRates;
+import dev.trivet.node.NodeMessages.SetAddresses;
+import dev.trivet.node.NodeMessages.WorkerDescription;
+import dev.trivet.node.PeriodicTask;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Drives the {@link HeartbeatMonitor}, and admits workers: addresses first, then calibration. */
+public final class MembershipService implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MembershipService.class);
+  private static final Duration CALIBRATION_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Workers that start together are admitted together, unless none connects for this long. */
+  private static final int BATCH_TICK_COUNT = 3;
+
+  /** Passes through the event loop that handles heartbeats. */
+  record Ping() implements Request<Boolean> {}
+
+  private final Transport transport;
+  private final NodeConfig.Timing timing;
+  private final int workerCount;
+  private final HeartbeatMonitor monitor;
+  private final PeriodicTask ticks;
+  private final PeriodicTask admissions;
+  private final Set<WorkerDescription> calibrating = ConcurrentHashMap.newKeySet();
+  private boolean hasAdmitted;
+
+  /** Starts accepting heartbeats from a cluster of {@code workerCount} workers. */
+  public MembershipService(Transport transport, NodeConfig.Timing timing, int workerCount) {
+    this.transport = transport;
+    this.timing = timing;
+    this.workerCount = workerCount;
+    ticks = new PeriodicTask("failure-detector", timing.heartbeatInterval(), this::advanceTick);
+    admissions = new PeriodicTask("admission", timing.heartbeatInterval(), this::admitWorkers);
+    monitor = new HeartbeatMonitor(transport, timing, workerCount, admissions::trigger);
+    transport.addDisconnectListener(
+        (nodeId, error) -> monitor.acceptDisconnect(nodeId, error.getMessage()));
+    transport.registerOnEventLoop(Ping.class, _ -> true);
+    transport.registerOnEventLoop(Heartbeat.class, monitor::acceptHeartbeat);
+    transport.registerAction(MeasureRates.class, _ -> measureRates());
+    ticks.start();
+    admissions.start();
+  }
+
+  public Membership getMembership() {
+    return monitor;
+  }
+
+  /** Has all workers measure their rates again. Other coordinators learn them by heartbeat. */
+  public void measureRates() {
+    List<WorkerDescription> workers = monitor.getConnectedWorkers();
+    awaitQuietly(
+        workers.stream().map(worker -> calibrateWorker(worker, workers, true)).toList(),
+        CALIBRATION_TIMEOUT);
+  }
+
+  @Override
+  public void close() {
+    ticks.close();
+    admissions.close();
+  }
+
+  private void advanceTick() {
+    Futures.await(transport.call(transport.getNodeId(), new Ping()), timing.failureTimeout());
+    monitor.advanceTick();
+  }
+
+  private void admitWorkers() {
+    List<WorkerDescription> pending = new ArrayList<>(monitor.getUnadmittedWorkers());
+    pending.removeAll(calibrating);
+    List<WorkerDescription> connected = monitor.getConnectedWorkers();
+    boolean isStarting =
+        !hasAdmitted
+            && connected.size() < workerCount
+            && monitor.getTicksSinceLastConnect() < BATCH_TICK_COUNT;
+    if (pending.isEmpty() || isStarting) {
+      return;
+    }
+    hasAdmitted = true;
+    distributeAddresses(connected.stream().map(WorkerDescription::address).toList());
+    for (WorkerDescription worker : pending) {
+      calibrating.add(worker);
+      var _ =
+          calibrateWorker(worker, connected, false)
+              .whenComplete((_, _) -> calibrating.remove(worker));
+    }
+  }
+
+  private void distributeAddresses(List<NodeAddress> addresses) {
+    addresses.forEach(address -> transport.setAddress(address.nodeId(), address.toSocketAddress()));
+    List<String> nodeIds = addresses.stream().map(NodeAddress::nodeId).toList();
+    awaitQuietly(
+        List.copyOf(transport.callAll(nodeIds, new SetAddresses(addresses)).values()),
+        timing.failureTimeout());
+  }
+
+  /** Each worker probes its link against the next one, so no link carries two probes. */
+  private CompletableFuture<Void> calibrateWorker(
+      WorkerDescription worker, List<WorkerDescription> workers, boolean repeat) {
+    WorkerDescription peer = workers.get((workers.indexOf(worker) + 1) % workers.size());
+    CompletableFuture<NodeRates> rates =
+        transport.call(
+            worker.address().nodeId(), new CalibrateWorker(peer.address().nodeId(), repeat));
+    return rates
+        .orTimeout(CALIBRATION_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+        .whenComplete((_, error) -> logFailure(worker, error))
+        .thenAccept(measured -> monitor.admitWorker(worker, measured));
+  }
+
+  private static void logFailure(WorkerDescription worker, @Nullable Throwable error) {
+    if (error != null) {
+      LOG.warn(
+          "could not calibrate worker {}: {}",
+          worker.address().nodeId(),
+          TrivetException.from(error).getMessage());
+    }
+  }
+
+  /** A worker that fails here is found by the monitor, and admitted again when it returns. */
+  private static void awaitQuietly(List<CompletableFuture<Void>> calls, Duration timeout) {
+    Futures.await(
+        CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
+            .handle((_, error) -> error == null)
+            .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
+  }
+}

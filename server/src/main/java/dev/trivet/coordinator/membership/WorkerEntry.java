@@ -1,0 +1,59 @@
+package dev.trivet.coordinator.membership;
+
+import dev.trivet.io.NodeRates;
+import dev.trivet.node.NodeMessages.Heartbeat;
+import dev.trivet.node.NodeMessages.WorkerDescription;
+import dev.trivet.node.NodeState;
+import org.jspecify.annotations.Nullable;
+
+/** One incarnation of a worker. {@link HeartbeatMonitor}'s lock guards the fields. */
+final class WorkerEntry {
+  /** How far the worker is from being usable. Any failure returns it to the start. */
+  enum Phase {
+    DISCONNECTED,
+    SILENT,
+    /** Heartbeats make the round trip. */
+    CONNECTED,
+    /** The other workers have its address, and it has theirs. */
+    ADMITTED
+  }
+
+  final WorkerDescription description;
+  Phase phase = Phase.SILENT;
+  long sequence;
+  long aliveTick;
+  long suspectUntilTick;
+  long suspectTickCount;
+  boolean caughtUp;
+  @Nullable NodeRates rates;
+
+  WorkerEntry(WorkerDescription description) {
+    this.description = description;
+  }
+
+  String getNodeId() {
+    return description.address().nodeId();
+  }
+
+  boolean isConnected() {
+    return phase == Phase.CONNECTED || phase == Phase.ADMITTED;
+  }
+
+  void copyReport(Heartbeat heartbeat) {
+    if (heartbeat.sequence() > sequence) {
+      sequence = heartbeat.sequence();
+      caughtUp = heartbeat.caughtUp();
+      rates = heartbeat.rates() == null ? rates : heartbeat.rates();
+    }
+  }
+
+  NodeState getState(long tick) {
+    if (phase == Phase.DISCONNECTED) {
+      return NodeState.DOWN;
+    }
+    if (phase != Phase.ADMITTED || rates == null || tick < suspectUntilTick) {
+      return NodeState.UNREACHABLE;
+    }
+    return caughtUp ? NodeState.READY : NodeState.CATCHING_UP;
+  }
+}

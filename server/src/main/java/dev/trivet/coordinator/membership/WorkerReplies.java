@@ -1,0 +1,55 @@
+package dev.trivet.coordinator.membership;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Request;
+import dev.trivet.io.Transport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The outcome of one call to each of several workers, by node id. */
+public record WorkerReplies<R>(Map<String, R> responses, Map<String, TrivetException> errors) {
+  /**
+   * Sends each worker its request, and waits until all have answered or failed. The wait has no
+   * timeout, because a slow disk is no failure; it ends for a worker that stops being up.
+   */
+  public static <R> WorkerReplies<R> callWorkers(
+      Transport transport, Membership membership, Map<String, ? extends Request<R>> requests) {
+    Map<String, CompletableFuture<R>> calls = new HashMap<>();
+    requests.forEach((nodeId, request) -> calls.put(nodeId, transport.call(nodeId, request)));
+    try (var _ = membership.addFailureListener(worker -> failCall(calls, worker.getNodeId()))) {
+      for (String nodeId : calls.keySet()) {
+        if (membership.findWorker(nodeId).filter(WorkerStatus::isUp).isEmpty()) {
+          failCall(calls, nodeId);
+        }
+      }
+      return awaitCalls(calls);
+    } finally {
+      calls.values().forEach(call -> call.cancel(false));
+    }
+  }
+
+  private static <R> WorkerReplies<R> awaitCalls(Map<String, CompletableFuture<R>> calls) {
+    WorkerReplies<R> replies = new WorkerReplies<>(new TreeMap<>(), new TreeMap<>());
+    for (Map.Entry<String, CompletableFuture<R>> call : calls.entrySet()) {
+      try {
+        replies.responses.put(call.getKey(), Futures.await(call.getValue()));
+      } catch (TrivetException e) {
+        Futures.checkInterrupted();
+        replies.errors.put(call.getKey(), e);
+      }
+    }
+    return replies;
+  }
+
+  private static void failCall(Map<String, ? extends CompletableFuture<?>> calls, String nodeId) {
+    CompletableFuture<?> call = calls.get(nodeId);
+    if (call != null) {
+      call.completeExceptionally(
+          new TrivetException(SqlState.CONNECTION_FAILURE, "node " + nodeId + " is unreachable"));
+    }
+  }
+}

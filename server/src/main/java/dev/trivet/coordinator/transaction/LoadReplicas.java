@@ -1,0 +1,267 @@
+package dev.trivet.coordinator.transaction;
+
+import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.ReplicaMaps;
+import dev.trivet.catalog.Table;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.WorkerReplies;
+import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.io.Request;
+import dev.trivet.io.Transport;
+import dev.trivet.storage.BucketSet;
+import dev.trivet.storage.LoadTarget;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StorageMessages.CompactLoads;
+import dev.trivet.storage.StorageMessages.CopySections;
+import dev.trivet.storage.StorageMessages.SealLoad;
+import dev.trivet.storage.StorageMessages.SealedSections;
+import dev.trivet.storage.StorageMessages.SectionSource;
+import dev.trivet.storage.StorageMessages.SectionSummary;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableVersion;
+import dev.trivet.storage.WriteSummary;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Brings each section of an uncommitted load onto two disks. A copy counts only while the
+ * incarnation that reported it as synced is up.
+ */
+public final class LoadReplicas {
+  /** Bounds the substitutes that are tried when, for example, every disk is full. */
+  private static final int MAX_COPY_ROUNDS = 4;
+
+  private final Transport transport;
+  private final Membership membership;
+  private final LoadTarget target;
+  private final List<List<String>> replicas;
+  private final Map<Integer, SectionSummary> sections = new TreeMap<>();
+
+  /** For each bucket with rows, the incarnation of each worker that has synced its section. */
+  private final Map<Integer, Map<String, Long>> holders = new TreeMap<>();
+
+  private final Map<String, TrivetException> failures = new LinkedHashMap<>();
+
+  /** Creates a load that is written to {@code nodeIds.get(bucket)}. */
+  public LoadReplicas(
+      Transport transport,
+      Membership membership,
+      Table table,
+      long loadId,
+      List<List<String>> nodeIds) {
+    this.transport = transport;
+    this.membership = membership;
+    replicas = new ArrayList<>(nodeIds);
+    target = new LoadTarget(loadId, table.id(), table.name(), table.layout(), getReplicaMap());
+  }
+
+  /** Returns the placement's replicas, with a substitute for each worker that is not up. */
+  public static List<List<String>> chooseNodes(
+      Membership membership, Placement placement, String tableName) {
+    Set<String> excluded = getUnusableNodes(placement, getIncarnations(membership));
+    if (placement.nodes().size() - excluded.size() < placement.getReplicaCount()) {
+      throw new TrivetException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "a load into \"%s\" needs %d workers, but these are down: %s"
+              .formatted(tableName, placement.getReplicaCount(), String.join(", ", excluded)));
+    }
+    return IntStream.range(0, placement.getBucketCount())
+        .mapToObj(
+            bucket -> placement.chooseReplicas(bucket, placement.getReplicas(bucket), excluded))
+        .toList();
+  }
+
+  LoadTarget getTarget() {
+    return target;
+  }
+
+  public ReplicaMap getReplicaMap() {
+    return ReplicaMaps.createMap(replicas);
+  }
+
+  public StoredLoad getStoredLoad() {
+    return new StoredLoad(
+        target.loadId(),
+        sections.values().stream().mapToLong(SectionSummary::rowCount).sum(),
+        BucketSet.of(sections.keySet().stream().mapToInt(Integer::intValue)),
+        getReplicaMap().id(),
+        Arrays.stream(getColumnBytes()).sum());
+  }
+
+  long[] getColumnBytes() {
+    long[] totals = new long[target.layout().columns().size()];
+    for (SectionSummary section : sections.values()) {
+      Arrays.setAll(totals, column -> totals[column] + section.columnBytes()[column]);
+    }
+    return totals;
+  }
+
+  /** Has each replica that received all its rows seal them; each checks its own row counts. */
+  void sealRows(WriteSummary summary) {
+    long[] rowCounts = summary.bucketRowCounts();
+    if (rowCounts.length != replicas.size()
+        || summary.getRowCount() != summary.statistics().rowCount()
+        || !summary.statistics().types().equals(target.layout().getTypes())) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the write summary does not describe load " + target.loadId());
+    }
+    summary
+        .failedNodes()
+        .forEach(
+            (nodeId, message) ->
+                failures.put(nodeId, new TrivetException(SqlState.IO_ERROR, message)));
+    writeSections(
+        summary.getBuckets(),
+        buckets ->
+            new SealLoad(
+                target.loadId(),
+                target.layout(),
+                buckets,
+                Arrays.stream(buckets).mapToLong(bucket -> rowCounts[bucket]).toArray()));
+  }
+
+  /** Has each replica write the rows of {@code source} as this load. */
+  public void compactRows(TableVersion source) {
+    writeSections(
+        BucketSet.of(source.loads().stream().flatMapToInt(load -> load.buckets().stream())),
+        buckets -> new CompactLoads(target.loadId(), target.layout(), source, buckets));
+  }
+
+  /** Copies sections to substitutes until each is on two workers that are up, or throws. */
+  public void restoreCopies(Placement placement) {
+    for (int round = 0; ; round++) {
+      Map<String, Long> incarnations = getIncarnations(membership);
+      Set<String> excluded = getUnusableNodes(placement, incarnations);
+      excluded.addAll(failures.keySet());
+      Map<String, CopySections> requests = new HashMap<>();
+      for (int bucket : holders.keySet()) {
+        for (String nodeId : chooseCopyTargets(bucket, placement, incarnations, excluded)) {
+          if (round == MAX_COPY_ROUNDS) {
+            throw createShortageError(bucket);
+          }
+          List<String> sources = getSources(bucket, incarnations);
+          requests
+              .computeIfAbsent(nodeId, _ -> new CopySections(target.loadId(), new ArrayList<>()))
+              .sections()
+              .add(new SectionSource(bucket, sources));
+        }
+      }
+      if (requests.isEmpty()) {
+        return;
+      }
+      callWorkers(requests, incarnations);
+    }
+  }
+
+  /** Updates the bucket's replicas, and returns those that have not confirmed its section. */
+  private List<String> chooseCopyTargets(
+      int bucket, Placement placement, Map<String, Long> incarnations, Set<String> excluded) {
+    Map<String, Long> bucketHolders = holders.getOrDefault(bucket, Map.of());
+    List<String> chosen = placement.chooseReplicas(bucket, replicas.get(bucket), excluded);
+    if (chosen.size() < placement.getReplicaCount() || getSources(bucket, incarnations).isEmpty()) {
+      throw createShortageError(bucket);
+    }
+    replicas.set(bucket, chosen);
+    return chosen.stream()
+        .filter(nodeId -> !Objects.equals(bucketHolders.get(nodeId), incarnations.get(nodeId)))
+        .toList();
+  }
+
+  /** A restarted holder is still a source: it normally has the section, and a copy is verified. */
+  private List<String> getSources(int bucket, Map<String, Long> incarnations) {
+    return holders.getOrDefault(bucket, Map.of()).keySet().stream()
+        .filter(incarnations::containsKey)
+        .toList();
+  }
+
+  private void writeSections(BucketSet buckets, Function<int[], Request<SealedSections>> factory) {
+    Map<String, IntStream.Builder> bucketsByNode = new HashMap<>();
+    for (int bucket : buckets.stream().toArray()) {
+      holders.put(bucket, new TreeMap<>());
+      for (String nodeId : replicas.get(bucket)) {
+        bucketsByNode.computeIfAbsent(nodeId, _ -> IntStream.builder()).add(bucket);
+      }
+    }
+    bucketsByNode.keySet().removeAll(failures.keySet());
+    Map<String, Request<SealedSections>> requests = new HashMap<>();
+    bucketsByNode.forEach(
+        (nodeId, nodeBuckets) ->
+            requests.put(nodeId, factory.apply(nodeBuckets.build().toArray())));
+    callWorkers(requests, getIncarnations(membership));
+  }
+
+  /** The incarnations predate the calls, so a restart in between can only cause another check. */
+  private void callWorkers(
+      Map<String, ? extends Request<SealedSections>> requests, Map<String, Long> incarnations) {
+    WorkerReplies<SealedSections> replies =
+        WorkerReplies.callWorkers(transport, membership, requests);
+    failures.putAll(replies.errors());
+    replies
+        .responses()
+        .forEach(
+            (nodeId, reply) -> {
+              for (SectionSummary section : reply.sections()) {
+                recordSection(nodeId, incarnations.getOrDefault(nodeId, 0L), section);
+              }
+            });
+  }
+
+  private void recordSection(String nodeId, long incarnation, SectionSummary section) {
+    SectionSummary first = sections.computeIfAbsent(section.bucket(), _ -> section);
+    if (first.rowCount() != section.rowCount() || first.checksum() != section.checksum()) {
+      throw new TrivetException(
+          SqlState.DATA_CORRUPTED,
+          "the replicas of bucket %d of load %d differ: %d rows with checksum %x on %s, but %d with %x"
+              .formatted(
+                  section.bucket(),
+                  target.loadId(),
+                  section.rowCount(),
+                  section.checksum(),
+                  nodeId,
+                  first.rowCount(),
+                  first.checksum()));
+    }
+    holders.computeIfAbsent(section.bucket(), _ -> new TreeMap<>()).put(nodeId, incarnation);
+  }
+
+  private TrivetException createShortageError(int bucket) {
+    String message =
+        "could not store two copies of bucket %d of \"%s\" (workers %s)"
+            .formatted(bucket, target.tableName(), String.join(", ", replicas.get(bucket)));
+    if (failures.isEmpty()) {
+      return new TrivetException(SqlState.INSUFFICIENT_RESOURCES, message + ": workers are down");
+    }
+    TrivetException cause = List.copyOf(failures.values()).getLast();
+    // Class 08 would tell the client that its own connection has failed.
+    SqlState state =
+        cause.getSqlState() == SqlState.CONNECTION_FAILURE
+            ? SqlState.INSUFFICIENT_RESOURCES
+            : cause.getSqlState();
+    return new TrivetException(state, message + ": " + cause.getMessage(), cause);
+  }
+
+  private static Map<String, Long> getIncarnations(Membership membership) {
+    return membership.getUpWorkers().stream()
+        .collect(Collectors.toMap(WorkerStatus::getNodeId, WorkerStatus::incarnation));
+  }
+
+  private static Set<String> getUnusableNodes(Placement placement, Map<String, Long> incarnations) {
+    Set<String> unusable = new TreeSet<>(placement.getNodeIds());
+    unusable.removeAll(incarnations.keySet());
+    return unusable;
+  }
+}

@@ -1,0 +1,193 @@
+package dev.trivet.coordinator.transaction;
+
+import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.Table;
+import dev.trivet.catalog.User;
+import dev.trivet.catalog.View;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.storage.TableLayout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Staged DDL and loads that commit as one catalog entry. It takes no locks: a conflict with another
+ * transaction fails the next statement or the commit. One thread uses it at a time.
+ */
+public final class Transaction implements AutoCloseable {
+  private final Transactions transactions;
+  private final Catalog catalog;
+  private final boolean repeatableRead;
+
+  /** Suppliers, because a load's replicas can change until the commit. */
+  private final List<Supplier<Change>> stagedChanges = new ArrayList<>();
+
+  private final List<Load> loads = new ArrayList<>();
+  private @Nullable CatalogSnapshot firstSnapshot;
+  private boolean ended;
+
+  Transaction(Transactions transactions, boolean repeatableRead) {
+    this.transactions = transactions;
+    this.repeatableRead = repeatableRead;
+    catalog = transactions.getCatalog();
+  }
+
+  /** Returns the snapshot for one statement, with this transaction's writes. */
+  public CatalogSnapshot openSnapshot() {
+    checkOpen();
+    if (repeatableRead && firstSnapshot == null) {
+      firstSnapshot = catalog.openSnapshot();
+    }
+    CatalogSnapshot base =
+        firstSnapshot == null
+            ? catalog.openSnapshot()
+            : new CatalogSnapshot(firstSnapshot.getState(), () -> {});
+    try {
+      return stagedChanges.isEmpty()
+          ? base
+          : new CatalogSnapshot(base.getState().applyChanges(getChanges()), base::close);
+    } catch (RuntimeException e) {
+      base.close();
+      throw e;
+    }
+  }
+
+  public Table createTable(String name, TableLayout layout) {
+    checkOpen();
+    long tableId = transactions.reserveId(List.of());
+    stageChange(new Change.CreateTable(tableId, name, layout));
+    return Table.createEmpty(tableId, name, layout);
+  }
+
+  /** Drops a table and, with {@code cascade}, the views that depend on it. */
+  public void dropTable(long tableId, boolean cascade) {
+    stageChange(new Change.DropTable(tableId, cascade));
+  }
+
+  public void truncateTable(long tableId) {
+    stageChange(new Change.TruncateTable(tableId));
+  }
+
+  public void createView(View view, boolean replace) {
+    stageChange(new Change.CreateView(view, replace));
+  }
+
+  public void dropView(String name, boolean cascade) {
+    stageChange(new Change.DropView(name, cascade));
+  }
+
+  /** Creates a user or, with {@code replace}, alters an existing one. */
+  public void putUser(User user, boolean replace) {
+    stageChange(new Change.PutUser(user, replace));
+  }
+
+  public void dropUser(String name) {
+    stageChange(new Change.DropUser(name));
+  }
+
+  /**
+   * Starts a load. If {@code label} is already committed when this transaction commits, the load is
+   * left out without an error; {@link CatalogSnapshot#isLabelCommitted} saves writing it.
+   */
+  public Load beginLoad(long tableId, @Nullable String label) {
+    try (CatalogSnapshot snapshot = openSnapshot()) {
+      Load load =
+          new Load(
+              transactions,
+              snapshot.getTable(tableId),
+              snapshot.getPlacement(),
+              label,
+              stagedChanges::add);
+      loads.add(load);
+      return load;
+    }
+  }
+
+  /**
+   * Returns once every staged change is durable and visible on all coordinators. After {@code
+   * TRANSACTION_RESOLUTION_UNKNOWN} they may all take effect or none; after any other error none
+   * has. The transaction ends either way, and a load that was not finished is aborted.
+   */
+  public void commit() {
+    checkOpen();
+    try {
+      if (!stagedChanges.isEmpty()) {
+        commitEntry();
+        loads.forEach(Load::markCommitted);
+      }
+    } finally {
+      rollback();
+    }
+  }
+
+  /** Discards what is staged. Does nothing once the transaction has ended, and never throws. */
+  public void rollback() {
+    ended = true;
+    stagedChanges.clear();
+    loads.forEach(Load::release);
+    loads.clear();
+    if (firstSnapshot != null) {
+      firstSnapshot.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    rollback();
+  }
+
+  /** Repeats if the placement changes between the last check of the replicas and the entry. */
+  private void commitEntry() {
+    Placement placement = readPlacement();
+    while (true) {
+      List<Change> entry = new ArrayList<>();
+      for (Load load : loads) {
+        entry.addAll(load.prepareCommit(placement));
+      }
+      entry.addAll(getChanges());
+      try {
+        catalog.commitChanges(entry);
+        return;
+      } catch (TrivetException e) {
+        long checkedEpoch = placement.epoch();
+        if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+          throw e;
+        }
+        placement = readPlacement();
+        if (placement.epoch() == checkedEpoch) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Needs a quorum, so a commit without one is refused and not left with an unknown outcome. */
+  private Placement readPlacement() {
+    try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+      return snapshot.getPlacement();
+    }
+  }
+
+  private void stageChange(Change change) {
+    try (CatalogSnapshot snapshot = openSnapshot()) {
+      CatalogState _ = snapshot.getState().applyChanges(List.of(change));
+    }
+    stagedChanges.add(() -> change);
+  }
+
+  private List<Change> getChanges() {
+    return stagedChanges.stream().map(Supplier::get).toList();
+  }
+
+  private void checkOpen() {
+    if (ended) {
+      throw new IllegalStateException("the transaction has ended");
+    }
+  }
+}

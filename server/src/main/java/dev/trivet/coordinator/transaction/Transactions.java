@@ -1,0 +1,105 @@
+package dev.trivet.coordinator.transaction;
+
+import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.Table;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.io.Clock;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Transport;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Starts transactions on one coordinator, and knows which loads they still drive. */
+public final class Transactions {
+  private final Catalog catalog;
+  private final Membership membership;
+  private final Transport transport;
+  private final Clock clock;
+  private final Set<Long> activeLoadIds = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger registeringCount = new AtomicInteger();
+
+  public Transactions(Catalog catalog, Membership membership, Transport transport, Clock clock) {
+    this.catalog = catalog;
+    this.membership = membership;
+    this.transport = transport;
+    this.clock = clock;
+  }
+
+  /**
+   * Starts a transaction, which holds nothing until it is used.
+   *
+   * @param repeatableRead whether all its statements read the snapshot of the first one
+   */
+  public Transaction begin(boolean repeatableRead) {
+    membership.awaitStartup();
+    return new Transaction(this, repeatableRead);
+  }
+
+  /** Returns those of this coordinator's running loads that nothing here will ever commit. */
+  public List<Long> findAbandonedLoads(List<Long> runningLoadIds) {
+    // A load whose id is still on its way here is running but not yet active.
+    return registeringCount.get() > 0
+        ? List.of()
+        : runningLoadIds.stream().filter(id -> !activeLoadIds.contains(id)).toList();
+  }
+
+  /** Enters a running load in the catalog. {@link #releaseLoad} must follow. */
+  public LoadRecord registerLoad(Table table, @Nullable String label, boolean compaction) {
+    LoadRecord record =
+        new LoadRecord(
+            0,
+            table.id(),
+            table.name(),
+            label,
+            transport.getNodeId(),
+            clock.getEpochMillis(),
+            compaction,
+            LoadRecord.State.RUNNING,
+            0);
+    registeringCount.incrementAndGet();
+    try {
+      long loadId = reserveId(List.of(new Change.BeginLoad(record)));
+      activeLoadIds.add(loadId);
+      return record.withId(loadId);
+    } finally {
+      registeringCount.decrementAndGet();
+    }
+  }
+
+  /** Leaves the load to the leader, which aborts it unless it has committed. */
+  public void releaseLoad(long loadId) {
+    activeLoadIds.remove(loadId);
+  }
+
+  /** Commits an entry that no client can see, and returns its version as a new id. */
+  long reserveId(List<Change> changes) {
+    try {
+      return catalog.commitChanges(changes);
+    } catch (TrivetException e) {
+      Futures.checkInterrupted();
+      throw e.getSqlState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN
+          ? new TrivetException(
+              SqlState.CANNOT_CONNECT_NOW, "the catalog lost its quorum; nothing was committed", e)
+          : e;
+    }
+  }
+
+  Catalog getCatalog() {
+    return catalog;
+  }
+
+  Membership getMembership() {
+    return membership;
+  }
+
+  Transport getTransport() {
+    return transport;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.trivet.server;
+
+import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.User;
+import dev.trivet.catalog.raft.RaftCatalog;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.maintenance.Maintenance;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.MembershipService;
+import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.coordinator.transaction.Transactions;
+import dev.trivet.io.Transport;
+import dev.trivet.node.Node;
+import dev.trivet.node.NodeConfig;
+import dev.trivet.node.NodeConfig.CoordinatorOptions;
+import dev.trivet.node.NodeMessages.ClusterStatus;
+import dev.trivet.node.NodeMessages.GetStatus;
+import dev.trivet.node.NodeProcess;
+import dev.trivet.node.NodeState;
+import dev.trivet.session.PasswordVerifier;
+import java.util.stream.Collectors;
+
+/** A running coordinator: a member of the catalog that serves clients. Several can share a JVM. */
+public final class Coordinator implements AutoCloseable {
+  private final Node node;
+  private final Membership membership;
+  private final RaftCatalog catalog;
+  private final Transactions transactions;
+  private final int sqlPort;
+
+  private Coordinator(Node node, CoordinatorOptions options) {
+    this.node = node;
+    NodeConfig config = node.getConfig();
+    Transport transport = node.getTransport();
+    String adminPassword = Node.readSecret(options.adminPasswordFile());
+    membership =
+        node.addService(new MembershipService(transport, config.timing(), options.workerCount()))
+            .getMembership();
+    catalog =
+        node.addService(
+            new RaftCatalog(
+                transport,
+                node.getDisks().getFirst(),
+                node.getClock(),
+                config.getCoordinatorIds(),
+                config.timing().failureTimeout()));
+    transactions = new Transactions(catalog, membership, transport, node.getClock());
+    node.addService(
+        new Maintenance(
+            node,
+            catalog,
+            membership,
+            transactions,
+            options.workerCount(),
+            () ->
+                new User(
+                    options.adminUser(),
+                    PasswordVerifier.create(adminPassword).format(),
+                    true,
+                    false)));
+    sqlPort = options.sqlPort();
+    transport.register(GetStatus.class, _ -> getStatus());
+  }
+
+  /** Runs the coordinator that the TOML file {@code arguments[0]} configures. */
+  public static void main(String[] arguments) {
+    NodeProcess.runNode(arguments, config -> start(config).node);
+  }
+
+  /** Starts a coordinator and returns before it has caught up. */
+  public static Coordinator start(NodeConfig config) {
+    CoordinatorOptions options = config.coordinatorOptions();
+    if (options == null) {
+      throw new TrivetException(
+          SqlState.CONFIG_FILE_ERROR,
+          "node_id = \"%s\"; expected one of the coordinators %s"
+              .formatted(config.getNodeId(), config.getCoordinatorIds()));
+    }
+    return Node.assemble(config, node -> new Coordinator(node, options));
+  }
+
+  public Node getNode() {
+    return node;
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  public Membership getMembership() {
+    return membership;
+  }
+
+  public Transactions getTransactions() {
+    return transactions;
+  }
+
+  /** Returns this coordinator's own view. It needs no quorum. */
+  public ClusterStatus getStatus() {
+    boolean ready = catalog.isReady() && catalog.getLocalState().placement() != null;
+    return new ClusterStatus(
+        ready ? NodeState.READY : NodeState.CATCHING_UP,
+        catalog.isLeader(),
+        sqlPort,
+        membership.getWorkers().stream()
+            .collect(Collectors.toMap(WorkerStatus::getNodeId, WorkerStatus::state)));
+  }
+
+  @Override
+  public void close() {
+    node.close();
+  }
+}
