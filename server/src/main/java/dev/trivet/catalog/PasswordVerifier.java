@@ -1,0 +1,79 @@
+package dev.trivet.catalog;
+
+import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.StringPreparation;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** What the server keeps of a password: enough to check a SCRAM-SHA-256 proof, not to make one. */
+public record PasswordVerifier(
+    int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
+  private static final int ITERATION_COUNT = 4096;
+  private static final int SALT_BYTES = 16;
+  private static final Pattern STORED_FORM =
+      Pattern.compile("SCRAM-SHA-256\\$(\\d{1,6}):([\\w+/=]+)\\$([\\w+/]{43}=):([\\w+/]{43}=)");
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final byte[] PROCESS_KEY = ScramFunctions.salt(32, RANDOM);
+
+  public static PasswordVerifier create(String password) {
+    return derive(password, ScramFunctions.salt(SALT_BYTES, RANDOM), ITERATION_COUNT);
+  }
+
+  /**
+   * Returns a verifier that no password matches. Its salt is stable for {@code userName}, so that a
+   * login with an unknown name looks like one with a wrong password.
+   */
+  public static PasswordVerifier createUnmatchable(String userName) {
+    byte[] digest = ScramFunctions.hmac(SCRAM_SHA_256, PROCESS_KEY, userName.getBytes(UTF_8));
+    return new PasswordVerifier(
+        ITERATION_COUNT, Arrays.copyOf(digest, SALT_BYTES), PROCESS_KEY, PROCESS_KEY);
+  }
+
+  /** Parses the form that {@link #format} returns, which is PostgreSQL's. */
+  public static Optional<PasswordVerifier> parse(String text) {
+    Matcher matcher = STORED_FORM.matcher(text);
+    if (!matcher.matches()) {
+      return Optional.empty();
+    }
+    Base64.Decoder decoder = Base64.getDecoder();
+    return Optional.of(
+        new PasswordVerifier(
+            Integer.parseInt(matcher.group(1)),
+            decoder.decode(matcher.group(2)),
+            decoder.decode(matcher.group(3)),
+            decoder.decode(matcher.group(4))));
+  }
+
+  public String format() {
+    Base64.Encoder encoder = Base64.getEncoder();
+    return "SCRAM-SHA-256$%d:%s$%s:%s"
+        .formatted(
+            iterationCount,
+            encoder.encodeToString(salt),
+            encoder.encodeToString(storedKey),
+            encoder.encodeToString(serverKey));
+  }
+
+  private static PasswordVerifier derive(String password, byte[] salt, int iterationCount) {
+    byte[] saltedPassword =
+        ScramFunctions.saltedPassword(
+            SCRAM_SHA_256,
+            StringPreparation.POSTGRESQL_PREPARATION,
+            password.toCharArray(),
+            salt,
+            iterationCount);
+    byte[] clientKey = ScramFunctions.clientKey(SCRAM_SHA_256, saltedPassword);
+    return new PasswordVerifier(
+        iterationCount,
+        salt,
+        ScramFunctions.storedKey(SCRAM_SHA_256, clientKey),
+        ScramFunctions.serverKey(SCRAM_SHA_256, saltedPassword));
+  }
+}

@@ -1,0 +1,135 @@
+package dev.trivet.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.CsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import de.siegmar.fastcsv.reader.RecordType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CharsetEncoder;
+import java.nio.charset.CodingErrorAction;
+import java.util.Arrays;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/** Reads CSV with FastCSV. Only an unquoted field can be NULL, so {@code ""} is an empty string. */
+public final class CsvRecordReader implements RecordReader {
+  /**
+   * Undecodable input becomes a lone surrogate and then a byte that is invalid in UTF-8, so that
+   * the error arises where the field is parsed and its line and column are known.
+   */
+  private static final String UNDECODABLE_CHARACTER = "\uDC00";
+
+  private static final int INVALID_BYTE = 0xFF;
+  private static final char MAX_ASCII = 0x7F;
+
+  private final Iterator<TextRecord> records;
+
+  public CsvRecordReader(InputStream input, CopyFormat format) {
+    CharsetDecoder decoder =
+        format
+            .charset()
+            .newDecoder()
+            .onMalformedInput(CodingErrorAction.REPLACE)
+            .onUnmappableCharacter(CodingErrorAction.REPLACE)
+            .replaceWith(UNDECODABLE_CHARACTER);
+    records =
+        CsvReader.builder()
+            .fieldSeparator(format.delimiter())
+            .quoteCharacter(format.quote())
+            .skipEmptyLines(false)
+            .allowUnclosedQuote(false)
+            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .maxBufferSize(TextRecord.MAX_RECORD_BYTES)
+            .build(new FieldCollector(format.nullText()), new InputStreamReader(input, decoder))
+            .iterator();
+  }
+
+  @Override
+  public @Nullable TextRecord read() {
+    try {
+      return records.hasNext() ? records.next() : null;
+    } catch (CsvParseException error) {
+      throw error.getCause() != null
+          ? TrivetException.from(error)
+          : new TrivetException(
+              SqlState.BAD_COPY_FILE_FORMAT, "malformed CSV: " + error.getMessage(), error);
+    }
+  }
+
+  private static final class FieldCollector extends CsvCallbackHandler<TextRecord> {
+    private final TextRecord record = new TextRecord();
+    private final CharsetEncoder encoder = UTF_8.newEncoder();
+    private final char[] nullText;
+
+    FieldCollector(String nullText) {
+      this.nullText = nullText.toCharArray();
+    }
+
+    @Override
+    protected void beginRecord(long lineNumber) {
+      record.reset(lineNumber);
+    }
+
+    @Override
+    protected void addField(char[] text, int start, int length, boolean quoted) {
+      int end = start + length;
+      int index = start;
+      while (index < end && text[index] <= MAX_ASCII) {
+        record.appendByte(text[index++]);
+      }
+      if (index < end) {
+        appendEncoded(CharBuffer.wrap(text, index, end - index));
+      }
+      if (!quoted && length == 2 && text[start] == '\\' && text[start + 1] == '.') {
+        record.markEndMarker();
+      }
+      record.endField(!quoted && Arrays.equals(text, start, end, nullText, 0, nullText.length));
+    }
+
+    @Override
+    protected void setEmpty() {
+      record.endField(nullText.length == 0);
+    }
+
+    @Override
+    protected void setComment(char[] text, int start, int length) {
+      throw new IllegalStateException("comments are disabled");
+    }
+
+    @Override
+    protected RecordType getRecordType() {
+      return RecordType.DATA;
+    }
+
+    @Override
+    protected int getFieldCount() {
+      return record.getFieldCount();
+    }
+
+    @Override
+    protected TextRecord buildRecord() {
+      return record;
+    }
+
+    private void appendEncoded(CharBuffer text) {
+      try {
+        for (ByteBuffer bytes = encoder.encode(text); bytes.hasRemaining(); ) {
+          record.appendByte(bytes.get());
+        }
+      } catch (CharacterCodingException _) {
+        record.appendByte(INVALID_BYTE);
+      }
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.trivet.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.sql.SqlLimits;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The unescaped fields of one record, as UTF-8 bytes. Its reader overwrites it with the next. */
+public final class TextRecord {
+  static final int MAX_RECORD_BYTES = 16 << 20;
+
+  private byte[] data = new byte[256];
+  private int length;
+  private final int[] offsets = new int[SqlLimits.MAX_COLUMN_COUNT + 1];
+  private final boolean[] nulls = new boolean[SqlLimits.MAX_COLUMN_COUNT];
+  private int fieldCount;
+  private long lineNumber;
+  private boolean hasEndMarker;
+
+  /** Returns the 1-based line on which the record starts. */
+  public long getLineNumber() {
+    return lineNumber;
+  }
+
+  public int getFieldCount() {
+    return fieldCount;
+  }
+
+  public String getText(int field) {
+    return new String(data, getStart(field), getEnd(field) - getStart(field), UTF_8);
+  }
+
+  public List<String> getTexts() {
+    return IntStream.range(0, fieldCount).mapToObj(this::getText).toList();
+  }
+
+  public boolean isNull(int field) {
+    return nulls[field];
+  }
+
+  /** Returns whether every field is empty. */
+  public boolean isBlank() {
+    return length == 0;
+  }
+
+  byte[] getData() {
+    return data;
+  }
+
+  int getStart(int field) {
+    return offsets[field];
+  }
+
+  int getEnd(int field) {
+    return offsets[field + 1];
+  }
+
+  void reset(long newLineNumber) {
+    lineNumber = newLineNumber;
+    length = 0;
+    fieldCount = 0;
+    hasEndMarker = false;
+  }
+
+  /** Notes that a field, before unquoting and unescaping, is {@code \.}. */
+  void markEndMarker() {
+    hasEndMarker = true;
+  }
+
+  /** Returns whether the record is the line that ends the data of COPY. */
+  boolean isEndMarker() {
+    return hasEndMarker && fieldCount == 1;
+  }
+
+  /** Appends one byte to the current field. */
+  void appendByte(int value) {
+    if (length == data.length) {
+      if (length >= MAX_RECORD_BYTES) {
+        throw createLimitError(MAX_RECORD_BYTES + " bytes");
+      }
+      data = Arrays.copyOf(data, length * 2);
+    }
+    data[length++] = (byte) value;
+  }
+
+  void endField(boolean isNull) {
+    if (fieldCount == nulls.length) {
+      throw createLimitError(nulls.length + " fields");
+    }
+    nulls[fieldCount++] = isNull;
+    offsets[fieldCount] = length;
+  }
+
+  private TrivetException createLimitError(String limit) {
+    return new TrivetException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "the record on line %d exceeds the limit of %s".formatted(lineNumber, limit));
+  }
+}

@@ -1,0 +1,99 @@
+package dev.trivet.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CopyFormatTest {
+  private static final CopyFormat CSV = CopyFormat.parse(Map.of("format", "csv"));
+  private static final CopyFormat TEXT = CopyFormat.parse(Map.of());
+
+  @Test
+  void readsCsvSplitAtEveryByte() {
+    assertRecordsAtEverySplit(
+        CSV,
+        "1,\"a\r\nb\",é€😀\r\n2,\"\",\r\n\"\\.\"\r\n3,\"x\"\"y\",z",
+        "1: [1][a\r\nb][é€😀]",
+        "3: [2][]NULL",
+        "4: [\\.]",
+        "5: [3][x\"y][z]");
+  }
+
+  @Test
+  void readsTextSplitAtEveryByte() {
+    assertRecordsAtEverySplit(
+        TEXT,
+        "1\ta\\nb\té€😀\r\n2\t\t\\N\r\n\\\\N\t\\101\\x42\\\t\n\\.\n",
+        "1: [1][a\nb][é€😀]",
+        "2: [2][]NULL",
+        "3: [\\N][AB\t]");
+  }
+
+  @Test
+  void skipsHeaderAndHonorsNullText() {
+    CopyFormat format =
+        CopyFormat.parse(Map.of("format", "csv", "header", "on", "null", "NA", "delimiter", ";"));
+    assertRecordsAtEverySplit(format, "a;b;c\nNA;\"NA\";\n", "2: NULL[NA][]");
+  }
+
+  @Test
+  void rejectsMalformedInput() {
+    assertThatThrownBy(() -> readRecords(CSV, createStream("1\n\"open\n2\n")))
+        .hasMessageContaining("Unclosed quoted field")
+        .hasMessageContaining("line 2");
+    assertThatThrownBy(() -> readRecords(CSV, createStream("1\n\\.\n2\n")))
+        .hasMessageContaining("line 3 follows the end-of-data marker");
+    assertThatThrownBy(() -> readRecords(TEXT, createStream("x".repeat(17 << 20))))
+        .hasMessageContaining("line 1 exceeds the limit of 16777216 bytes");
+    assertThatThrownBy(() -> readRecords(CSV, createStream(",".repeat(2000))))
+        .hasMessageContaining("limit of 1600 fields");
+  }
+
+  @Test
+  void rejectsUnsupportedOptions() {
+    assertThatThrownBy(() -> CopyFormat.parse(Map.of("format", "binary")))
+        .hasMessage("COPY format \"binary\" is not supported");
+    assertThatThrownBy(() -> CopyFormat.parse(Map.of("delimiter", "ab")))
+        .hasMessageContaining("single one-byte character");
+  }
+
+  private static void assertRecordsAtEverySplit(
+      CopyFormat format, String text, String... expected) {
+    byte[] data = text.getBytes(UTF_8);
+    for (int split = 0; split <= data.length; split++) {
+      InputStream input =
+          new SequenceInputStream(
+              new ByteArrayInputStream(data, 0, split),
+              new ByteArrayInputStream(data, split, data.length - split));
+      assertThat(readRecords(format, input)).as("split at %d", split).containsExactly(expected);
+    }
+  }
+
+  private static InputStream createStream(String text) {
+    return new ByteArrayInputStream(text.getBytes(UTF_8));
+  }
+
+  private static List<String> readRecords(CopyFormat format, InputStream input) {
+    RecordReader reader = format.openReader(input);
+    List<String> records = new ArrayList<>();
+    for (TextRecord record; (record = reader.read()) != null; ) {
+      records.add(formatRecord(record));
+    }
+    return records;
+  }
+
+  private static String formatRecord(TextRecord record) {
+    return IntStream.range(0, record.getFieldCount())
+        .mapToObj(field -> record.isNull(field) ? "NULL" : "[" + record.getText(field) + "]")
+        .reduce(record.getLineNumber() + ": ", String::concat);
+  }
+}
