@@ -55,6 +55,8 @@ public record TableStatistics(
     if (rowCount == 0 || other.rowCount == 0) {
       return rowCount == 0 ? other : this;
     }
+    Batch mergedSample =
+        mergeSamples(types, decodeSample(), rowCount, other.decodeSample(), other.rowCount);
     return new TableStatistics(
         types,
         rowCount + other.rowCount,
@@ -62,23 +64,24 @@ public record TableStatistics(
             .mapToObj(column -> columns.get(column).merge(other.columns.get(column)))
             .toList(),
         distinctKeys.merge(other.distinctKeys),
-        mergeSample(other));
+        new Bytes(BatchCodec.encode(types, mergedSample)));
   }
 
   /** Draws without replacement: each row comes from a side in proportion to its undrawn rows. */
-  private Bytes mergeSample(TableStatistics other) {
-    Batch[] samples = {decodeSample(), other.decodeSample()};
+  static Batch mergeSamples(
+      List<DataType> types, Batch left, long leftRowCount, Batch right, long rightRowCount) {
+    Batch[] samples = {left, right};
     int[] drawnCounts = new int[2];
-    long totalRowCount = rowCount + other.rowCount;
+    long totalRowCount = leftRowCount + rightRowCount;
     SplittableRandom random = new SplittableRandom(totalRowCount);
     BatchBuilder merged = new BatchBuilder(types);
     for (int drawn = 0; drawn < Math.min(SAMPLE_ROW_COUNT, totalRowCount); drawn++) {
-      int side = random.nextLong(totalRowCount - drawn) < rowCount - drawnCounts[0] ? 0 : 1;
+      int side = random.nextLong(totalRowCount - drawn) < leftRowCount - drawnCounts[0] ? 0 : 1;
       int row = drawnCounts[side]++;
       if (row < samples[side].rowCount()) {
         merged.appendRange(samples[side], row, row + 1);
       }
     }
-    return new Bytes(BatchCodec.encode(types, merged.build()));
+    return merged.build();
   }
 }

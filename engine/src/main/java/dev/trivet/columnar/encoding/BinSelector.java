@@ -1,0 +1,133 @@
+package dev.trivet.columnar.encoding;
+
+import java.util.Arrays;
+
+/**
+ * Divides sorted values into bins, so that each value is stored as its bin's entropy-coded symbol
+ * and a fixed-width offset from the bin's first value.
+ *
+ * <p>One bin is frame-of-reference bit packing, bins of width 0 are a dictionary, and a narrow bin
+ * beside a wide one is a frequent value with exceptions. The bins are the pruning of the values'
+ * binary trie that minimizes the size of the data plus the model.
+ */
+final class BinSelector {
+  /** Leaves one symbol for NULL. */
+  private static final int MAX_BIN_COUNT = SymbolWeights.MAX_SYMBOL_COUNT - 1;
+
+  /** One bin needs no entropy decoding, which is worth this much size. */
+  private static final double SINGLE_BIN_TOLERANCE = 1.02;
+
+  private static final double BITS_PER_NAT = 1 / StrictMath.log(2);
+  private static final int MIN_SPLIT_COUNT = 4;
+
+  private final long[] values;
+  private final int[] order;
+  private final int count;
+  private final double rowsPerState;
+  private double binPenaltyBits = 3;
+  private int[] binStarts = new int[16];
+  private int binCount;
+  private double bitCount;
+
+  /** Selects bins for {@code values[order[i]]}, which ascend for {@code i} below {@code count}. */
+  BinSelector(long[] values, int[] order, int count) {
+    this.values = values;
+    this.order = order;
+    this.count = count;
+    rowsPerState = (double) count / (1 << SymbolWeights.MAX_STATE_BITS);
+    if (count == 0) {
+      return;
+    }
+    do {
+      binCount = 0;
+      bitCount = selectBins(0, count);
+      binPenaltyBits *= 3;
+    } while (binCount > MAX_BIN_COUNT);
+    double singleBinBits = (double) count * getWidth(0, count);
+    if (singleBinBits <= bitCount * SINGLE_BIN_TOLERANCE) {
+      binCount = 1;
+      bitCount = singleBinBits;
+    }
+  }
+
+  int getBinCount() {
+    return binCount;
+  }
+
+  /** Returns the estimated size of the values and their model. */
+  double getBitCount() {
+    return bitCount;
+  }
+
+  /** Returns the sorted position of the bin's first value, or the value count after the last. */
+  int getStart(int bin) {
+    return bin == binCount ? count : binStarts[bin];
+  }
+
+  long getMinimum(int bin) {
+    return getValue(binStarts[bin]);
+  }
+
+  int getWidth(int bin) {
+    return getWidth(binStarts[bin], getStart(bin + 1));
+  }
+
+  private int getWidth(int start, int end) {
+    return BitPacking.getWidth(getValue(end - 1) - getValue(start));
+  }
+
+  /** Appends the cheapest bins for the sorted positions from start up to end; returns the cost. */
+  private double selectBins(int start, int end) {
+    int firstBin = binCount;
+    double mergedBits = estimateBits(start, end);
+    if (end - start >= MIN_SPLIT_COUNT && getValue(start) != getValue(end - 1)) {
+      int middle = findSplit(start, end);
+      double splitBits = selectBins(start, middle) + selectBins(middle, end);
+      if (splitBits < mergedBits) {
+        return splitBits;
+      }
+    }
+    if (firstBin == binStarts.length) {
+      binStarts = Arrays.copyOf(binStarts, firstBin * 2);
+    }
+    binStarts[firstBin] = start;
+    binCount = firstBin + 1;
+    return mergedBits;
+  }
+
+  /** Returns the first position whose value has the highest bit in which the range differs. */
+  private int findSplit(int start, int end) {
+    long origin = getValue(0);
+    long bit = Long.highestOneBit((getValue(start) - origin) ^ (getValue(end - 1) - origin));
+    int low = start;
+    int high = end - 1;
+    while (high - low > 1) {
+      int middle = (low + high) >>> 1;
+      if (((getValue(middle) - origin) & bit) == 0) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return high;
+  }
+
+  private double estimateBits(int start, int end) {
+    int rowCount = end - start;
+    int width = getWidth(start, end);
+    // A bin takes at least one state, and its unused probability lengthens all other symbols.
+    double effectiveCount = Math.max(rowCount, rowsPerState);
+    double symbolBits =
+        (rowCount * StrictMath.log(count / effectiveCount) + (effectiveCount - rowCount))
+            * BITS_PER_NAT;
+    int gapWidth = start == 0 ? 0 : BitPacking.getWidth(getValue(start) - getValue(start - 1) - 1);
+    int modelBits =
+        2 * (gapWidth + width + BitPacking.getWidth(width))
+            + 2 * BitPacking.getWidth((long) (rowCount / Math.max(rowsPerState, 1)));
+    return (double) rowCount * width + symbolBits + modelBits + binPenaltyBits;
+  }
+
+  private long getValue(int position) {
+    return values[order[position]];
+  }
+}

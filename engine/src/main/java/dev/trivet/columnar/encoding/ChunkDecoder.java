@@ -1,0 +1,57 @@
+package dev.trivet.columnar.encoding;
+
+import dev.trivet.columnar.Dictionary;
+import dev.trivet.columnar.DictionaryVector;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes the chunks of one column, one after another, into reused arrays. The caller verifies
+ * checksums first: the decoder trusts its input.
+ */
+public final class ChunkDecoder {
+  private final boolean isLong;
+  private final LongDecoder longDecoder = new LongDecoder();
+  private final FlatStringDecoder stringDecoder = new FlatStringDecoder();
+  private @Nullable Dictionary dictionary;
+
+  public ChunkDecoder(boolean isLong) {
+    this.isLong = isLong;
+  }
+
+  /** Starts the next chunk. */
+  public void readHeader(ByteInput input) {
+    dictionary = isLong ? null : readDictionary(input);
+    if (isLong || dictionary != null) {
+      longDecoder.readModel(input);
+    } else {
+      stringDecoder.readModel(input);
+    }
+  }
+
+  /**
+   * Returns a page of the current chunk, valid until the next call. All pages of a chunk share one
+   * dictionary, or all are flat.
+   */
+  public Vector readPage(ByteInput input, int rowCount) {
+    if (!isLong && dictionary == null) {
+      return stringDecoder.readPage(input, rowCount);
+    }
+    LongVector longs = longDecoder.readPage(input, rowCount);
+    return dictionary == null
+        ? longs
+        : new DictionaryVector(longs.values(), dictionary, longs.nulls());
+  }
+
+  private static @Nullable Dictionary readDictionary(ByteInput input) {
+    int size = input.readVarInt();
+    if (size == 0) {
+      return null;
+    }
+    // A dictionary never changes, so it gets a decoder, and thus arrays, of its own.
+    FlatStringDecoder entryDecoder = new FlatStringDecoder();
+    entryDecoder.readModel(input);
+    return new Dictionary(entryDecoder.readPage(input, size), size);
+  }
+}

@@ -1,0 +1,85 @@
+package dev.trivet.columnar.encoding;
+
+import dev.trivet.columnar.BytesVector;
+import dev.trivet.columnar.Dictionary;
+import dev.trivet.columnar.LongVector;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes one column of a row group as a chunk: a header with the model and any dictionary, then
+ * pages that {@link ChunkDecoder} can decode in any order. Equal input gives equal bytes on every
+ * node.
+ */
+public final class ChunkEncoder {
+  public static final int PAGE_ROW_COUNT = 2048;
+
+  private static final int MAX_DICTIONARY_SIZE = 1 << 15;
+  private static final int MAX_DICTIONARY_BYTES = 1 << 18;
+
+  private final LongEncoder longEncoder = new LongEncoder();
+
+  public static int getPageCount(int rowCount) {
+    return Math.ceilDiv(rowCount, PAGE_ROW_COUNT);
+  }
+
+  /** Returns the estimated encoded size of a non-NULL value. Overwrites the vector's values. */
+  public double estimateBitsPerValue(LongVector longs, int rowCount) {
+    return longEncoder.estimateBitsPerValue(
+        longs.values(), longs.nulls(), rowCount, PAGE_ROW_COUNT);
+  }
+
+  /**
+   * Appends a chunk of at least one row. Overwrites the vector's values.
+   *
+   * @return the size of {@code output} after the header and after each page
+   */
+  public int[] encodeLongs(LongVector longs, int rowCount, ByteOutput output) {
+    longEncoder.writeModel(longs.values(), longs.nulls(), rowCount, PAGE_ROW_COUNT, output);
+    return writePages(rowCount, output, (target, page) -> longEncoder.writePage(page, target));
+  }
+
+  /** Like {@link #encodeLongs}, for byte strings whose NULL rows are empty. */
+  public int[] encodeStrings(BytesVector strings, int rowCount, ByteOutput output) {
+    long[] codes = new long[rowCount];
+    Dictionary dictionary = buildDictionary(strings, codes);
+    if (dictionary == null) {
+      output.writeVarLong(0);
+      var encoder = new FlatStringEncoder(longEncoder, strings, rowCount, PAGE_ROW_COUNT);
+      encoder.writeModel(output);
+      return writePages(rowCount, output, (target, page) -> encoder.writePage(page, target));
+    }
+    int size = dictionary.size();
+    output.writeVarLong(size);
+    var entryEncoder = new FlatStringEncoder(longEncoder, dictionary.entries(), size, size);
+    entryEncoder.writeModel(output);
+    entryEncoder.writePage(0, output);
+    return encodeLongs(new LongVector(codes, strings.nulls()), rowCount, output);
+  }
+
+  /** Fills {@code codes}. Returns null unless each value occurs at least twice on average. */
+  private static @Nullable Dictionary buildDictionary(BytesVector strings, long[] codes) {
+    DictionaryBuilder builder =
+        new DictionaryBuilder(
+            Math.min(codes.length / 2, MAX_DICTIONARY_SIZE), MAX_DICTIONARY_BYTES);
+    for (int row = 0; row < codes.length; row++) {
+      codes[row] = strings.isNull(row) ? 0 : builder.add(strings, row);
+      if (codes[row] == DictionaryBuilder.FULL) {
+        return null;
+      }
+    }
+    Dictionary dictionary = builder.build();
+    return dictionary.size() == 0 ? null : dictionary;
+  }
+
+  private static int[] writePages(
+      int rowCount, ByteOutput output, ObjIntConsumer<ByteOutput> pageWriter) {
+    int[] ends = new int[getPageCount(rowCount) + 1];
+    ends[0] = output.getSize();
+    for (int page = 0; page + 1 < ends.length; page++) {
+      pageWriter.accept(output, page);
+      ends[page + 1] = output.getSize();
+    }
+    return ends;
+  }
+}

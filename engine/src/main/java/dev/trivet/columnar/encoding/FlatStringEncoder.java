@@ -1,0 +1,108 @@
+package dev.trivet.columnar.encoding;
+
+import dev.trivet.columnar.BytesVector;
+import io.airlift.compress.v3.zstd.ZstdJavaCompressor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes byte strings as their lengths, which also carry the NULLs, and their concatenated bytes.
+ */
+final class FlatStringEncoder {
+  private static final int MIN_COMPRESSED_BYTES = 192;
+  private static final int MIN_ZSTD_AVERAGE_LENGTH = 14;
+  private static final int ZSTD_TRIAL_BYTES = 32 << 10;
+  private static final double REQUIRED_SIZE_RATIO = 0.85;
+
+  private final LongEncoder lengthEncoder;
+  private final BytesVector strings;
+  private final int rowCount;
+  private final int pageRowCount;
+  private StringCompression compression = StringCompression.NONE;
+  private @Nullable SymbolEncoder byteEncoder;
+
+  /** Creates an encoder of {@code strings}, whose NULL rows must be empty. */
+  FlatStringEncoder(
+      LongEncoder lengthEncoder, BytesVector strings, int rowCount, int pageRowCount) {
+    this.lengthEncoder = lengthEncoder;
+    this.strings = strings;
+    this.rowCount = rowCount;
+    this.pageRowCount = pageRowCount;
+  }
+
+  void writeModel(ByteOutput output) {
+    long[] lengths = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      lengths[row] = (long) strings.getEnd(row) - strings.getStart(row);
+    }
+    lengthEncoder.writeModel(lengths, strings.nulls(), rowCount, pageRowCount, output);
+    int[] byteCounts = new int[StringCompression.BYTE_SYMBOL_COUNT];
+    byte[] data = strings.data();
+    int end = strings.offsets()[rowCount];
+    for (int i = strings.offsets()[0]; i < end; i++) {
+      byteCounts[Byte.toUnsignedInt(data[i])]++;
+    }
+    compression = selectCompression(byteCounts, end - strings.offsets()[0]);
+    output.writeByte(compression.ordinal());
+    if (compression == StringCompression.ENTROPY) {
+      SymbolWeights weights = SymbolWeights.fromCounts(byteCounts);
+      weights.write(output);
+      byteEncoder = new SymbolEncoder(weights);
+    }
+  }
+
+  void writePage(int page, ByteOutput output) {
+    lengthEncoder.writePage(page, output);
+    int start = strings.offsets()[page * pageRowCount];
+    int end = strings.offsets()[Math.min((page + 1) * pageRowCount, rowCount)];
+    if (byteEncoder != null) {
+      writeSymbols(byteEncoder, start, end, output);
+    } else if (compression == StringCompression.ZSTD && start < end) {
+      writeZstd(start, end, output);
+    } else {
+      output.writeBytes(strings.data(), start, end - start);
+    }
+  }
+
+  private StringCompression selectCompression(int[] byteCounts, int byteCount) {
+    if (byteCount < MIN_COMPRESSED_BYTES) {
+      return StringCompression.NONE;
+    }
+    double entropyRatio = 0;
+    for (int count : byteCounts) {
+      double share = (double) count / byteCount;
+      entropyRatio -=
+          count == 0 ? 0 : share * StrictMath.log(share) / StrictMath.log(byteCounts.length);
+    }
+    if (byteCount / rowCount >= MIN_ZSTD_AVERAGE_LENGTH) {
+      int trialBytes = Math.min(byteCount, ZSTD_TRIAL_BYTES);
+      ByteOutput trial = new ByteOutput();
+      writeZstd(strings.offsets()[0], strings.offsets()[0] + trialBytes, trial);
+      if (trial.getSize() < trialBytes * entropyRatio * REQUIRED_SIZE_RATIO) {
+        return StringCompression.ZSTD;
+      }
+    }
+    return entropyRatio < REQUIRED_SIZE_RATIO ? StringCompression.ENTROPY : StringCompression.NONE;
+  }
+
+  private void writeSymbols(SymbolEncoder encoder, int start, int end, ByteOutput output) {
+    byte[] data = strings.data();
+    short[] symbols = new short[Math.min(end - start, StringCompression.SEGMENT_BYTES)];
+    for (int offset = start; offset < end; offset += symbols.length) {
+      int count = Math.min(symbols.length, end - offset);
+      for (int i = 0; i < count; i++) {
+        symbols[i] = (short) Byte.toUnsignedInt(data[offset + i]);
+      }
+      encoder.encode(symbols, 0, count, output);
+    }
+  }
+
+  /** Uses the Java compressor, whose output is the same on every node. */
+  private void writeZstd(int start, int end, ByteOutput output) {
+    ZstdJavaCompressor compressor = new ZstdJavaCompressor();
+    byte[] compressed = new byte[compressor.maxCompressedLength(end - start)];
+    int length =
+        compressor.compress(strings.data(), start, end - start, compressed, 0, compressed.length);
+    output.writeVarLong(length);
+    output.writeBytes(compressed, 0, length);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.KeyHasher;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Assigns rows to buckets according to a table's distribution, and groups them by bucket. */
+final class BucketPartitioner {
+  /** A replicated table's next rows go to another bucket, so a large one is scanned in parallel. */
+  private static final int REPLICATED_RUN_ROW_COUNT = 1 << 14;
+
+  /**
+   * The rows of {@code bucket} are {@code rows[starts[bucket]]} up to {@code rows[starts[bucket +
+   * 1]]}, in ascending order.
+   *
+   * @param keyHashes each row's hash of the distribution key, if the table has one
+   */
+  record Partitions(int[] rows, int[] starts, long @Nullable [] keyHashes) {}
+
+  private final LoadTarget target;
+  private final KeyHasher keyHasher;
+  private final SplittableRandom random = new SplittableRandom();
+  private long totalRowCount;
+
+  BucketPartitioner(LoadTarget target) {
+    this.target = target;
+    List<Integer> keyIndexes = target.layout().keyIndexes();
+    keyHasher =
+        new KeyHasher(
+            keyIndexes.stream().map(target.layout().getTypes()::get).toList(),
+            keyIndexes.stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  Partitions partition(Batch batch) {
+    int rowCount = batch.rowCount();
+    long[] hashes = computeHashes(batch);
+    int bucketCount = target.replicaMap().getBucketCount();
+    int[] starts = new int[bucketCount + 1];
+    for (int row = 0; row < rowCount; row++) {
+      starts[KeyHasher.getBucket(hashes[row], bucketCount) + 1]++;
+    }
+    for (int bucket = 0; bucket < bucketCount; bucket++) {
+      starts[bucket + 1] += starts[bucket];
+    }
+    int[] positions = starts.clone();
+    int[] rows = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      rows[positions[KeyHasher.getBucket(hashes[row], bucketCount)]++] = row;
+    }
+    totalRowCount += rowCount;
+    boolean hasKey = target.layout().distribution() == TableLayout.Distribution.HASH;
+    return new Partitions(rows, starts, hasKey ? hashes : null);
+  }
+
+  private long[] computeHashes(Batch batch) {
+    return switch (target.layout().distribution()) {
+      case HASH -> keyHasher.hash(batch);
+      case RANDOM -> random.longs(batch.rowCount()).toArray();
+      case REPLICATED -> {
+        long[] hashes = new long[batch.rowCount()];
+        long seed = KeyHasher.mix(target.tableId());
+        Arrays.setAll(
+            hashes, row -> KeyHasher.mix(seed + (totalRowCount + row) / REPLICATED_RUN_ROW_COUNT));
+        yield hashes;
+      }
+    };
+  }
+}

@@ -1,0 +1,135 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.ByteStringVector;
+import dev.trivet.columnar.Bytes;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Dictionary;
+import dev.trivet.columnar.Domain;
+import dev.trivet.columnar.KeyHasher;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
+import dev.trivet.columnar.encoding.DictionaryBuilder;
+import dev.trivet.storage.ColumnStatistics.FrequentValue;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.datasketches.frequencies.ErrorType;
+import org.apache.datasketches.frequencies.FrequentLongsSketch;
+import org.apache.datasketches.hll.HllSketch;
+
+/** Computes the {@link ColumnStatistics} of one writer's rows. */
+final class ColumnCollector {
+  private static final int RECENT_VALUE_COUNT = 1024;
+  private static final int FREQUENCY_MAP_SIZE = 1024;
+
+  /** The frequency sketch sees about this many rows of each large batch. */
+  private static final int FREQUENCY_SAMPLE_ROW_COUNT = 8192;
+
+  private final DataType type;
+  private final HllSketch distinctSketch = DistinctCount.createSketch();
+  private final FrequentLongsSketch frequencySketch = new FrequentLongsSketch(FREQUENCY_MAP_SIZE);
+  private final DictionaryBuilder strings =
+      new DictionaryBuilder(Domain.MAX_VALUE_COUNT, Domain.MAX_VALUE_BYTES);
+
+  /**
+   * A direct-mapped cache of values in the sketch; a hit is several times faster than an update.
+   */
+  private final long[] recentValues = new long[RECENT_VALUE_COUNT];
+
+  private boolean hasTooManyStrings;
+  private long minimum = Long.MAX_VALUE;
+  private long maximum = Long.MIN_VALUE;
+  private long nullCount;
+  private long valueBytes;
+
+  ColumnCollector(DataType type) {
+    this.type = type;
+    recentValues[0] = 1; // An empty slot must hold a value that belongs to another slot.
+  }
+
+  void add(Vector vector, int rowCount) {
+    switch (vector) {
+      case LongVector longs -> {
+        addLongs(longs, rowCount);
+        addFrequencies(longs, rowCount);
+      }
+      case ByteStringVector bytes -> addStrings(bytes, rowCount);
+    }
+  }
+
+  ColumnStatistics build() {
+    List<FrequentValue> frequentValues =
+        ColumnStatistics.selectMostFrequent(
+            Arrays.stream(frequencySketch.getFrequentItems(ErrorType.NO_FALSE_POSITIVES))
+                .map(row -> new FrequentValue(row.getItem(), row.getLowerBound())));
+    return new ColumnStatistics(
+        buildDomain().withNullable(nullCount > 0),
+        nullCount,
+        DistinctCount.of(distinctSketch),
+        frequentValues,
+        valueBytes,
+        0);
+  }
+
+  private void addLongs(LongVector longs, int rowCount) {
+    long[] values = longs.values();
+    for (int row = 0; row < rowCount; row++) {
+      if (longs.isNull(row)) {
+        nullCount++;
+      } else {
+        minimum = Math.min(minimum, values[row]);
+        maximum = Math.max(maximum, values[row]);
+        addDistinct(values[row]);
+      }
+    }
+  }
+
+  private void addFrequencies(LongVector longs, int rowCount) {
+    int stride = Math.ceilDiv(rowCount, FREQUENCY_SAMPLE_ROW_COUNT);
+    for (int start = 0; start + stride <= rowCount; start += stride) {
+      // The position within a stride varies, so that periodic data is not sampled in phase.
+      int row = start + Math.floorMod(KeyHasher.mix(start), stride);
+      if (!longs.isNull(row)) {
+        frequencySketch.update(longs.values()[row], stride);
+      }
+    }
+  }
+
+  private void addStrings(ByteStringVector bytes, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      if (bytes.isNull(row)) {
+        nullCount++;
+      } else {
+        valueBytes += bytes.getEnd(row) - bytes.getStart(row);
+        addDistinct(KeyHasher.hashBytes(bytes.data(), bytes.getStart(row), bytes.getEnd(row)));
+        hasTooManyStrings = hasTooManyStrings || strings.add(bytes, row) == DictionaryBuilder.FULL;
+      }
+    }
+  }
+
+  private void addDistinct(long value) {
+    int slot = (int) value & (RECENT_VALUE_COUNT - 1);
+    if (recentValues[slot] != value) {
+      recentValues[slot] = value;
+      distinctSketch.update(value);
+    }
+  }
+
+  private Domain buildDomain() {
+    if (type.isOrderedLong()) {
+      return minimum > maximum
+          ? Domain.ofRange(false, 0, 0)
+          : Domain.ofRange(false, minimum, maximum);
+    }
+    if (type.isLong() || hasTooManyStrings) {
+      return Domain.ANY;
+    }
+    Dictionary dictionary = strings.build();
+    return Domain.ofValues(
+        false,
+        IntStream.range(0, dictionary.size())
+            .mapToObj(code -> new Bytes(dictionary.entries().copyValue(code)))
+            .sorted()
+            .toList());
+  }
+}

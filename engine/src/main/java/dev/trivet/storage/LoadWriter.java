@@ -1,0 +1,200 @@
+package dev.trivet.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchBuilder;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.ByteStringVector;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.Vector;
+import dev.trivet.columnar.encoding.BatchCodec;
+import dev.trivet.columnar.encoding.ByteOutput;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Transport;
+import dev.trivet.storage.BucketPartitioner.Partitions;
+import dev.trivet.storage.TableLayout.ColumnLayout;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Sends rows of one load to the replicas of their buckets. A load may have many writers, each used
+ * by one thread. A writer continues while each of its buckets has a replica that works, and names
+ * the failed nodes in its summary.
+ */
+public final class LoadWriter implements BatchSink {
+  /** With 1,920 buckets, this gives batches of about 100 rows of a typical fact table. */
+  public static final int DEFAULT_BUFFER_BYTES = 32 << 20;
+
+  private static final int MAX_ROW_BYTES = 16 << 20;
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+  private static final int MAX_BATCH_ROW_COUNT = 4096;
+
+  /** The partitioner's memory for a row: its hash and its position. */
+  private static final int ROW_OVERHEAD_BYTES = 12;
+
+  private final Transport transport;
+  private final LoadTarget target;
+  private final List<DataType> types;
+  private final long bufferBytes;
+  private final long writerId = ThreadLocalRandom.current().nextLong();
+  private final IoAccount account = BackgroundAccounts.createForLoads();
+  private final Map<String, ReplicaSender> senders = new HashMap<>();
+  private final BucketPartitioner partitioner;
+  private final StatisticsCollector statistics;
+  private final BatchBuilder buffer;
+  private final BatchBuilder bucketRows;
+  private final ByteOutput encodedBatch = new ByteOutput();
+  private final long[] bucketRowCounts;
+  private long bufferedBytes;
+  private boolean isFinished;
+
+  /** Creates a writer that sends its rows whenever they take {@code bufferBytes} of memory. */
+  public LoadWriter(Transport transport, LoadTarget target, long bufferBytes) {
+    this.transport = transport;
+    this.target = target;
+    this.bufferBytes = bufferBytes;
+    types = target.layout().getTypes();
+    partitioner = new BucketPartitioner(target);
+    statistics = new StatisticsCollector(types);
+    buffer = new BatchBuilder(types);
+    bucketRows = new BatchBuilder(types);
+    bucketRowCounts = new long[target.replicaMap().getBucketCount()];
+  }
+
+  /** Returns the scope of the token with which a client may write to a load. */
+  public static String getTokenScope(long loadId) {
+    return "load-" + loadId;
+  }
+
+  @Override
+  public void accept(Batch batch) {
+    for (int column = 0; column < types.size(); column++) {
+      checkNotNull(
+          target.layout().columns().get(column), batch.getColumn(column), batch.rowCount());
+      bufferedBytes += measureBytes(batch.getColumn(column), batch.rowCount());
+    }
+    bufferedBytes += (long) batch.rowCount() * ROW_OVERHEAD_BYTES;
+    buffer.append(batch);
+    if (bufferedBytes >= bufferBytes) {
+      flush();
+    }
+  }
+
+  /** Sends the remaining rows, and waits until the workers have staged all. */
+  @Override
+  public void finish() {
+    flush();
+    senders.values().forEach(ReplicaSender::awaitReply);
+    checkReplicas();
+    isFinished = true;
+  }
+
+  public WriteSummary getSummary() {
+    if (!isFinished) {
+      throw new IllegalStateException("the writer of load " + target.loadId() + " is not finished");
+    }
+    return new WriteSummary(bucketRowCounts, listFailures(), statistics.build());
+  }
+
+  private void checkNotNull(ColumnLayout column, Vector vector, int rowCount) {
+    boolean[] nulls = vector.nulls();
+    for (int row = 0; column.notNull() && nulls != null && row < rowCount; row++) {
+      if (nulls[row]) {
+        throw new TrivetException(
+            SqlState.NOT_NULL_VIOLATION,
+            "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+                .formatted(column.name(), target.tableName()));
+      }
+    }
+  }
+
+  private static long measureBytes(Vector vector, int rowCount) {
+    long bytes = (long) rowCount * Long.BYTES;
+    if (vector instanceof ByteStringVector strings) {
+      for (int row = 0; row < rowCount; row++) {
+        bytes += strings.getEnd(row) - strings.getStart(row);
+      }
+    }
+    return bytes;
+  }
+
+  private void flush() {
+    if (buffer.getRowCount() == 0) {
+      return;
+    }
+    Batch batch = buffer.build();
+    Partitions partitions = partitioner.partition(batch);
+    statistics.add(batch, partitions.keyHashes());
+    for (int bucket = 0; bucket < bucketRowCounts.length; bucket++) {
+      int end = partitions.starts()[bucket + 1];
+      for (int start = partitions.starts()[bucket]; start < end; start += MAX_BATCH_ROW_COUNT) {
+        sendRows(
+            bucket, batch, partitions.rows(), start, Math.min(start + MAX_BATCH_ROW_COUNT, end));
+      }
+    }
+    senders.values().forEach(ReplicaSender::flush);
+    buffer.clear();
+    bufferedBytes = 0;
+    checkReplicas();
+  }
+
+  private void sendRows(int bucket, Batch batch, int[] rows, int start, int end) {
+    bucketRows.clear();
+    bucketRows.appendRows(batch, rows, start, end);
+    encodedBatch.clear();
+    BatchCodec.encode(types, bucketRows.build(), encodedBatch);
+    if (encodedBatch.getSize() > MAX_BATCH_BYTES && end - start > 1) {
+      int middle = (start + end) >>> 1;
+      sendRows(bucket, batch, rows, start, middle);
+      sendRows(bucket, batch, rows, middle, end);
+      return;
+    }
+    if (encodedBatch.getSize() > MAX_ROW_BYTES) {
+      throw new TrivetException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a row of table \"%s\" has %d bytes, which exceeds the limit of %d"
+              .formatted(target.tableName(), encodedBatch.getSize(), MAX_ROW_BYTES));
+    }
+    for (String nodeId : target.replicaMap().getReplicas(bucket)) {
+      senders
+          .computeIfAbsent(
+              nodeId, _ -> new ReplicaSender(transport, nodeId, target.loadId(), writerId, account))
+          .addBatch(bucket, end - start, encodedBatch);
+    }
+    bucketRowCounts[bucket] += end - start;
+  }
+
+  private Map<String, String> listFailures() {
+    Map<String, String> failures = new TreeMap<>();
+    senders.forEach(
+        (nodeId, sender) -> {
+          TrivetException failure = sender.getFailure();
+          if (failure != null) {
+            failures.put(nodeId, failure.getMessage());
+          }
+        });
+    return failures;
+  }
+
+  /** Throws if a bucket with rows has lost all its replicas. */
+  private void checkReplicas() {
+    Map<String, String> failures = listFailures();
+    for (int bucket = 0; !failures.isEmpty() && bucket < bucketRowCounts.length; bucket++) {
+      List<String> nodeIds = target.replicaMap().getReplicas(bucket);
+      if (bucketRowCounts[bucket] > 0 && failures.keySet().containsAll(nodeIds)) {
+        failures.keySet().retainAll(nodeIds);
+        ReplicaSender sender = requireNonNull(senders.get(nodeIds.getFirst()));
+        throw new TrivetException(
+            requireNonNull(sender.getFailure()).getSqlState(),
+            "cannot load table \"%s\": every replica of bucket %d failed: %s"
+                .formatted(target.tableName(), bucket, failures));
+      }
+    }
+  }
+}

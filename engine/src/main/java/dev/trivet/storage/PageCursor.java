@@ -1,0 +1,96 @@
+package dev.trivet.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
+import dev.trivet.storage.ReadAhead.LoadedSlice;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Steps through the pages of slices, and decodes a column of the current page on first use. */
+final class PageCursor {
+  private final List<DataType> types;
+  private final @Nullable ColumnReader[] readers;
+  private final @Nullable Vector[] decodedColumns;
+  private @Nullable RowGroupIndex rowGroup;
+  private int[] blocks = new int[0];
+  private int nextBlockIndex;
+  private int page;
+
+  PageCursor(List<DataType> types) {
+    this.types = types;
+    readers = new ColumnReader[types.size()];
+    decodedColumns = new Vector[types.size()];
+  }
+
+  void startSlice(LoadedSlice loaded) {
+    Slice slice = loaded.slice();
+    rowGroup = slice.rowGroup();
+    blocks = slice.blocks();
+    nextBlockIndex = blocks[0] == ChunkIndex.HEADER_BLOCK ? 1 : 0;
+    int offset = loaded.offset();
+    for (int column : slice.columns()) {
+      getReader(column).startSlice(rowGroup.getChunk(column), blocks, loaded.data(), offset);
+      offset += slice.getColumnLength(column);
+    }
+  }
+
+  /** Moves to the slice's next page; returns false if it has none. */
+  boolean advance() {
+    if (nextBlockIndex == blocks.length) {
+      return false;
+    }
+    page = blocks[nextBlockIndex++] - 1;
+    Arrays.fill(decodedColumns, null);
+    return true;
+  }
+
+  RowGroupIndex getRowGroup() {
+    return requireNonNull(rowGroup);
+  }
+
+  int getPage() {
+    return page;
+  }
+
+  int getRowCount() {
+    return getRowGroup().getPageRowCount(page);
+  }
+
+  /** Returns the current page's rows in the table columns {@code columns}. */
+  Batch readColumns(int[] columns) {
+    Vector[] vectors = new Vector[columns.length];
+    for (int i = 0; i < columns.length; i++) {
+      vectors[i] = readColumn(columns[i]);
+    }
+    return new Batch(getRowCount(), vectors);
+  }
+
+  private Vector readColumn(int column) {
+    Vector vector = decodedColumns[column];
+    if (vector == null) {
+      vector = getReader(column).readPage(page, getRowCount());
+      ColumnReference reference = getRowGroup().getChunk(column).reference();
+      if (reference.isPresent()) {
+        long[] referenced = ((LongVector) readColumn(reference.column())).values();
+        ColumnReference.addMultiple(
+            ((LongVector) vector).values(), referenced, reference.multiplier(), getRowCount());
+      }
+      decodedColumns[column] = vector;
+    }
+    return vector;
+  }
+
+  private ColumnReader getReader(int column) {
+    ColumnReader reader = readers[column];
+    if (reader == null) {
+      reader = new ColumnReader(types.get(column).isLong());
+      readers[column] = reader;
+    }
+    return reader;
+  }
+}

@@ -1,0 +1,138 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Reply;
+import dev.trivet.io.Request;
+import dev.trivet.io.Transport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Reads sections from other workers, and serves their reads. Replicas hold the same bytes, so any
+ * slice can come from any of them, also in the middle of a scan.
+ */
+final class ReplicaReader {
+  /** Asks for a section's index, as the payload. The response is its checksum. */
+  record ReadIndex(long loadId, int bucket) implements Request<Integer> {}
+
+  /** Asks for a {@link Slice}, as the payload. */
+  record ReadSlice(long loadId, int bucket, int rowGroup, int[] columns, int[] blocks)
+      implements Request<Void> {}
+
+  /** Tests that a worker is not frozen. */
+  record Probe() implements Request<Boolean> {}
+
+  /** An index, and a location whose first node is known to have the section. */
+  record RemoteSection(SectionLocation location, SectionIndex index) {}
+
+  private final Transport transport;
+  private final SectionStore store;
+
+  ReplicaReader(Transport transport, SectionStore store) {
+    this.transport = transport;
+    this.store = store;
+    transport.registerOnEventLoop(Probe.class, _ -> true);
+    transport.registerWithPayload(
+        ReadIndex.class,
+        call -> {
+          SectionIndex index = getSection(call.request().loadId, call.request().bucket).index();
+          return new Reply<>(index.computeChecksum(), index.bytes());
+        });
+    transport.registerWithPayload(
+        ReadSlice.class, call -> Reply.ofPayload(serveSlice(call.request(), call.account())));
+  }
+
+  RemoteSection readIndex(SectionLocation location, IoAccount account) {
+    return readFromAnyNode(
+        location,
+        nodeId -> {
+          Reply<Integer> reply =
+              call(nodeId, new ReadIndex(location.loadId(), location.bucket()), account);
+          SectionIndex index = new SectionIndex(reply.payload());
+          if (index.computeChecksum() != reply.response()) {
+            throw new TrivetException(SqlState.DATA_CORRUPTED, "the index has a wrong checksum");
+          }
+          List<String> nodeIds =
+              location.nodeIds().stream()
+                  .sorted(Comparator.comparing(id -> !id.equals(nodeId)))
+                  .toList();
+          return new RemoteSection(location.withNodeIds(nodeIds), index);
+        });
+  }
+
+  /** Returns the verified bytes of a slice, followed by a decoder's padding. */
+  byte[] readSlice(SectionLocation location, Slice slice, IoAccount account) {
+    ReadSlice request =
+        new ReadSlice(
+            location.loadId(),
+            location.bucket(),
+            slice.rowGroup().getNumber(),
+            slice.columns(),
+            slice.blocks());
+    return readFromAnyNode(
+        location,
+        nodeId -> {
+          byte[] data = call(nodeId, request, account).payload();
+          if (data.length < slice.getLength()) {
+            throw new TrivetException(SqlState.DATA_CORRUPTED, "the replicas differ in length");
+          }
+          slice.verify(data, 0);
+          return data;
+        });
+  }
+
+  private <T> T readFromAnyNode(SectionLocation location, Function<String, T> reader) {
+    Map<String, String> failures = new LinkedHashMap<>();
+    SqlState state = SqlState.DATA_CORRUPTED;
+    for (String nodeId : location.nodeIds()) {
+      try {
+        return reader.apply(nodeId);
+      } catch (TrivetException e) {
+        PeerCalls.checkNotCanceled(e);
+        failures.put(nodeId, e.getMessage());
+        state = DiskSet.isDiskFailure(e) ? state : SqlState.CONNECTION_FAILURE;
+      }
+    }
+    throw new TrivetException(
+        state,
+        "no replica of %s can supply bucket %d of load %d: %s"
+            .formatted(location.owner(), location.bucket(), location.loadId(), failures));
+  }
+
+  private <R> Reply<R> call(String nodeId, Request<R> request, IoAccount account) {
+    CompletableFuture<Reply<R>> reply = transport.call(nodeId, request, Reply.NO_PAYLOAD, account);
+    return PeerCalls.await(reply, () -> transport.call(nodeId, new Probe()));
+  }
+
+  private byte[] serveSlice(ReadSlice request, IoAccount account) {
+    Section section = getSection(request.loadId, request.bucket);
+    RowGroupIndex rowGroup = section.index().readRowGroups().get(request.rowGroup);
+    Slice slice = new Slice(rowGroup, request.columns, request.blocks);
+    List<ByteRange> ranges = new ArrayList<>();
+    slice.addRanges(section.offset(), ranges);
+    try {
+      byte[] data = section.file().startRead(ranges, account).get();
+      slice.verify(data, 0);
+      return data;
+    } catch (TrivetException e) {
+      PeerCalls.checkNotCanceled(e);
+      store.markCorrupt(section, e.getMessage());
+      throw e;
+    }
+  }
+
+  private Section getSection(long loadId, int bucket) {
+    Section section = store.findSection(loadId, bucket);
+    if (section == null) {
+      throw new TrivetException(SqlState.UNDEFINED_FILE, "the node does not store the section");
+    }
+    return section;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BytesVector;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
+import dev.trivet.columnar.VectorBuilder;
+import dev.trivet.columnar.VectorGatherer;
+import dev.trivet.columnar.encoding.BatchCodec;
+import dev.trivet.columnar.encoding.ByteOutput;
+import dev.trivet.columnar.encoding.ChunkEncoder;
+import dev.trivet.columnar.encoding.RadixSorter;
+import dev.trivet.io.Futures;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Sorts and encodes one row group. It expands one column at a time, so that its memory depends on
+ * the row count and not on the table's width.
+ */
+final class RowGroupEncoder {
+  /** The working memory, beside the input and the output. */
+  static final int BYTES_PER_ROW = 56;
+
+  /** A row group's chunks, and its entry in the section's index. */
+  record EncodedRowGroup(ByteOutput data, byte[] indexEntry) {}
+
+  private final TableLayout layout;
+  private final List<byte[]> batches;
+  private final int rowCount;
+  private final RadixSorter sorter = new RadixSorter();
+  private final ChunkEncoder chunkEncoder = new ChunkEncoder();
+  private final VectorGatherer gatherer = new VectorGatherer();
+  private final VectorBuilder longBuilder = VectorBuilder.create(DataType.BIGINT);
+  private final ReferenceFinder referenceFinder;
+  private final ByteOutput data = new ByteOutput();
+
+  /** Creates an encoder of the {@code rowCount} rows of {@code batches}, in BatchCodec's form. */
+  RowGroupEncoder(TableLayout layout, List<byte[]> batches, int rowCount) {
+    this.layout = layout;
+    this.batches = batches;
+    this.rowCount = rowCount;
+    referenceFinder = new ReferenceFinder(chunkEncoder, rowCount);
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are not preempted.
+  EncodedRowGroup encode() {
+    sortRows();
+    List<ChunkIndex> chunks = new ArrayList<>();
+    for (int column = 0; column < layout.columns().size(); column++) {
+      chunks.add(encodeColumn(column));
+      Futures.checkInterrupted();
+      Thread.yield(); // Queries share the carrier threads.
+    }
+    ByteOutput indexEntry = new ByteOutput();
+    RowGroupIndex.write(rowCount, chunks, indexEntry);
+    return new EncodedRowGroup(data, indexEntry.toByteArray());
+  }
+
+  /** The order only serves compression and page skipping, so string keys are left out. */
+  private void sortRows() {
+    List<Integer> sortColumns = new ArrayList<>(layout.keyIndexes().reversed());
+    if (layout.sortIndex() != TableLayout.UNSORTED) {
+      sortColumns.add(layout.sortIndex());
+    }
+    sorter.reset(rowCount, null);
+    for (int column : sortColumns) {
+      if (getType(column).isLong()) {
+        sorter.sortBy(((LongVector) readUnsorted(column)).values());
+      }
+    }
+  }
+
+  private ChunkIndex encodeColumn(int column) {
+    int start = data.getSize();
+    Vector vector = readSorted(column, gatherer);
+    if (vector instanceof LongVector longs && getType(column).isOrderedLong()) {
+      return encodeOrderedLongs(column, longs);
+    }
+    int[] ends =
+        vector instanceof LongVector longs
+            ? chunkEncoder.encodeLongs(longs, rowCount, data)
+            : chunkEncoder.encodeStrings((BytesVector) vector, rowCount, data);
+    return ChunkIndex.create(ColumnReference.NONE, data.getData(), start, ends, PageBounds.UNKNOWN);
+  }
+
+  private ChunkIndex encodeOrderedLongs(int column, LongVector longs) {
+    int start = data.getSize();
+    PageBounds bounds = PageBounds.compute(longs, rowCount);
+    long[] firstValues = ReferenceFinder.copyFirstValues(longs);
+    ColumnReference reference =
+        referenceFinder.subtractReference(
+            longs, other -> ((LongVector) readSorted(other, new VectorGatherer())).values());
+    int[] ends = chunkEncoder.encodeLongs(longs, rowCount, data);
+    if (longs.nulls() == null && !reference.isPresent()) {
+      referenceFinder.addCandidate(column, firstValues, data.getSize() - start);
+    }
+    return ChunkIndex.create(reference, data.getData(), start, ends, bounds);
+  }
+
+  private Vector readSorted(int column, VectorGatherer target) {
+    return target.gather(readUnsorted(column), sorter.getOrder(), rowCount);
+  }
+
+  /** Returns a column in arrival order, valid until the next call. */
+  private Vector readUnsorted(int column) {
+    DataType type = getType(column);
+    VectorBuilder builder = type.isLong() ? longBuilder : VectorBuilder.create(type);
+    builder.clear();
+    for (byte[] bytes : batches) {
+      Batch batch = BatchCodec.decodeColumn(type, column, bytes);
+      builder.appendRange(batch.getColumn(0), 0, batch.rowCount());
+    }
+    return builder.build();
+  }
+
+  private DataType getType(int column) {
+    return layout.columns().get(column).type();
+  }
+}

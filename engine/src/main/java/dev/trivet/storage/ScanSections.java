@@ -1,0 +1,79 @@
+package dev.trivet.storage;
+
+import dev.trivet.io.Futures;
+import dev.trivet.storage.ReplicaReader.RemoteSection;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sections that a scan must read: first the local ones, in file order so that small ones share
+ * a disk request, then those that the worker lacks.
+ */
+final class ScanSections {
+  private static final int MAX_PENDING_INDEX_COUNT = 16;
+
+  /** A section to scan; {@code local} is null if the worker lacks it. */
+  record ScanSection(SectionLocation location, SectionIndex index, @Nullable Section local) {}
+
+  private final ScanRequest request;
+  private final ReplicaReader replicas;
+  private final Deque<ScanSection> localSections = new ArrayDeque<>();
+  private final Deque<SectionLocation> missingSections = new ArrayDeque<>();
+  private final Deque<CompletableFuture<RemoteSection>> pendingIndexes = new ArrayDeque<>();
+
+  ScanSections(ScanRequest request, SectionStore store, ReplicaReader replicas) {
+    this.request = request;
+    this.replicas = replicas;
+    int[] buckets = Arrays.stream(request.buckets()).sorted().toArray();
+    String owner = "table \"" + request.table().tableName() + "\"";
+    for (StoredLoad load : request.table().loads()) {
+      for (int bucket : buckets) {
+        if (load.buckets().contains(bucket)) {
+          var location =
+              new SectionLocation(
+                  owner, load.loadId(), bucket, request.table().getReplicas(load, bucket));
+          addSection(location, store.findSection(load.loadId(), bucket));
+        }
+      }
+    }
+    requestIndexes();
+  }
+
+  boolean hasNext() {
+    return !localSections.isEmpty() || !pendingIndexes.isEmpty();
+  }
+
+  /** Returns whether {@link #takeNext} would return at once. */
+  boolean isNextReady() {
+    return !localSections.isEmpty()
+        || pendingIndexes.element().state() == CompletableFuture.State.SUCCESS;
+  }
+
+  ScanSection takeNext() {
+    if (!localSections.isEmpty()) {
+      return localSections.remove();
+    }
+    RemoteSection remote = Futures.await(pendingIndexes.remove());
+    requestIndexes();
+    return new ScanSection(remote.location(), remote.index(), null);
+  }
+
+  private void addSection(SectionLocation location, @Nullable Section local) {
+    if (local == null) {
+      missingSections.add(location);
+    } else {
+      localSections.add(new ScanSection(location, local.index(), local));
+    }
+  }
+
+  private void requestIndexes() {
+    while (!missingSections.isEmpty() && pendingIndexes.size() < MAX_PENDING_INDEX_COUNT) {
+      SectionLocation location = missingSections.remove();
+      pendingIndexes.add(
+          Futures.supplyAsync(() -> replicas.readIndex(location, request.account())));
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.encoding.ByteInput;
+import dev.trivet.storage.StorageMessages.SectionSummary;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The entries of a section's row groups, one after another. It stays in memory in this serialized
+ * form, about 12 bytes a page, so that a scan reads no metadata from disk. Offsets are relative to
+ * the section, so the same bytes serve every replica.
+ */
+record SectionIndex(byte[] bytes) {
+  /** Returns a checksum that covers the data too, because the index has each block's checksum. */
+  int computeChecksum() {
+    return Checksums.compute(bytes, 0, bytes.length);
+  }
+
+  List<RowGroupIndex> readRowGroups() {
+    List<RowGroupIndex> rowGroups = new ArrayList<>();
+    ByteInput input = new ByteInput(bytes, 0);
+    long offset = 0;
+    while (input.getPosition() < bytes.length) {
+      RowGroupIndex rowGroup = new RowGroupIndex(rowGroups.size(), bytes, input, offset);
+      rowGroups.add(rowGroup);
+      offset = rowGroup.getChunkOffset(rowGroup.getColumnCount());
+    }
+    return rowGroups;
+  }
+
+  SectionSummary summarize(int bucket) {
+    List<RowGroupIndex> rowGroups = readRowGroups();
+    long rowCount = 0;
+    long[] columnBytes = new long[rowGroups.getFirst().getColumnCount()];
+    for (RowGroupIndex rowGroup : rowGroups) {
+      rowCount += rowGroup.getRowCount();
+      for (int column = 0; column < columnBytes.length; column++) {
+        columnBytes[column] += rowGroup.getChunkLength(column);
+      }
+    }
+    return new SectionSummary(bucket, rowCount, computeChecksum(), columnBytes);
+  }
+}

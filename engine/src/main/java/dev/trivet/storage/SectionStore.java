@@ -1,0 +1,187 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
+import dev.trivet.io.IoAccount;
+import dev.trivet.storage.StorageMessages.LoadInventory;
+import dev.trivet.storage.StorageMessages.SealedSections;
+import dev.trivet.storage.StorageMessages.SectionSummary;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The durable sections of one worker. A file is deleted with its last section. Of two sections for
+ * the same load and bucket, the one in the newer file counts: it is the repair of the other.
+ */
+final class SectionStore {
+  private static final Logger LOG = LoggerFactory.getLogger(SectionStore.class);
+  private static final int SECTION_OVERHEAD_BYTES = 128;
+
+  private static final class LoadFiles {
+    final Map<Integer, Section> sections = new HashMap<>();
+    final Set<Integer> corruptBuckets = new HashSet<>();
+    final List<StripedFile> files = new ArrayList<>();
+    long indexBytes;
+  }
+
+  private final DiskSet disks;
+  private final StorageMemory memory;
+  private final Map<Long, LoadFiles> loads = new HashMap<>();
+
+  /** Starts from the time, so that identifiers also grow across a disk that was absent. */
+  private final AtomicLong lastFileId =
+      new AtomicLong(Clock.getSystemClock().getEpochMillis() * 1000);
+
+  /** Recovers the sections from the disks. */
+  SectionStore(DiskSet disks, StorageMemory memory) {
+    this.disks = disks;
+    this.memory = memory;
+    for (StripedFile file : FileRecovery.findFiles(disks.getDisks())) {
+      lastFileId.accumulateAndGet(file.fileId(), Math::max);
+      recoverFile(file);
+    }
+  }
+
+  /** Returns a section even if it is corrupt, because its other blocks may be intact. */
+  synchronized @Nullable Section findSection(long loadId, int bucket) {
+    LoadFiles load = loads.get(loadId);
+    return load == null ? null : load.sections.get(bucket);
+  }
+
+  synchronized boolean isIntact(long loadId, int bucket) {
+    LoadFiles load = loads.get(loadId);
+    return load != null
+        && load.sections.containsKey(bucket)
+        && !load.corruptBuckets.contains(bucket);
+  }
+
+  /** Removes a section from the inventory, unless it has been replaced or deleted meanwhile. */
+  synchronized void markCorrupt(Section section, String reason) {
+    LoadFiles load = loads.get(section.file().loadId());
+    if (load != null
+        && section.equals(load.sections.get(section.bucket()))
+        && load.corruptBuckets.add(section.bucket())) {
+      LOG.error("bucket {} of load {}: {}", section.bucket(), section.file().loadId(), reason);
+    }
+  }
+
+  /**
+   * Writes a durable file with the sections that {@code contents} adds, at least one. It may run
+   * more than once if a disk fails.
+   */
+  void writeFile(long loadId, IoAccount account, Consumer<SectionFile> contents) {
+    List<Section> sections =
+        disks.writeWithFailover(
+            targets -> {
+              long fileId = lastFileId.incrementAndGet();
+              try (var writer = new StripedFileWriter(loadId, fileId, disks, targets, account)) {
+                SectionFile file = new SectionFile(writer);
+                contents.accept(file);
+                return file.commit();
+              }
+            });
+    List<StripedFile> unusedFiles;
+    synchronized (this) {
+      unusedFiles = removeUnusedFiles(loadId, addFile(sections.getFirst().file(), sections));
+    }
+    unusedFiles.forEach(StripedFile::delete);
+  }
+
+  /** Describes those of {@code buckets} that have a section. */
+  SealedSections summarizeSections(long loadId, IntStream buckets) {
+    List<SectionSummary> summaries =
+        buckets
+            .mapToObj(bucket -> findSection(loadId, bucket))
+            .filter(Objects::nonNull)
+            .map(section -> section.index().summarize(section.bucket()))
+            .toList();
+    return new SealedSections(summaries);
+  }
+
+  void deleteSections(long loadId, IntPredicate buckets) {
+    List<StripedFile> unusedFiles;
+    synchronized (this) {
+      LoadFiles load = loads.get(loadId);
+      if (load == null) {
+        return;
+      }
+      load.sections.keySet().removeIf(buckets::test);
+      load.corruptBuckets.removeIf(buckets::test);
+      unusedFiles = removeUnusedFiles(loadId, load);
+    }
+    unusedFiles.forEach(StripedFile::delete);
+  }
+
+  synchronized List<LoadInventory> listLoads() {
+    List<LoadInventory> inventory = new ArrayList<>();
+    loads.forEach(
+        (loadId, load) -> {
+          IntStream intactBuckets =
+              load.sections.keySet().stream()
+                  .filter(bucket -> !load.corruptBuckets.contains(bucket))
+                  .mapToInt(Integer::intValue);
+          inventory.add(new LoadInventory(loadId, BucketSet.of(intactBuckets)));
+        });
+    return inventory;
+  }
+
+  /** Keeps an unreadable file until its load changes, since its other disk may come back. */
+  private synchronized void recoverFile(StripedFile file) {
+    List<Section> sections = List.of();
+    try {
+      sections = SectionFile.readSections(file, new IoAccount());
+    } catch (TrivetException e) {
+      if (!DiskSet.isDiskFailure(e)) {
+        throw e;
+      }
+      LOG.error("ignoring a file of load {}: {}", file.loadId(), e.getMessage());
+    }
+    addFile(file, sections);
+  }
+
+  private LoadFiles addFile(StripedFile file, List<Section> sections) {
+    LoadFiles load = loads.computeIfAbsent(file.loadId(), _ -> new LoadFiles());
+    load.files.add(file);
+    for (Section section : sections) {
+      load.sections.put(section.bucket(), section);
+      load.corruptBuckets.remove(section.bucket());
+    }
+    updateMemory(load);
+    return load;
+  }
+
+  private List<StripedFile> removeUnusedFiles(long loadId, LoadFiles load) {
+    Set<StripedFile> usedFiles =
+        load.sections.values().stream().map(Section::file).collect(Collectors.toSet());
+    List<StripedFile> unusedFiles =
+        load.files.stream().filter(file -> !usedFiles.contains(file)).toList();
+    load.files.removeAll(unusedFiles);
+    updateMemory(load);
+    if (load.files.isEmpty()) {
+      loads.remove(loadId);
+    }
+    return unusedFiles;
+  }
+
+  private void updateMemory(LoadFiles load) {
+    long indexBytes =
+        load.sections.values().stream()
+            .mapToLong(section -> section.index().bytes().length + SECTION_OVERHEAD_BYTES)
+            .sum();
+    memory.addBytes(indexBytes - load.indexBytes);
+    load.indexBytes = indexBytes;
+  }
+}

@@ -1,0 +1,168 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Disk;
+import dev.trivet.io.DiskFile;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The unsealed rows of one load on one worker, in memory or in spill files. */
+final class StagedLoad {
+  static final String DIRECTORY = "staging";
+  private static final int BATCH_OVERHEAD_BYTES = 16;
+
+  /** One encoded batch. Either {@code bytes} is set, or {@code file} and {@code offset} are. */
+  static final class StagedBatch {
+    final long writerId;
+    final int sequence;
+    final int rowCount;
+    final int length;
+    private final int checksum;
+    private byte @Nullable [] bytes;
+    private @Nullable DiskFile file;
+    private long offset;
+
+    StagedBatch(long writerId, int sequence, int rowCount, byte[] bytes) {
+      this.writerId = writerId;
+      this.sequence = sequence;
+      this.rowCount = rowCount;
+      this.bytes = bytes;
+      length = bytes.length;
+      checksum = Checksums.compute(bytes, 0, length);
+    }
+  }
+
+  private final long loadId;
+  private final DiskSet disks;
+  private final IoAccount account;
+  private final LongConsumer addMemoryBytes;
+  private final Map<Integer, List<StagedBatch>> buckets = new TreeMap<>();
+  private final Map<Disk, DiskFile> spillFiles = new HashMap<>();
+  private volatile long memoryBytes;
+  private boolean isDiscarded;
+
+  /** Creates an empty load, which reports each change of its memory to {@code addMemoryBytes}. */
+  StagedLoad(long loadId, DiskSet disks, IoAccount account, LongConsumer addMemoryBytes) {
+    this.loadId = loadId;
+    this.disks = disks;
+    this.account = account;
+    this.addMemoryBytes = addMemoryBytes;
+  }
+
+  static TrivetException createClosedError(long loadId) {
+    return new TrivetException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "load " + loadId + " was sealed or aborted");
+  }
+
+  long getMemoryBytes() {
+    return memoryBytes;
+  }
+
+  synchronized void addBatch(int bucket, StagedBatch batch) {
+    checkNotDiscarded();
+    buckets.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(batch);
+    changeMemory(batch.length + BATCH_OVERHEAD_BYTES);
+  }
+
+  /** Returns a bucket's batches in an order that does not depend on their arrival. */
+  synchronized List<StagedBatch> listBatches(int bucket) {
+    return buckets.getOrDefault(bucket, List.of()).stream()
+        .sorted(
+            Comparator.<StagedBatch>comparingLong(batch -> batch.writerId)
+                .thenComparingInt(batch -> batch.sequence))
+        .toList();
+  }
+
+  List<byte[]> readBatches(List<StagedBatch> batches) {
+    List<byte[]> contents = Futures.awaitAll(startReads(batches));
+    for (int i = 0; i < batches.size(); i++) {
+      if (Checksums.compute(contents.get(i), 0, batches.get(i).length) != batches.get(i).checksum) {
+        throw new TrivetException(
+            SqlState.DATA_CORRUPTED, "staged rows of load " + loadId + " have a wrong checksum");
+      }
+    }
+    return contents;
+  }
+
+  /**
+   * Moves all batches to disk, bucket by bucket, so that the seal reads them with few seeks. Does
+   * nothing unless {@code isNeeded} still holds once other threads' spills have ended.
+   */
+  synchronized void spillIf(BooleanSupplier isNeeded) {
+    if (memoryBytes > 0 && isNeeded.getAsBoolean()) {
+      Futures.awaitAll(disks.writeWithFailover(targets -> spillTo(targets.getFirst())));
+    }
+  }
+
+  synchronized void discard() {
+    isDiscarded = true;
+    buckets.clear();
+    changeMemory(-memoryBytes);
+    spillFiles.forEach(
+        (disk, file) ->
+            DiskSet.runCleanup(
+                () -> {
+                  file.close();
+                  disk.delete(file.getName());
+                }));
+    spillFiles.clear();
+  }
+
+  private synchronized List<CompletableFuture<byte[]>> startReads(List<StagedBatch> batches) {
+    checkNotDiscarded();
+    return batches.stream()
+        .map(
+            batch ->
+                batch.file == null
+                    ? CompletableFuture.completedFuture(batch.bytes)
+                    : batch.file.readAsync(batch.offset, batch.length, account))
+        .toList();
+  }
+
+  private List<CompletableFuture<Void>> spillTo(Disk disk) {
+    List<CompletableFuture<Void>> writes = new ArrayList<>();
+    disks.runWrite(
+        disk,
+        () -> {
+          DiskFile file =
+              spillFiles.computeIfAbsent(disk, _ -> disk.create(DIRECTORY + "/" + loadId));
+          buckets.values().forEach(batches -> spillBatches(batches, file, writes));
+        });
+    return writes;
+  }
+
+  private void spillBatches(
+      List<StagedBatch> batches, DiskFile file, List<CompletableFuture<Void>> writes) {
+    for (StagedBatch batch : batches) {
+      if (batch.bytes != null) {
+        batch.offset = file.getSize();
+        writes.add(file.appendAsync(batch.bytes, 0, batch.length, account));
+        batch.file = file;
+        batch.bytes = null;
+        changeMemory(-(batch.length + BATCH_OVERHEAD_BYTES));
+      }
+    }
+  }
+
+  private synchronized void changeMemory(long bytes) {
+    memoryBytes += bytes;
+    addMemoryBytes.accept(bytes);
+  }
+
+  private void checkNotDiscarded() {
+    if (isDiscarded) {
+      throw createClosedError(loadId);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Call;
+import dev.trivet.io.Disk;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Reply;
+import dev.trivet.io.Transport;
+import dev.trivet.storage.StorageMessages.CompactLoads;
+import dev.trivet.storage.StorageMessages.CopySections;
+import dev.trivet.storage.StorageMessages.DeleteLoads;
+import dev.trivet.storage.StorageMessages.DeleteSections;
+import dev.trivet.storage.StorageMessages.Inventory;
+import dev.trivet.storage.StorageMessages.ListInventory;
+import dev.trivet.storage.StorageMessages.SealLoad;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
+
+/** A worker's table data: it serves scans and the requests of {@link StorageMessages}. */
+public final class Storage implements AutoCloseable {
+  private final SectionStore store;
+  private final StagingArea staging;
+  private final ReadAhead.Resources scanResources;
+
+  /**
+   * Recovers the sections on {@code disks}, then registers the handlers.
+   *
+   * @param memoryBytes the size of the worker's memory pool
+   * @param resizeReservation sets storage's share of the pool, or returns false if it has no room
+   */
+  public Storage(
+      Transport transport, List<Disk> disks, long memoryBytes, LongPredicate resizeReservation) {
+    DiskSet diskSet = new DiskSet(disks);
+    StorageMemory memory = new StorageMemory(memoryBytes, resizeReservation);
+    IoAccount loadAccount = BackgroundAccounts.createForLoads();
+    IoAccount maintenanceAccount = BackgroundAccounts.createForMaintenance();
+    store = new SectionStore(diskSet, memory);
+    staging = new StagingArea(diskSet, memory, loadAccount);
+    ReplicaReader replicas = new ReplicaReader(transport, store);
+    scanResources = new ReadAhead.Resources(store, replicas, new AtomicLong());
+    LoadSealer sealer = new LoadSealer(staging, store, memory, loadAccount);
+    transport.registerForTokens(AppendRows.class, this::appendRows);
+    transport.register(SealLoad.class, sealer::seal);
+    transport.register(
+        CompactLoads.class,
+        new LoadCompactor(this::openScan, staging, sealer, maintenanceAccount)::compact);
+    transport.register(
+        CopySections.class, new SectionCopier(store, replicas, maintenanceAccount)::copySections);
+    transport.registerAction(
+        DeleteLoads.class, request -> request.loadIds().forEach(this::deleteLoad));
+    transport.registerAction(
+        DeleteSections.class,
+        request -> store.deleteSections(request.loadId(), request.buckets()::contains));
+    transport.register(
+        ListInventory.class, _ -> new Inventory(store.listLoads(), staging.listLoadIds()));
+  }
+
+  /**
+   * Starts reading at once, without blocking. A section that this worker lacks or finds corrupt is
+   * read from another replica; if none has it, the reader throws. The caller closes the reader.
+   */
+  public BatchReader openScan(ScanRequest request) {
+    return new TableScan(request, scanResources);
+  }
+
+  /** Discards all staged rows. */
+  @Override
+  public void close() {
+    staging.listLoadIds().forEach(staging::closeLoad);
+  }
+
+  private Reply<Void> appendRows(Call<AppendRows> call) {
+    long loadId = call.request().loadId();
+    if (call.tokenScope() != null && !call.tokenScope().equals(LoadWriter.getTokenScope(loadId))) {
+      throw new TrivetException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "the token for " + call.tokenScope() + " does not permit rows of load " + loadId);
+    }
+    staging.appendRows(call.request(), call.payload());
+    return Reply.ofPayload(Reply.NO_PAYLOAD);
+  }
+
+  private void deleteLoad(long loadId) {
+    staging.closeLoad(loadId);
+    store.deleteSections(loadId, _ -> true);
+  }
+}
