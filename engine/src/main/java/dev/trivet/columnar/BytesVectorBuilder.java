@@ -4,8 +4,18 @@ import java.util.Arrays;
 
 /** Builds a {@link BytesVector}. */
 public final class BytesVectorBuilder extends VectorBuilder {
-  private byte[] data = new byte[32];
-  private int[] offsets = new int[8];
+  private byte[] data;
+  private int[] offsets;
+
+  public BytesVectorBuilder() {
+    this(7, 32);
+  }
+
+  /** Creates a builder that takes {@code rowCapacity} rows of {@code byteCapacity} bytes in all. */
+  public BytesVectorBuilder(int rowCapacity, int byteCapacity) {
+    data = new byte[byteCapacity];
+    offsets = new int[rowCapacity + 1];
+  }
 
   public void append(byte[] value) {
     append(value, 0, value.length);

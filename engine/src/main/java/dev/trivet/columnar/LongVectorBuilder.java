@@ -69,7 +69,8 @@ public final class LongVectorBuilder extends VectorBuilder {
 
   private void reserveRows(int count) {
     if (rowCount + count > values.length) {
-      values = Arrays.copyOf(values, Math.max(rowCount + count, values.length * 2));
+      // A power of two, so that a builder of one full batch wastes nothing.
+      values = Arrays.copyOf(values, Integer.highestOneBit(rowCount + count - 1) * 2);
     }
   }
 }

@@ -77,6 +77,14 @@ public final class MemoryPool {
     }
   }
 
+  /** Returns a grant's memory to its pool. Its reservations must not be used afterwards. */
+  public void releaseAll() {
+    synchronized (root) {
+      root.addBytes(-usedBytes);
+      usedBytes = 0;
+    }
+  }
+
   private void addBytes(long deltaBytes) {
     usedBytes += deltaBytes;
     peakBytes = Math.max(peakBytes, usedBytes);

@@ -1,0 +1,91 @@
+package dev.trivet.execution;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Disk;
+import dev.trivet.io.DiskFile;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's files for spills, fragment outputs and results. None outlives the process. */
+public final class TemporarySpace {
+  /** The limit on a node's temporary files, per disk. */
+  public static final long DEFAULT_LIMIT_BYTES_PER_DISK = 256L << 30;
+
+  private static final Logger LOG = LoggerFactory.getLogger(TemporarySpace.class);
+  private static final String DIRECTORY = "temporary";
+
+  private final List<Disk> disks;
+  private final long limitBytes;
+  private final AtomicLong nextFileNumber = new AtomicLong();
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  /** An open temporary file. */
+  record File(Disk disk, DiskFile contents) {}
+
+  public TemporarySpace(List<Disk> disks) {
+    this(disks, DEFAULT_LIMIT_BYTES_PER_DISK * disks.size());
+  }
+
+  /** Deletes the files that an earlier process left on {@code disks}. */
+  public TemporarySpace(List<Disk> disks, long limitBytes) {
+    this.disks = disks;
+    this.limitBytes = limitBytes;
+    disks.forEach(disk -> runCleanup(() -> disk.deleteDirectory(DIRECTORY)));
+  }
+
+  public long getUsedBytes() {
+    return usedBytes.get();
+  }
+
+  int getDiskCount() {
+    return disks.size();
+  }
+
+  /** Creates a file on disk {@code diskIndex} or, if that disk has failed, on another. */
+  File createFile(int diskIndex) {
+    String name = DIRECTORY + "/" + nextFileNumber.incrementAndGet();
+    for (int attempt = 1; ; attempt++) {
+      Disk disk = disks.get((diskIndex + attempt - 1) % disks.size());
+      try {
+        return new File(disk, disk.create(name));
+      } catch (TrivetException e) {
+        if (attempt == disks.size() || e.getSqlState() == SqlState.QUERY_CANCELED) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  void reserveBytes(long byteCount) {
+    if (usedBytes.addAndGet(byteCount) > limitBytes) {
+      usedBytes.addAndGet(-byteCount);
+      throw new TrivetException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "temporary files exceed the limit of " + limitBytes + " bytes on one node");
+    }
+  }
+
+  void releaseBytes(long byteCount) {
+    usedBytes.addAndGet(-byteCount);
+  }
+
+  void deleteFile(@Nullable File file) {
+    if (file != null) {
+      runCleanup(file.contents()::close);
+      runCleanup(() -> file.disk().delete(file.contents().getName()));
+    }
+  }
+
+  /** A failed disk must not keep a query from releasing its other resources. */
+  private static void runCleanup(Runnable cleanup) {
+    try {
+      cleanup.run();
+    } catch (TrivetException e) {
+      LOG.warn("could not remove temporary files: {}", e.getMessage());
+    }
+  }
+}

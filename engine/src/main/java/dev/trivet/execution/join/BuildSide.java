@@ -1,0 +1,66 @@
+package dev.trivet.execution.join;
+
+import dev.trivet.execution.MemoryReservation;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** A finished build input: a table of the resident partitions, and files of the others. */
+public final class BuildSide {
+  final int depth;
+  final int residentCount;
+  final long rowCount;
+  final @Nullable SpillPartitions spilled;
+
+  private final MemoryReservation memory;
+  private final AtomicInteger tableUserCount = new AtomicInteger(1);
+  private final AtomicInteger fileUserCount = new AtomicInteger(1);
+  private volatile @Nullable JoinTable table;
+
+  BuildSide(
+      JoinTable table,
+      MemoryReservation memory,
+      @Nullable SpillPartitions spilled,
+      int residentCount,
+      int depth,
+      long rowCount) {
+    this.table = table;
+    this.memory = memory;
+    this.spilled = spilled;
+    this.residentCount = residentCount;
+    this.depth = depth;
+    this.rowCount = rowCount;
+  }
+
+  /** Adds users. Each one is a {@link JoinOperator} that will finish, or a call of release. */
+  public void retain(int userCount) {
+    tableUserCount.addAndGet(userCount);
+    fileUserCount.addAndGet(userCount);
+  }
+
+  /** Ends one use. The last one frees the memory and the files. */
+  public void release() {
+    releaseTable();
+    releaseFiles();
+  }
+
+  JoinTable getTable() {
+    JoinTable current = table;
+    if (current == null) {
+      throw new IllegalStateException("the join table was already released");
+    }
+    return current;
+  }
+
+  void releaseTable() {
+    if (tableUserCount.decrementAndGet() == 0) {
+      table = null;
+      memory.close();
+    }
+  }
+
+  void releaseFiles() {
+    if (fileUserCount.decrementAndGet() == 0 && spilled != null) {
+      spilled.close();
+    }
+  }
+}

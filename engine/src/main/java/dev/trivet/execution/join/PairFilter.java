@@ -1,0 +1,58 @@
+package dev.trivet.execution.join;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.DataType;
+import dev.trivet.expression.CompiledFilter;
+import dev.trivet.expression.ExpressionCompiler;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Call;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.PlanNode.JoinKey;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks what equal key codes do not prove: hashed keys, and the join's residual condition. */
+final class PairFilter {
+  private final PairProjector projector;
+  private final CompiledFilter filter;
+  private int[] selection = new int[0];
+
+  private PairFilter(JoinSpec spec, JoinTable table, Expression condition) {
+    List<Column> columns = List.copyOf(Expressions.findColumns(condition));
+    projector = new PairProjector(spec, table, columns);
+    filter = ExpressionCompiler.compileFilter(condition, columns);
+  }
+
+  /** Returns the join's filter, or null if equal codes always mean a match. */
+  static @Nullable PairFilter create(JoinSpec spec, JoinTable table) {
+    List<Expression> conjuncts = new ArrayList<>();
+    if (!spec.hasExactCodes) {
+      for (JoinKey key : spec.join.keys()) {
+        String function = key.nullSafe() ? "is_not_distinct_from" : "=";
+        conjuncts.add(new Call(function, List.of(key.left(), key.right()), DataType.BOOLEAN));
+      }
+    }
+    conjuncts.addAll(Expressions.splitConjuncts(spec.join.residual()));
+    return conjuncts.isEmpty()
+        ? null
+        : new PairFilter(spec, table, Expressions.combineConjuncts(conjuncts));
+  }
+
+  /** Moves the matching pairs to the front of both arrays, and returns their number. */
+  int retainMatches(Batch probe, int[] probeRows, int[] buildRows, int count, boolean isIdentity) {
+    if (selection.length < count) {
+      selection = new int[probeRows.length];
+    }
+    Batch pairs =
+        projector.project(
+            probe, isIdentity ? null : probeRows, buildRows, count, /* mayBeMissing= */ false);
+    int matchCount = filter.select(pairs, selection);
+    for (int i = 0; i < matchCount; i++) {
+      probeRows[i] = probeRows[selection[i]];
+      buildRows[i] = buildRows[selection[i]];
+    }
+    return matchCount;
+  }
+}

@@ -1,0 +1,86 @@
+package dev.trivet.execution.join;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
+import dev.trivet.columnar.VectorBuilder;
+import dev.trivet.columnar.VectorGatherer;
+import dev.trivet.plan.Column;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles chosen columns of (probe row, build row) pairs. Results last until the next call. */
+final class PairProjector {
+  private final List<Column> columns;
+  private final int[] probeIndexes;
+  private final int[] payloadIndexes;
+  private final boolean readsPayload;
+  private final VectorGatherer[] gatherers;
+  private final PayloadReader payload;
+
+  PairProjector(JoinSpec spec, JoinTable table, List<Column> columns) {
+    this.columns = columns;
+    probeIndexes = columns.stream().mapToInt(spec.probeColumns::indexOf).toArray();
+    payloadIndexes = columns.stream().mapToInt(spec.payloadColumns::indexOf).toArray();
+    readsPayload = Arrays.stream(payloadIndexes).anyMatch(index -> index >= 0);
+    gatherers = new VectorGatherer[columns.size()];
+    Arrays.setAll(gatherers, _ -> new VectorGatherer());
+    payload = new PayloadReader(spec, table);
+  }
+
+  /**
+   * Projects {@code count} pairs.
+   *
+   * @param probeRows null if pair {@code i} has probe row {@code i}
+   * @param buildRows -1 for no match, which only {@code mayBeMissing} allows; the mark column is
+   *     true for all other rows
+   */
+  Batch project(
+      Batch probe, int @Nullable [] probeRows, int[] buildRows, int count, boolean mayBeMissing) {
+    if (readsPayload) {
+      payload.load(buildRows, count, mayBeMissing);
+    }
+    Vector[] output = new Vector[probeIndexes.length];
+    for (int i = 0; i < output.length; i++) {
+      if (probeIndexes[i] >= 0) {
+        Vector source = probe.getColumn(probeIndexes[i]);
+        output[i] = probeRows == null ? source : gatherers[i].gather(source, probeRows, count);
+      } else if (payloadIndexes[i] >= 0) {
+        output[i] = payload.readColumn(payloadIndexes[i]);
+      } else {
+        output[i] = createMarks(buildRows, count);
+      }
+    }
+    return new Batch(count, output);
+  }
+
+  /** Projects build rows, with NULL in each probe column. */
+  Batch projectBuildRows(int[] buildRows, int count) {
+    payload.load(buildRows, count, /* mayBeMissing= */ false);
+    Vector[] output = new Vector[probeIndexes.length];
+    for (int i = 0; i < output.length; i++) {
+      output[i] =
+          payloadIndexes[i] >= 0
+              ? payload.readColumn(payloadIndexes[i])
+              : createNulls(columns.get(i), count);
+    }
+    return new Batch(count, output);
+  }
+
+  private static Vector createMarks(int[] buildRows, int count) {
+    long[] marks = new long[count];
+    for (int i = 0; i < count; i++) {
+      marks[i] = ~buildRows[i] >>> (Integer.SIZE - 1);
+    }
+    return new LongVector(marks, null);
+  }
+
+  private static Vector createNulls(Column column, int count) {
+    VectorBuilder builder = VectorBuilder.create(column.type());
+    for (int i = 0; i < count; i++) {
+      builder.appendNull();
+    }
+    return builder.build();
+  }
+}

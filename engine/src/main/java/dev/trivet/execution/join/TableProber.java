@@ -1,0 +1,210 @@
+package dev.trivet.execution.join;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.execution.OperatorContext;
+import dev.trivet.plan.JoinType;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Joins probe batches with one {@link JoinTable}, by the rules of the join type. */
+final class TableProber {
+  private final JoinType type;
+  private final JoinTable table;
+  private final OperatorContext context;
+  private final BatchSink downstream;
+  private final @Nullable PairFilter filter;
+  private final PairProjector projector;
+  private final boolean emitsPairs;
+  private final boolean needsOneMatch;
+  private final boolean[] buildMatches;
+
+  private int[] starts = new int[0];
+  private int[] ends = new int[0];
+  private int[] probeRows = new int[0];
+  private int[] buildRows = new int[0];
+
+  /** For each probe row, some matching build row, or -1. */
+  private int[] matches = new int[0];
+
+  TableProber(JoinSpec spec, JoinTable table, OperatorContext context, BatchSink downstream) {
+    this.type = spec.join.type();
+    this.table = table;
+    this.context = context;
+    this.downstream = downstream;
+    filter = PairFilter.create(spec, table);
+    projector = new PairProjector(spec, table, spec.join.outputs());
+    needsOneMatch = type == JoinType.SEMI || type == JoinType.ANTI || type == JoinType.MARK;
+    emitsPairs = !needsOneMatch && type != JoinType.RIGHT_SEMI && type != JoinType.RIGHT_ANTI;
+    buildMatches = new boolean[type.tracksRightMatches() ? table.getRowCount() : 0];
+  }
+
+  /** Joins a batch whose rows can match only this table. */
+  void probe(Batch batch, long[] codes) {
+    int rowCount = batch.rowCount();
+    findRanges(codes, rowCount);
+    boolean hasOnePairPerRow = table.hasUniqueCodes() || (needsOneMatch && filter == null);
+    Arrays.fill(matches, 0, type == JoinType.INNER ? 0 : rowCount, -1);
+    if (!hasOnePairPerRow) {
+      enumeratePairs(batch, codes);
+      emitProbeRows(batch);
+      return;
+    }
+    int count = collectFirstPairs(rowCount);
+    count = matchPairs(batch, count, count == rowCount);
+    if (emitsPairs && type.keepsUnmatchedLeft()) {
+      // Each probe row is emitted exactly once, so its columns need no copy.
+      downstream.accept(projector.project(batch, null, matches, rowCount, count < rowCount));
+    } else {
+      emitPairs(batch, count, count == rowCount);
+      emitProbeRows(batch);
+    }
+  }
+
+  /**
+   * Joins a batch with this table as one of several pieces of the build side.
+   *
+   * @param matched whether each row matched an earlier piece; updated for this one
+   */
+  void probePiece(Batch batch, long[] codes, boolean[] matched, boolean isLastPiece) {
+    findRanges(codes, batch.rowCount());
+    for (int row = 0; row < batch.rowCount(); row++) {
+      matches[row] = matched[row] ? 0 : -1;
+    }
+    enumeratePairs(batch, codes);
+    for (int row = 0; row < batch.rowCount(); row++) {
+      matched[row] = matches[row] >= 0;
+    }
+    if (isLastPiece) {
+      emitProbeRows(batch);
+    }
+  }
+
+  /** Emits the build rows that the join type asks for once all probe rows are seen. */
+  void finish() {
+    int capacity = context.getBatchRowCount();
+    reserveRows(capacity);
+    int count = 0;
+    for (int row = 0; row < buildMatches.length; row++) {
+      if (buildMatches[row] == (type == JoinType.RIGHT_SEMI)) {
+        buildRows[count++] = row;
+      }
+      if (count == capacity || (count > 0 && row == buildMatches.length - 1)) {
+        context.checkpoint();
+        downstream.accept(projector.projectBuildRows(buildRows, count));
+        count = 0;
+      }
+    }
+  }
+
+  private void findRanges(long[] codes, int rowCount) {
+    reserveRows(rowCount);
+    table.findRanges(codes, rowCount, starts, ends);
+    table.seekCodes(codes, rowCount, starts, ends, probeRows);
+  }
+
+  private int collectFirstPairs(int rowCount) {
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int start = starts[row];
+      probeRows[count] = row;
+      buildRows[count] = start;
+      count += (start - ends[row]) >>> (Integer.SIZE - 1);
+    }
+    return count;
+  }
+
+  private void enumeratePairs(Batch batch, long[] codes) {
+    int capacity = context.getBatchRowCount();
+    reserveRows(capacity);
+    int count = 0;
+    for (int row = 0; row < batch.rowCount(); row++) {
+      long code = codes[row];
+      for (int buildRow = starts[row]; buildRow < ends[row] && !isDecided(row, buildRow); ) {
+        probeRows[count] = row;
+        buildRows[count] = buildRow;
+        count += table.getCode(buildRow++) == code ? 1 : 0;
+        if (count == capacity) {
+          context.checkpoint();
+          emitPairs(batch, matchPairs(batch, count, /* isIdentity= */ false), false);
+          count = 0;
+          if (!downstream.needsInput()) {
+            return;
+          }
+        }
+      }
+    }
+    emitPairs(batch, matchPairs(batch, count, /* isIdentity= */ false), false);
+  }
+
+  /** Keeps semi and anti joins linear when a key has many rows on both sides. */
+  private boolean isDecided(int row, int buildRow) {
+    if (emitsPairs) {
+      return false;
+    }
+    return needsOneMatch
+        ? matches[row] >= 0
+        : filter == null && buildRow == starts[row] && buildMatches[buildRow];
+  }
+
+  /** Drops the pairs that fail the filter, records the others, and returns their number. */
+  private int matchPairs(Batch batch, int pairCount, boolean isIdentity) {
+    int count =
+        filter == null || pairCount == 0
+            ? pairCount
+            : filter.retainMatches(batch, probeRows, buildRows, pairCount, isIdentity);
+    for (int i = 0; type != JoinType.INNER && i < count; i++) {
+      if (type == JoinType.SINGLE && matches[probeRows[i]] >= 0) {
+        throw new TrivetException(
+            SqlState.CARDINALITY_VIOLATION,
+            "more than one row returned by a subquery used as an expression");
+      }
+      matches[probeRows[i]] = buildRows[i];
+    }
+    for (int i = 0; buildMatches.length > 0 && i < count; i++) {
+      buildMatches[buildRows[i]] = true;
+    }
+    return count;
+  }
+
+  private void emitPairs(Batch batch, int count, boolean isIdentity) {
+    if (emitsPairs && count > 0) {
+      downstream.accept(
+          projector.project(
+              batch, isIdentity ? null : probeRows, buildRows, count, /* mayBeMissing= */ false));
+    }
+  }
+
+  /** Emits the probe rows that are output without a build row. */
+  private void emitProbeRows(Batch batch) {
+    if (type != JoinType.SEMI && !type.keepsUnmatchedLeft()) {
+      return;
+    }
+    int keepsMatched = type == JoinType.SEMI || type == JoinType.MARK ? 1 : 0;
+    int keepsUnmatched = type.keepsUnmatchedLeft() ? 1 : 0;
+    int count = 0;
+    for (int row = 0; row < batch.rowCount(); row++) {
+      int unmatched = matches[row] >>> (Integer.SIZE - 1);
+      probeRows[count] = row;
+      buildRows[count] = matches[row];
+      count += (unmatched & keepsUnmatched) | (~unmatched & keepsMatched);
+    }
+    if (count > 0) {
+      int[] rows = count == batch.rowCount() ? null : probeRows;
+      downstream.accept(projector.project(batch, rows, buildRows, count, /* mayBeMissing= */ true));
+    }
+  }
+
+  private void reserveRows(int rowCount) {
+    if (starts.length < rowCount) {
+      int capacity = Math.max(rowCount, starts.length * 2);
+      starts = Arrays.copyOf(starts, capacity);
+      ends = Arrays.copyOf(ends, capacity);
+      matches = Arrays.copyOf(matches, capacity);
+      probeRows = new int[capacity];
+      buildRows = new int[capacity];
+    }
+  }
+}

@@ -1,0 +1,13 @@
+/**
+ * The one hash join, for every join type, and its runtime filters.
+ *
+ * <p>{@link dev.trivet.execution.join.JoinBuilder} packs each build row into words whose low bits
+ * hold the row's key code, and sorts the rows by directory slot, so a lookup touches one directory
+ * entry and then adjacent rows. Dense keys index the directory directly.
+ *
+ * <p>When memory runs out, the builder evicts hash partitions to disk. {@link
+ * dev.trivet.execution.join.JoinOperator} spills their probe rows and joins each pair afterwards,
+ * partitioning again as needed. A partition that does not shrink, such as one hot key, is joined a
+ * memory-sized piece at a time.
+ */
+package dev.trivet.execution.join;

@@ -1,0 +1,117 @@
+package dev.trivet.execution.pipeline;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Domain;
+import dev.trivet.columnar.Field;
+import dev.trivet.exchange.ExchangeSpec;
+import dev.trivet.execution.join.JoinSpec;
+import dev.trivet.execution.pipeline.Scope.Level;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Domains;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Exchange;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.PerBucket;
+import dev.trivet.plan.Routing;
+import dev.trivet.plan.RuntimeFilter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a node derives once from a fragment's plan, for all lanes and buckets. */
+public final class FragmentAnalysis {
+  private static final long ESTIMATED_FILTER_BYTES = 1 << 20;
+
+  private final PlanNode root;
+  private final Domains domains = new Domains();
+  private final List<ExchangeSpec> exchanges = new ArrayList<>();
+  private final Map<Integer, JoinSpec> joins = new HashMap<>();
+  private final Map<Integer, Level> filterLevels = new HashMap<>();
+
+  public FragmentAnalysis(PlanNode root) {
+    this.root = root;
+    visit(root, Level.LANE);
+  }
+
+  /** Returns the plan's exchanges, and those of its global runtime filters. */
+  public List<ExchangeSpec> getExchanges() {
+    return exchanges;
+  }
+
+  PlanNode getRoot() {
+    return root;
+  }
+
+  List<Field> getFields(PlanNode node) {
+    return domains.deriveFields(node);
+  }
+
+  JoinSpec getJoinSpec(Join join) {
+    return requireNonNull(joins.get(join.id()));
+  }
+
+  Level getFilterLevel(int filterId) {
+    return requireNonNull(filterLevels.get(filterId), "a runtime filter has no source");
+  }
+
+  /** Returns the identifier of the exchange that carries a global filter's keys. */
+  static int getExchangeId(RuntimeFilter filter) {
+    return Integer.MAX_VALUE - filter.id();
+  }
+
+  /** Returns the indexes of a filter's keys in the join's right input. */
+  static int[] getKeyIndexes(Join join, RuntimeFilter filter) {
+    return Column.findIndexes(
+        filter.keyIndexes().stream().map(key -> join.keys().get(key).right()).toList(),
+        join.right().outputs());
+  }
+
+  static boolean isExchanged(Join join, RuntimeFilter filter) {
+    return filter.global() && !join.isReplicated();
+  }
+
+  private void visit(PlanNode node, Level level) {
+    Level childLevel = level;
+    switch (node) {
+      case Join join -> addJoin(join, level);
+      case PerBucket _ -> childLevel = Level.BUCKET;
+      case Exchange exchange -> {
+        List<Column> keys =
+            exchange.routing() instanceof Routing.Hash hash ? hash.keys() : List.of();
+        int[] keyIndexes = Column.findIndexes(keys, exchange.outputs());
+        exchanges.add(
+            new ExchangeSpec(exchange.id(), getFields(exchange), exchange.routing(), keyIndexes));
+        childLevel = Level.LANE;
+      }
+      default -> {}
+    }
+    for (PlanNode child : node.children()) {
+      visit(child, childLevel);
+    }
+  }
+
+  private void addJoin(Join join, Level level) {
+    List<Field> buildFields = getFields(join.right());
+    if (joins.put(join.id(), new JoinSpec(join, getFields(join.left()), buildFields)) != null) {
+      throw new IllegalArgumentException("two joins have the identifier " + join.id());
+    }
+    for (RuntimeFilter filter : join.runtimeFilters()) {
+      filterLevels.put(filter.id(), filter.global() || join.isReplicated() ? Level.NODE : level);
+      if (isExchanged(join, filter)) {
+        if (level == Level.BUCKET) {
+          throw new IllegalArgumentException("join " + join.id() + " is per bucket and global");
+        }
+        List<Field> fields = new ArrayList<>();
+        for (int index : getKeyIndexes(join, filter)) {
+          fields.add(buildFields.get(index));
+        }
+        fields.add(new Field(DataType.BOOLEAN, Domain.ofRange(false, 0, 1)));
+        Routing routing = new Routing.Broadcast(ESTIMATED_FILTER_BYTES);
+        exchanges.add(new ExchangeSpec(getExchangeId(filter), fields, routing, new int[0]));
+      }
+    }
+  }
+}

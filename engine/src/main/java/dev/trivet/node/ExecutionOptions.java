@@ -1,0 +1,18 @@
+package dev.trivet.node;
+
+import dev.trivet.columnar.Batch;
+
+/**
+ * The session settings that change how workers run a plan.
+ *
+ * @param memoryBytes the size at which a query's operators spill on each worker; 0 to spill only
+ *     when the worker's pool is full
+ */
+public record ExecutionOptions(int batchRowCount, long memoryBytes, boolean usesBufferCache) {
+  public static final ExecutionOptions DEFAULT =
+      new ExecutionOptions(Batch.DEFAULT_ROW_COUNT, 0, true);
+
+  public long getGrantBytes() {
+    return memoryBytes == 0 ? Long.MAX_VALUE : memoryBytes;
+  }
+}

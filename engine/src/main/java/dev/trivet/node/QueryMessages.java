@@ -1,0 +1,74 @@
+package dev.trivet.node;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.io.Request;
+import dev.trivet.plan.Fragment;
+import dev.trivet.plan.FragmentStatistics;
+import dev.trivet.plan.LaneLayout;
+import dev.trivet.storage.TableVersion;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The calls that run a query. Each run of a fragment has a new attempt identifier, which names its
+ * exchanges and its stored output, so nothing of an earlier attempt can reach a later one.
+ */
+public final class QueryMessages {
+  private QueryMessages() {}
+
+  /**
+   * Runs a fragment on the worker's lanes, and replies when their outputs are stored.
+   *
+   * @param inputs the committed outputs that the fragment reads, by fragment identifier
+   * @param mirrorNodeIds for each lane, where its output is copied; empty for no copies
+   * @param firstBlockRowCount the rows of each output's first block; 0 for the usual size
+   * @param releasedAttemptIds attempts whose outputs are no longer needed
+   * @param prioritySeconds the query's remaining work, by which it yields to shorter queries
+   */
+  public record RunFragment(
+      long queryId,
+      long attemptId,
+      Fragment fragment,
+      LaneLayout layout,
+      List<TableVersion> tables,
+      Map<Integer, StoredOutput> inputs,
+      List<String> mirrorNodeIds,
+      int firstBlockRowCount,
+      List<Long> releasedAttemptIds,
+      double prioritySeconds,
+      ExecutionOptions options)
+      implements Request<FragmentOutcome> {}
+
+  /** For each lane, a node that holds its output of a committed attempt, and the output's size. */
+  public record StoredOutput(long attemptId, List<String> nodeIds, int[] blockCounts) {}
+
+  /** How a worker's part of an attempt ended. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+  public sealed interface FragmentOutcome {}
+
+  /** Success, with the output's block count for each of the worker's lanes. */
+  public record Completed(FragmentStatistics statistics, Map<Integer, Integer> blockCounts)
+      implements FragmentOutcome {}
+
+  /** An error, with the peers to which the worker lost its connection during the attempt. */
+  public record Failed(SqlState sqlState, String message, List<String> lostNodeIds)
+      implements FragmentOutcome {}
+
+  /** Returns one block of a lane's output as the payload. */
+  public record ReadBlock(long queryId, long attemptId, int lane, int index)
+      implements Request<Void> {}
+
+  /** Appends the payload to the mirror of a lane's output. */
+  public record MirrorBlock(long queryId, long attemptId, int lane, String coordinatorId)
+      implements Request<Void> {}
+
+  /** Stops an attempt, drops its output, and replies once its memory is free. */
+  public record AbortAttempt(long queryId, long attemptId) implements Request<Void> {}
+
+  /** Stops a query and releases everything that the worker holds for it. */
+  public record EndQuery(long queryId) implements Request<Void> {}
+
+  /** Asks a coordinator whether it still runs a query, in case its {@link EndQuery} was lost. */
+  public record CheckQuery(long queryId) implements Request<Boolean> {}
+}

@@ -1,0 +1,106 @@
+package dev.trivet.worker;
+
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.execution.MemoryPool;
+import dev.trivet.execution.TemporarySpace;
+import dev.trivet.io.Clock;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Transport;
+import dev.trivet.node.QueryMessages.CheckQuery;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The queries that a worker holds state for. A query ends when its coordinator says so, no longer
+ * knows it, or cannot be reached.
+ */
+final class WorkerQueries {
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(20);
+  private static final int REMEMBERED_QUERY_COUNT = 256;
+
+  private final Transport transport;
+  private final Clock clock;
+  private final TemporarySpace space;
+  private final MemoryPool memoryPool;
+  private final Map<Long, WorkerQuery> queries = new HashMap<>();
+
+  /** Calls are not ordered, so a query's first request can arrive after its end. */
+  private final SequencedSet<Long> endedQueryIds = new LinkedHashSet<>();
+
+  WorkerQueries(Transport transport, Clock clock, TemporarySpace space, MemoryPool memoryPool) {
+    this.transport = transport;
+    this.clock = clock;
+    this.space = space;
+    this.memoryPool = memoryPool;
+  }
+
+  synchronized WorkerQuery open(long queryId, String coordinatorId) {
+    if (!queries.containsKey(queryId) && !endedQueryIds.contains(queryId)) {
+      WorkerQuery query = new WorkerQuery(coordinatorId, space, memoryPool);
+      queries.put(queryId, query);
+      scheduleCheck(queryId);
+    }
+    return get(queryId);
+  }
+
+  synchronized WorkerQuery get(long queryId) {
+    WorkerQuery query = queries.get(queryId);
+    if (query == null) {
+      throw WorkerQuery.createAbortError();
+    }
+    return query;
+  }
+
+  synchronized int getCount() {
+    return queries.size();
+  }
+
+  /** Ends a query, and waits until its memory is free. */
+  void end(long queryId) {
+    WorkerQuery query;
+    synchronized (this) {
+      endedQueryIds.add(queryId);
+      if (endedQueryIds.size() > REMEMBERED_QUERY_COUNT) {
+        endedQueryIds.removeFirst();
+      }
+      query = queries.remove(queryId);
+    }
+    if (query != null) {
+      Futures.await(query.end());
+    }
+  }
+
+  void endAll() {
+    List<Long> queryIds;
+    synchronized (this) {
+      queryIds = List.copyOf(queries.keySet());
+    }
+    queryIds.forEach(this::end);
+  }
+
+  private void scheduleCheck(long queryId) {
+    clock.schedule(CHECK_INTERVAL.toNanos(), () -> Thread.startVirtualThread(() -> check(queryId)));
+  }
+
+  private void check(long queryId) {
+    boolean isRunning;
+    try {
+      CompletableFuture<Boolean> reply =
+          transport.call(get(queryId).coordinatorId, new CheckQuery(queryId));
+      isRunning = Futures.await(reply, CHECK_TIMEOUT);
+    } catch (TrivetException _) {
+      isRunning = false;
+    }
+    if (isRunning) {
+      scheduleCheck(queryId);
+    } else {
+      end(queryId);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.trivet.worker;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.execution.BlockStore;
+import dev.trivet.execution.MemoryPool;
+import dev.trivet.execution.TaskGroup;
+import dev.trivet.execution.TemporarySpace;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** What a worker holds for one query: its attempts, and their outputs and mirrors. */
+final class WorkerQuery {
+  /** An attempt. It stays listed after an abort, so that a late request cannot revive it. */
+  private static final class Attempt {
+    private final TaskGroup tasks = new TaskGroup();
+    private final Map<Integer, BlockStore> outputs = new HashMap<>();
+    private CompletableFuture<Void> end = CompletableFuture.completedFuture(null);
+    private boolean isAborted;
+  }
+
+  final String coordinatorId;
+
+  private final TemporarySpace space;
+  private final MemoryPool memoryPool;
+  private final Map<Long, Attempt> attempts = new HashMap<>();
+  private boolean isEnded;
+
+  WorkerQuery(String coordinatorId, TemporarySpace space, MemoryPool memoryPool) {
+    this.coordinatorId = coordinatorId;
+    this.space = space;
+    this.memoryPool = memoryPool;
+  }
+
+  /** Registers a run of an attempt. The caller completes {@code end} once its memory is free. */
+  synchronized TaskGroup beginAttempt(long attemptId, CompletableFuture<Void> end) {
+    Attempt attempt = getLiveAttempt(attemptId);
+    attempt.end = end;
+    return attempt.tasks;
+  }
+
+  /** Returns the store of a lane's output or mirror, creating it if needed. */
+  synchronized BlockStore openOutput(long attemptId, int lane, double residentFraction) {
+    return getLiveAttempt(attemptId)
+        .outputs
+        .computeIfAbsent(
+            lane, _ -> new BlockStore(space, memoryPool.createReservation(), residentFraction));
+  }
+
+  synchronized BlockStore getOutput(long attemptId, int lane) {
+    BlockStore store = getLiveAttempt(attemptId).outputs.get(lane);
+    if (store == null) {
+      throw new TrivetException(
+          SqlState.CONNECTION_FAILURE,
+          "the output of lane " + lane + " of attempt " + attemptId + " is not on this worker");
+    }
+    return store;
+  }
+
+  /** Stops an attempt and drops its outputs. The future completes once its threads have ended. */
+  synchronized CompletableFuture<Void> abortAttempt(long attemptId) {
+    Attempt attempt = attempts.computeIfAbsent(attemptId, _ -> new Attempt());
+    attempt.isAborted = true;
+    attempt.tasks.fail(createAbortError());
+    attempt.outputs.values().forEach(BlockStore::close);
+    attempt.outputs.clear();
+    return attempt.end;
+  }
+
+  /** Aborts all attempts. The future completes once their threads have ended. */
+  synchronized CompletableFuture<Void> end() {
+    isEnded = true;
+    return CompletableFuture.allOf(
+        attempts.keySet().stream().map(this::abortAttempt).toArray(CompletableFuture[]::new));
+  }
+
+  private Attempt getLiveAttempt(long attemptId) {
+    Attempt attempt = isEnded ? null : attempts.computeIfAbsent(attemptId, _ -> new Attempt());
+    if (attempt == null || attempt.isAborted) {
+      throw createAbortError();
+    }
+    return attempt;
+  }
+
+  /** A coordinator that still runs the query treats this like a lost connection, and restarts. */
+  static TrivetException createAbortError() {
+    return new TrivetException(SqlState.CONNECTION_FAILURE, "the worker has dropped the attempt");
+  }
+}

@@ -1,0 +1,39 @@
+package dev.trivet.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+
+class MemoryPoolTest {
+  private final MemoryPool pool = new MemoryPool(1000);
+
+  @Test
+  void headroomServesOnlyWorkingSets() {
+    assertThat(pool.createReservation().tryResize(800)).isTrue();
+    MemoryReservation later = pool.createReservation();
+    assertThat(later.tryResize(1)).isFalse();
+    later.resize(200);
+    assertThatThrownBy(() -> later.resize(201)).hasMessageContaining("memory_bytes = 1000");
+    assertThat(pool.getUsedBytes()).isEqualTo(1000);
+  }
+
+  @Test
+  void grantLimitsItsReservationsAndReleasesThem() {
+    MemoryPool grant = pool.createGrant(100);
+    assertThat(grant.createReservation().tryResize(60)).isTrue();
+    assertThat(grant.createReservation().tryResize(60)).isFalse();
+    grant.releaseAll();
+    assertThat(pool.getUsedBytes()).isZero();
+    assertThat(grant.takePeakBytes()).isEqualTo(60);
+  }
+
+  @Test
+  void cacheIsEvictedBeforeAnOperatorSpills() {
+    MemoryReservation cache = pool.createReservation();
+    cache.resize(700);
+    pool.setReclaimer(bytes -> cache.resize(cache.getBytes() - bytes));
+    assertThat(pool.createReservation().tryResize(500)).isTrue();
+    assertThat(cache.getBytes()).isEqualTo(300);
+  }
+}

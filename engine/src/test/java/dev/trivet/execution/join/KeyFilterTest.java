@@ -1,0 +1,64 @@
+package dev.trivet.execution.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
+import dev.trivet.execution.MemoryPool;
+import dev.trivet.storage.ScanFilter;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class KeyFilterTest {
+  @ParameterizedTest
+  @CsvSource({"1, 100000", "1, 4000000000000", "2, 100000"})
+  void passesEveryKeyAndFewOthers(int keyCount, long range) {
+    Random random = new Random(range);
+    Batch keys = createBatch(keyCount, random.longs(1000, -range, range).toArray());
+    Batch others = createBatch(keyCount, random.longs(1000, -2 * range, 2 * range).toArray());
+    ScanFilter filter = createFilter(keys);
+    assertThat(filter.select(keys, new int[1000])).isEqualTo(1000);
+    assertThat(filter.select(others, new int[1000])).isLessThan(30);
+  }
+
+  @Test
+  void skipsPagesInGapsBetweenKeys() {
+    ScanFilter filter = createFilter(createBatch(1, new long[] {10, 73, 500}));
+    for (long minimum = 0; minimum < 520; minimum += 3) {
+      for (long maximum = minimum; maximum < 520; maximum += 7) {
+        long low = minimum;
+        long high = maximum;
+        assertThat(filter.mayMatch(new long[] {low}, new long[] {high}))
+            .isEqualTo(IntStream.of(10, 73, 500).anyMatch(key -> low <= key && key <= high));
+      }
+    }
+  }
+
+  @Test
+  void emptyBuildSideRejectsEverything() {
+    ScanFilter filter = createFilter(createBatch(1, new long[0]));
+    assertThat(filter.mayMatch(new long[] {Long.MIN_VALUE}, new long[] {Long.MAX_VALUE})).isFalse();
+    assertThat(filter.select(createBatch(1, new long[] {0, Long.MAX_VALUE}), new int[2])).isZero();
+  }
+
+  private static ScanFilter createFilter(Batch keys) {
+    List<DataType> types = Collections.nCopies(keys.columns().length, DataType.BIGINT);
+    KeyFilterBuilder builder =
+        new KeyFilterBuilder(types, new MemoryPool(1 << 20).createReservation());
+    builder.add(keys);
+    return builder.build().orElseThrow().bind(types, IntStream.range(0, types.size()).toArray());
+  }
+
+  private static Batch createBatch(int columnCount, long[] values) {
+    return new Batch(
+        values.length,
+        Collections.nCopies(columnCount, new LongVector(values, null)).toArray(Vector[]::new));
+  }
+}

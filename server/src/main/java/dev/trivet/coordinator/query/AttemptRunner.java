@@ -1,0 +1,121 @@
+package dev.trivet.coordinator.query;
+
+import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.execution.sort.MergingReader;
+import dev.trivet.execution.sort.RowOrder;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Transport;
+import dev.trivet.node.QueryMessages.Completed;
+import dev.trivet.node.QueryMessages.Failed;
+import dev.trivet.node.QueryMessages.FragmentOutcome;
+import dev.trivet.node.QueryMessages.RunFragment;
+import dev.trivet.node.QueryMessages.StoredOutput;
+import dev.trivet.node.StoredOutputs;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.FragmentStatistics;
+import dev.trivet.plan.SortKey;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt of a fragment, from the coordinator's side. */
+final class AttemptRunner {
+  /** The blocks in flight from all lanes together, which bounds the coordinator's memory. */
+  private static final int READ_AHEAD_BLOCK_COUNT = 256;
+
+  private final Transport transport;
+  private final RunFragment request;
+  private final Map<String, FragmentStatistics> statistics = new LinkedHashMap<>();
+
+  AttemptRunner(Transport transport, RunFragment request) {
+    this.transport = transport;
+    this.request = request;
+  }
+
+  Set<String> getWorkerIds() {
+    return new LinkedHashSet<>(request.layout().laneNodeIds());
+  }
+
+  Map<String, FragmentStatistics> getStatistics() {
+    return statistics;
+  }
+
+  /** Returns once every worker has stored its output, or throws as soon as one fails. */
+  StoredOutput run() {
+    Map<String, CompletableFuture<Completed>> calls = new LinkedHashMap<>();
+    transport
+        .callAll(getWorkerIds(), request)
+        .forEach((id, call) -> calls.put(id, call.handle((r, e) -> checkOutcome(id, r, e))));
+    Futures.awaitAll(calls.values());
+    int[] blockCounts = new int[request.layout().getLaneCount()];
+    calls.forEach(
+        (nodeId, call) -> {
+          statistics.put(nodeId, call.join().statistics());
+          call.join().blockCounts().forEach((lane, count) -> blockCounts[lane] = count);
+        });
+    return new StoredOutput(request.attemptId(), request.layout().laneNodeIds(), blockCounts);
+  }
+
+  /** Merges the lanes' outputs by {@code order} into {@code sink}, and finishes it. */
+  void fetchResult(StoredOutput output, List<SortKey> order, BatchSink sink) {
+    List<Column> columns = request.fragment().root().outputs();
+    List<DataType> types = Column.getTypes(columns);
+    IoAccount account = new IoAccount(request.queryId());
+    StoredOutputs outputs = new StoredOutputs(transport, request.queryId(), account);
+    int laneCount = output.nodeIds().size();
+    int readAhead = Math.clamp(READ_AHEAD_BLOCK_COUNT / laneCount, 1, 16);
+    List<BatchReader> readers = new ArrayList<>();
+    for (int lane = 0; lane < laneCount; lane++) {
+      if (output.blockCounts()[lane] > 0) {
+        String nodeId = output.nodeIds().get(lane);
+        BatchReader reader = outputs.openReader(output, lane, types, readAhead);
+        readers.add(
+            () -> {
+              try {
+                return reader.read();
+              } catch (TrivetException e) {
+                throw attribute(nodeId, e);
+              }
+            });
+      }
+    }
+    if (order.isEmpty() || readers.size() <= 1) {
+      readers.forEach(reader -> reader.transferTo(sink));
+    } else {
+      int batchRowCount = request.options().batchRowCount();
+      try (BatchReader merged =
+          new MergingReader(readers, types, RowOrder.of(order, columns), batchRowCount)) {
+        merged.transferTo(sink);
+      }
+    }
+    sink.finish();
+  }
+
+  private static Completed checkOutcome(
+      String nodeId, FragmentOutcome outcome, @Nullable Throwable error) {
+    if (error != null) {
+      throw attribute(nodeId, TrivetException.from(error));
+    }
+    return switch (outcome) {
+      case Completed completed -> completed;
+      case Failed failed when NodeFailure.isCausedByNode(failed.sqlState()) ->
+          throw new NodeFailure(nodeId, failed.lostNodeIds(), failed.sqlState(), failed.message());
+      case Failed failed -> throw new TrivetException(failed.sqlState(), failed.message());
+    };
+  }
+
+  private static TrivetException attribute(String nodeId, TrivetException error) {
+    return NodeFailure.isCausedByNode(error.getSqlState())
+        ? new NodeFailure(nodeId, List.of(), error.getSqlState(), error.getMessage())
+        : error;
+  }
+}

@@ -1,0 +1,133 @@
+package dev.trivet.coordinator.query;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.node.QueryMessages.StoredOutput;
+import dev.trivet.plan.Fragment;
+import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.PlanNode.ReadOutput;
+import dev.trivet.plan.Plans;
+import dev.trivet.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Tracks which of a plan's fragments must still run, and on which workers. Does no I/O. */
+final class FragmentScheduler {
+  private final QueryPlan plan;
+  private final Map<Integer, CommittedOutput> outputs = new HashMap<>();
+  private LaneLayout layout;
+
+  FragmentScheduler(QueryPlan plan) {
+    this.plan = plan;
+    layout = plan.layout();
+  }
+
+  LaneLayout getLayout() {
+    return layout;
+  }
+
+  /** Returns, in order, the last fragment and those whose missing outputs it depends on. */
+  List<Fragment> getRemainingFragments() {
+    List<Fragment> remaining = new ArrayList<>();
+    Set<Integer> neededIds = new HashSet<>(Set.of(plan.fragments().getLast().id()));
+    for (Fragment fragment : plan.fragments().reversed()) {
+      if (neededIds.contains(fragment.id()) && !outputs.containsKey(fragment.id())) {
+        remaining.addFirst(fragment);
+        neededIds.addAll(getInputIds(fragment));
+      }
+    }
+    return remaining;
+  }
+
+  Map<Integer, StoredOutput> getInputs(Fragment fragment) {
+    Map<Integer, StoredOutput> inputs = new HashMap<>();
+    getInputIds(fragment).forEach(id -> inputs.put(id, requireNonNull(outputs.get(id)).stored()));
+    return inputs;
+  }
+
+  /** Returns for each lane the next worker in the layout, or nothing if no copy is to be made. */
+  List<String> chooseMirrors(Fragment fragment) {
+    List<String> nodeIds = layout.laneNodeIds().stream().distinct().toList();
+    if (!fragment.mirrored() || nodeIds.size() == 1) {
+      return List.of();
+    }
+    Map<String, String> successors = new HashMap<>();
+    for (int i = 0; i < nodeIds.size(); i++) {
+      successors.put(nodeIds.get(i), nodeIds.get((i + 1) % nodeIds.size()));
+    }
+    return layout.laneNodeIds().stream().map(successors::get).toList();
+  }
+
+  void commit(Fragment fragment, CommittedOutput output) {
+    outputs.put(fragment.id(), output);
+  }
+
+  /** Forgets the outputs that nothing reads any more, and returns their attempts. */
+  List<Long> releaseUnusedOutputs() {
+    Set<Integer> usedIds = new HashSet<>();
+    getRemainingFragments().forEach(fragment -> usedIds.addAll(getInputIds(fragment)));
+    List<Long> attemptIds = new ArrayList<>();
+    for (Map.Entry<Integer, CommittedOutput> entry : Map.copyOf(outputs).entrySet()) {
+      // A mirrored output stays, as the restart point of its consumers.
+      if (!usedIds.contains(entry.getKey()) && !entry.getValue().isMirrored()) {
+        attemptIds.add(entry.getValue().stored().attemptId());
+        outputs.remove(entry.getKey());
+      }
+    }
+    return attemptIds;
+  }
+
+  /**
+   * Moves lanes off the workers that are not {@code intact}, and forgets outputs that lost a part.
+   *
+   * @return the attempts of the forgotten outputs
+   */
+  List<Long> recover(Predicate<String> intact) {
+    List<Long> attemptIds = new ArrayList<>();
+    for (Map.Entry<Integer, CommittedOutput> entry : Map.copyOf(outputs).entrySet()) {
+      outputs.remove(entry.getKey());
+      entry
+          .getValue()
+          .restrict(intact)
+          .ifPresentOrElse(
+              output -> outputs.put(entry.getKey(), output),
+              () -> attemptIds.add(entry.getValue().stored().attemptId()));
+    }
+    List<String> nodeIds = layout.laneNodeIds().stream().distinct().toList();
+    List<String> laneNodeIds =
+        layout.laneNodeIds().stream().map(id -> findSuccessor(id, nodeIds, intact)).toList();
+    layout = new LaneLayout(laneNodeIds, layout.scanLanes(), layout.hashLanes());
+    return attemptIds;
+  }
+
+  /** Returns whether finished work would be lost by planning afresh. */
+  boolean canResume(Predicate<String> intact) {
+    return layout.laneNodeIds().stream().anyMatch(intact)
+        && outputs.values().stream().anyMatch(output -> output.restrict(intact).isPresent());
+  }
+
+  List<Long> getCommittedAttemptIds() {
+    return outputs.values().stream().map(output -> output.stored().attemptId()).toList();
+  }
+
+  /** Returns the node itself if it is intact, and else the next that is: usually its mirror. */
+  private static String findSuccessor(
+      String nodeId, List<String> nodeIds, Predicate<String> intact) {
+    int index = nodeIds.indexOf(nodeId);
+    while (!intact.test(nodeIds.get(index))) {
+      index = (index + 1) % nodeIds.size();
+    }
+    return nodeIds.get(index);
+  }
+
+  private static List<Integer> getInputIds(Fragment fragment) {
+    return Plans.findNodes(fragment.root(), ReadOutput.class).stream()
+        .map(ReadOutput::fragmentId)
+        .toList();
+  }
+}

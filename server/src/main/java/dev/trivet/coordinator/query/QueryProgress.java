@@ -1,0 +1,46 @@
+package dev.trivet.coordinator.query;
+
+import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.plan.QueryStatistics;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** How far a query has come. Any thread may read it. */
+public final class QueryProgress {
+  /** The phases of a run, in order. A restart returns to PLANNING or stays in RUNNING. */
+  public enum Phase {
+    PLANNING,
+    QUEUED,
+    RUNNING,
+    FINISHED
+  }
+
+  private volatile Phase phase = Phase.PLANNING;
+  private volatile @Nullable OptimizedPlan plan;
+  private volatile @Nullable QueryStatistics statistics;
+
+  public Phase getPhase() {
+    return phase;
+  }
+
+  public Optional<OptimizedPlan> getPlan() {
+    return Optional.ofNullable(plan);
+  }
+
+  /** Returns the measurements of the fragments that are committed so far. */
+  public Optional<QueryStatistics> getStatistics() {
+    return Optional.ofNullable(statistics);
+  }
+
+  void setPhase(Phase newPhase) {
+    phase = newPhase;
+  }
+
+  void setPlan(OptimizedPlan newPlan) {
+    plan = newPlan;
+  }
+
+  void setStatistics(QueryStatistics newStatistics) {
+    statistics = newStatistics;
+  }
+}

@@ -1,0 +1,18 @@
+package dev.trivet.coordinator.query;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.node.ExecutionOptions;
+import dev.trivet.optimizer.PlannerSettings;
+import dev.trivet.sql.binder.BoundQuery;
+
+/**
+ * A query to run. The caller keeps {@code snapshot} open until the run returns.
+ *
+ * @param progress updated during the run, for {@code system.queries}
+ */
+public record QueryRequest(
+    BoundQuery query,
+    CatalogSnapshot snapshot,
+    PlannerSettings settings,
+    ExecutionOptions options,
+    QueryProgress progress) {}

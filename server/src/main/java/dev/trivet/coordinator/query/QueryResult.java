@@ -1,0 +1,45 @@
+package dev.trivet.coordinator.query;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchReader;
+import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.plan.QueryStatistics;
+import org.jspecify.annotations.Nullable;
+
+/** A complete result, spooled on the coordinator. Closing it frees the spool. */
+public final class QueryResult implements BatchReader {
+  private final ResultSpool spool;
+  private final BatchReader reader;
+  private final OptimizedPlan plan;
+  private final QueryStatistics statistics;
+
+  QueryResult(ResultSpool spool, OptimizedPlan plan, QueryStatistics statistics) {
+    this.spool = spool;
+    this.plan = plan;
+    this.statistics = statistics;
+    reader = spool.openReader();
+  }
+
+  /** Returns the next rows, with the query's result columns in order. */
+  @Override
+  public @Nullable Batch read() {
+    return reader.read();
+  }
+
+  public long getRowCount() {
+    return spool.getRowCount();
+  }
+
+  public OptimizedPlan getPlan() {
+    return plan;
+  }
+
+  public QueryStatistics getStatistics() {
+    return statistics;
+  }
+
+  @Override
+  public void close() {
+    spool.close();
+  }
+}

@@ -1,0 +1,90 @@
+package dev.trivet.coordinator.query;
+
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.WorkerStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Chooses the workers of one query's attempts, avoiding those that failed it.
+ *
+ * <p>A broken connection does not say which end is at fault. The selector avoids one end of each,
+ * preferring the node with the most broken connections, so a wrong guess costs one more attempt.
+ */
+final class WorkerSelector {
+  private record Connection(String reporterId, String peerId) {}
+
+  private final Membership membership;
+  private final Map<String, Long> selectedIncarnations = new HashMap<>();
+  private final Map<String, Long> failedIncarnations = new HashMap<>();
+  private final Set<Connection> brokenConnections = new LinkedHashSet<>();
+
+  WorkerSelector(Membership membership) {
+    this.membership = membership;
+  }
+
+  void recordFailure(NodeFailure failure) {
+    List<String> peerIds =
+        failure.lostPeerIds.stream().filter(id -> membership.findWorker(id).isPresent()).toList();
+    if (peerIds.isEmpty()) {
+      failedIncarnations.put(failure.nodeId, selectedIncarnations.getOrDefault(failure.nodeId, 0L));
+    }
+    peerIds.forEach(peerId -> brokenConnections.add(new Connection(failure.nodeId, peerId)));
+  }
+
+  List<WorkerStatus> selectWorkers() {
+    List<WorkerStatus> workers = new ArrayList<>();
+    for (WorkerStatus worker : membership.getUpWorkers()) {
+      Long previous = selectedIncarnations.put(worker.getNodeId(), worker.incarnation());
+      if (previous != null && previous != worker.incarnation()) {
+        brokenConnections.removeIf(connection -> touches(connection, worker.getNodeId()));
+      }
+      if (failedIncarnations.getOrDefault(worker.getNodeId(), 0L) != worker.incarnation()) {
+        workers.add(worker);
+      }
+    }
+    Set<String> suspectIds = findSuspects(workers);
+    workers.removeIf(worker -> suspectIds.contains(worker.getNodeId()));
+    return workers;
+  }
+
+  /** Gives avoided workers another chance, for when the query cannot run without them. */
+  boolean forgetFailures() {
+    boolean hadFailures = !failedIncarnations.isEmpty() || !brokenConnections.isEmpty();
+    failedIncarnations.clear();
+    brokenConnections.clear();
+    return hadFailures;
+  }
+
+  /** A greedy vertex cover of the broken connections between {@code workers}. */
+  private Set<String> findSuspects(List<WorkerStatus> workers) {
+    Set<String> workerIds = new HashSet<>(workers.stream().map(WorkerStatus::getNodeId).toList());
+    List<Connection> uncovered = new ArrayList<>(brokenConnections);
+    uncovered.removeIf(c -> !workerIds.contains(c.reporterId) || !workerIds.contains(c.peerId));
+    Set<String> suspectIds = new HashSet<>();
+    while (!uncovered.isEmpty()) {
+      List<String> ends = new ArrayList<>();
+      uncovered.forEach(
+          connection -> ends.addAll(List.of(connection.peerId, connection.reporterId)));
+      String suspectId =
+          Collections.max(ends, Comparator.comparingInt(id -> Collections.frequency(ends, id)));
+      if (Collections.frequency(ends, suspectId) > 2) {
+        membership.reportSuspect(suspectId, "several workers lost their connection to it");
+      }
+      suspectIds.add(suspectId);
+      uncovered.removeIf(connection -> touches(connection, suspectId));
+    }
+    return suspectIds;
+  }
+
+  private static boolean touches(Connection connection, String nodeId) {
+    return connection.reporterId.equals(nodeId) || connection.peerId.equals(nodeId);
+  }
+}
