@@ -49,6 +49,7 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
   }
 
   @Override
+  @SuppressWarnings("ThreadPriorityCheck") // On a virtual thread, yield is a real handover.
   public void checkpoint() {
     Futures.checkInterrupted();
     long[] lastYield = lastYieldNanos.get();
