@@ -71,7 +71,7 @@ final class PairProjector {
   private static Vector createMarks(int[] buildRows, int count) {
     long[] marks = new long[count];
     for (int i = 0; i < count; i++) {
-      marks[i] = ~buildRows[i] >>> (Integer.SIZE - 1);
+      marks[i] = buildRows[i] < 0 ? 0 : 1;
     }
     return new LongVector(marks, null);
   }
