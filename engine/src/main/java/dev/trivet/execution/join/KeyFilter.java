@@ -69,7 +69,7 @@ public final class KeyFilter {
         return overlaps(pageMinimums, pageMaximums);
       }
 
-      /** A NULL key has an arbitrary value, so its row may pass; the join drops it. */
+      // A NULL key has an arbitrary value, so its row may pass; the join drops it.
       @Override
       public int select(Batch columns, int[] selection) {
         int rowCount = columns.rowCount();
