@@ -20,6 +20,9 @@ public final class SqlLimits {
   /** The plan nodes that repeated uses of CTEs and correlated subqueries add to one statement. */
   public static final int MAX_COPIED_NODE_COUNT = 5000;
 
+  /** The operators on one path from a table to the result. */
+  public static final int MAX_PLAN_DEPTH = 300;
+
   /** The terms of one expression, counting an operand once for each use. */
   public static final int MAX_EXPRESSION_NODE_COUNT = 500_000;
 

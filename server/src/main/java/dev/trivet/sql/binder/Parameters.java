@@ -2,8 +2,10 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
 import dev.trivet.sql.SqlException;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,8 +41,41 @@ public final class Parameters {
         .toList();
   }
 
+  boolean hasValues() {
+    return values != null;
+  }
+
+  /**
+   * Replaces each cast of a parameter without a type by a NULL constant, and takes the cast's type
+   * for the parameter. Such a parameter is a column whose identifier is minus its number.
+   */
+  Expression inferTypes(Expression expression) {
+    if (values != null || !types.contains(DataType.UNKNOWN)) {
+      return expression;
+    }
+    return replaceCasts(expression);
+  }
+
+  private Expression replaceCasts(Expression expression) {
+    if (expression instanceof Expression.Cast(Column column, DataType type) && column.id() < 0) {
+      boolean isDecimal = type.kind() == DataType.Kind.DECIMAL;
+      types.set(-column.id() - 1, isDecimal ? DataType.NUMERIC : DataType.of(type.kind()));
+      return Constant.ofNull(type);
+    }
+    return Expressions.mapChildren(expression, this::replaceCasts);
+  }
+
   Expression bindParameter(int number, int position) {
-    if (values == null || number > values.size()) {
+    if (values == null) {
+      while (types.size() < number) {
+        types.add(DataType.UNKNOWN);
+      }
+      DataType type = types.get(number - 1);
+      return type.equals(DataType.UNKNOWN)
+          ? new Column(-number, "$" + number, type)
+          : Constant.ofNull(type);
+    }
+    if (number > values.size()) {
       throw new SqlException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number, position);
     }

@@ -20,6 +20,11 @@ public interface SessionContext {
   /** Returns the value of {@code now()}. */
   Instant getTransactionStartTime();
 
+  /** Returns the value of {@code statement_timestamp()}. */
+  default Instant getStatementStartTime() {
+    return getTransactionStartTime();
+  }
+
   /** Returns the zone in which TIMESTAMPTZ values are read and converted. */
   default ZoneId getTimeZone() {
     return ZoneOffset.UTC;

@@ -10,10 +10,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Extends a plan one operator at a time, joining the subqueries of the expressions that it adds.
@@ -63,15 +64,15 @@ public final class PlanBuilder {
   }
 
   /** Returns a column of the plan for each expression. Equal expressions get the same column. */
-  public Map<Expression, Column> addColumns(List<Expression> expressions) {
-    Map<Expression, Column> columns = new LinkedHashMap<>();
+  public Function<Expression, Column> addColumns(List<Expression> expressions) {
+    Map<Expression, Column> columns = new HashMap<>();
     List<Expression> distinct = expressions.stream().distinct().toList();
     List<Column> added =
         addDistinctColumns(distinct, Collections.nCopies(distinct.size(), "expression"));
     for (int index = 0; index < distinct.size(); index++) {
       columns.put(distinct.get(index), added.get(index));
     }
-    return columns;
+    return expression -> Objects.requireNonNull(columns.get(expression));
   }
 
   /** Returns a different column of the plan for each expression. New ones take their name. */

@@ -1,5 +1,7 @@
 package dev.trivet.sql.planner;
 
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
@@ -26,6 +28,19 @@ public final class PlanProperties {
         .forEach(expression -> columns.addAll(Expressions.findColumns(expression)));
     columns.retainAll(Set.copyOf(candidates));
     return columns;
+  }
+
+  /** Refuses a plan that is too deep for the recursive passes that follow. */
+  public static void checkDepth(PlanNode plan) {
+    List<PlanNode> level = List.of(plan);
+    for (int depth = 1; !level.isEmpty(); depth++) {
+      if (depth > SqlLimits.MAX_PLAN_DEPTH) {
+        throw new TrivetException(
+            SqlState.STATEMENT_TOO_COMPLEX,
+            "the statement's plan exceeds the depth limit of " + SqlLimits.MAX_PLAN_DEPTH);
+      }
+      level = level.stream().flatMap(node -> node.children().stream()).toList();
+    }
   }
 
   static boolean readsAny(PlanNode plan, Set<Column> columns) {

@@ -1,0 +1,86 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.SqlExpression;
+import dev.trivet.sql.ast.TypeName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Lists the elements of a one-dimensional array. There is no array type, so they must be known. */
+final class ArrayBinder {
+  private static final Pattern ELEMENT =
+      Pattern.compile(
+          "\\G\\s*+(?:\"(?<quoted>(?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|(?<plain>[^\"{},\\\\]++))(?<end>[,}])",
+          Pattern.DOTALL);
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
+
+  private final BindContext context;
+  private final ExpressionBinder expressions;
+
+  ArrayBinder(BindContext context, ExpressionBinder expressions) {
+    this.context = context;
+    this.expressions = expressions;
+  }
+
+  List<Expression> bindElements(SqlExpression array) {
+    if (array instanceof SqlExpression.ArrayValue value) {
+      return expressions.bindAll(value.elements());
+    }
+    if (array instanceof SqlExpression.TypeCast cast && cast.type().array()) {
+      TypeName name = cast.type();
+      DataType type =
+          TypeNames.resolve(new TypeName(name.name(), name.modifiers(), false, name.position()));
+      return bindElements(cast.operand()).stream()
+          .map(element -> context.getTyping().castExplicitly(element, type))
+          .toList();
+    }
+    if (!(expressions.resolveUntyped(expressions.bind(array)) instanceof Constant text
+        && text.type().isString())) {
+      throw SqlException.unsupported(
+          "an array that is not a constant or ARRAY[...]", array.position());
+    }
+    return text.bytesValue() == null
+        ? List.of(Constant.ofNull(DataType.UNKNOWN))
+        : parseLiteral(text.bytesValue().toString().strip(), array.position());
+  }
+
+  private static List<Expression> parseLiteral(String text, int position) {
+    List<Expression> elements = new ArrayList<>();
+    if (text.matches("\\{\\s*}")) {
+      return elements;
+    }
+    if (text.startsWith("{")) {
+      Matcher matcher = ELEMENT.matcher(text).region(1, text.length());
+      while (matcher.find()) {
+        elements.add(createElement(matcher));
+        if (matcher.group("end").equals("}")) {
+          if (matcher.end() == text.length()) {
+            return elements;
+          }
+          break;
+        }
+      }
+    }
+    throw new SqlException(
+        SqlState.INVALID_TEXT_REPRESENTATION,
+        "malformed array literal: \"" + text + "\"",
+        position);
+  }
+
+  private static Constant createElement(Matcher element) {
+    if (element.group("quoted") != null) {
+      return Constant.ofString(
+          DataType.UNKNOWN, ESCAPE.matcher(element.group("quoted")).replaceAll("$1"));
+    }
+    String text = element.group("plain").strip();
+    return text.equalsIgnoreCase("null")
+        ? Constant.ofNull(DataType.UNKNOWN)
+        : Constant.ofString(DataType.UNKNOWN, text);
+  }
+}

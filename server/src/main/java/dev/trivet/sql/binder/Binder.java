@@ -1,0 +1,67 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Table;
+import dev.trivet.columnar.DataType;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.sql.ast.QualifiedName;
+import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.ast.SqlExpression;
+import dev.trivet.sql.ast.Statement;
+import dev.trivet.sql.planner.PlanProperties;
+import java.util.Set;
+
+/** Binds one statement. */
+public final class Binder {
+  private final BindContext context;
+
+  public Binder(CatalogSnapshot snapshot, SessionContext session, Parameters parameters) {
+    context = new BindContext(snapshot, session, parameters);
+  }
+
+  public BoundQuery bindQuery(Query query) {
+    Relation relation = new QueryBinder(context).bindQuery(query, Scope.EMPTY);
+    PlanNode root = relation.plan();
+    if (!relation.order().isEmpty()
+        && !(root instanceof PlanNode.Sort sort && sort.keys().equals(relation.order()))) {
+      root = new PlanNode.Sort(root, relation.order(), 0, PlanNode.Sort.NO_LIMIT);
+    }
+    return createBoundQuery(root, relation);
+  }
+
+  public BoundInsert bindInsert(Statement.Insert insert) {
+    Table table = resolveTable(insert.table());
+    Relation rows = new InsertBinder(context, table, insert).bindRows();
+    return new BoundInsert(table, createBoundQuery(rows.plan(), rows));
+  }
+
+  /** Returns the stored table that a statement changes. */
+  public Table resolveTable(QualifiedName name) {
+    return new RelationBinder(context).resolveTable(name);
+  }
+
+  /**
+   * Evaluates an argument of EXECUTE or CALL. If {@code type} is UNKNOWN, it keeps its own type.
+   */
+  public Constant bindConstant(SqlExpression syntax, DataType type) {
+    ExpressionBinder binder = new ExpressionBinder(context, Scope.EMPTY, "an argument list");
+    Expression value = binder.bind(syntax);
+    return binder.evaluate(
+        type.equals(DataType.UNKNOWN)
+            ? value
+            : context.getTyping().castForAssignment(value, type, "parameter"),
+        syntax.position());
+  }
+
+  private BoundQuery createBoundQuery(PlanNode root, Relation relation) {
+    PlanProperties.checkDepth(root);
+    return new BoundQuery(
+        root,
+        relation.columns(),
+        relation.names(),
+        context.getPlans().getAllocator(),
+        Set.copyOf(context.getRelationNames()));
+  }
+}

@@ -1,0 +1,79 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.SortKey;
+import dev.trivet.plan.WindowCall;
+import dev.trivet.sql.ast.WindowDefinition;
+import dev.trivet.sql.planner.Plans;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The aggregate, window and GROUPING calls of one query block, each with the column that stands for
+ * it in bound expressions. Equal calls share a column.
+ */
+record BlockCalls(
+    Map<String, WindowDefinition> namedWindows,
+    Map<BoundCall, Column> aggregates,
+    Map<BoundWindowCall, Column> windows,
+    Map<List<Expression>, Column> groupings) {
+
+  static BlockCalls create(Map<String, WindowDefinition> namedWindows) {
+    return new BlockCalls(
+        namedWindows, new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>());
+  }
+
+  boolean isAggregate(Column column) {
+    return aggregates.containsValue(column) || groupings.containsValue(column);
+  }
+
+  /** One key of an ordering, which is not yet a column. */
+  record OrderKey(Expression expression, boolean descending, boolean nullsFirst) {
+    static List<Expression> getExpressions(List<OrderKey> keys) {
+      return keys.stream().map(OrderKey::expression).toList();
+    }
+
+    static List<SortKey> toSortKeys(List<OrderKey> keys, Function<Expression, Column> columns) {
+      return keys.stream()
+          .map(key -> new SortKey(columns.apply(key.expression), key.descending, key.nullsFirst))
+          .toList();
+    }
+  }
+
+  /** A resolved call whose operands are not yet columns. */
+  record BoundCall(
+      String function,
+      List<Expression> arguments,
+      boolean distinct,
+      @Nullable Expression filter,
+      List<OrderKey> order) {
+
+    List<Expression> getOperands() {
+      List<Expression> operands = new ArrayList<>(arguments);
+      operands.addAll(OrderKey.getExpressions(order));
+      if (filter != null) {
+        operands.add(filter);
+      }
+      return operands;
+    }
+  }
+
+  /** The partitioning and order of a window. */
+  record WindowKeys(List<Expression> partitionKeys, List<OrderKey> order) {
+    List<Expression> getOperands() {
+      return Plans.concatenate(partitionKeys, OrderKey.getExpressions(order));
+    }
+  }
+
+  /** A call with an OVER clause. */
+  record BoundWindowCall(BoundCall call, WindowKeys keys, WindowCall.Frame frame) {
+    List<Expression> getOperands() {
+      return Plans.concatenate(call.getOperands(), keys.getOperands());
+    }
+  }
+}

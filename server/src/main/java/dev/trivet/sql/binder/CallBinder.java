@@ -1,0 +1,255 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.execution.aggregation.AggregateFunctions;
+import dev.trivet.execution.aggregation.Signature;
+import dev.trivet.execution.window.WindowFunctions;
+import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.ast.SqlExpression.FunctionCall;
+import dev.trivet.sql.ast.WindowDefinition;
+import dev.trivet.sql.binder.BlockCalls.BoundCall;
+import dev.trivet.sql.binder.BlockCalls.BoundWindowCall;
+import dev.trivet.sql.binder.BlockCalls.OrderKey;
+import dev.trivet.sql.planner.Conditions;
+import dev.trivet.sql.planner.Plans;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Binds function calls, and registers aggregate and window calls with their query block. */
+final class CallBinder {
+  private static final int MAX_GROUPING_ARGUMENT_COUNT = 31;
+
+  /** Functions of PostgreSQL that need an array, JSON or set result. */
+  private static final Set<String> UNSUPPORTED_FUNCTIONS =
+      Set.of(
+          "array_agg",
+          "json_agg",
+          "jsonb_agg",
+          "json_object_agg",
+          "jsonb_object_agg",
+          "xmlagg",
+          "json_build_object",
+          "jsonb_build_object",
+          "row_to_json",
+          "to_json",
+          "to_jsonb",
+          "string_to_array",
+          "regexp_split_to_array",
+          "regexp_split_to_table",
+          "regexp_match",
+          "regexp_matches",
+          "bit_and",
+          "bit_or",
+          "bit_xor");
+
+  private final BindContext context;
+  private final ExpressionBinder expressions;
+
+  CallBinder(BindContext context, ExpressionBinder expressions) {
+    this.context = context;
+    this.expressions = expressions;
+  }
+
+  static SqlException createAggregateError(String clause, int position) {
+    return new SqlException(
+        SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + clause, position);
+  }
+
+  static SqlException createWindowError(String clause, int position) {
+    return new SqlException(
+        SqlState.WINDOWING_ERROR, "window functions are not allowed in " + clause, position);
+  }
+
+  Expression bind(FunctionCall call) {
+    String name = call.name();
+    if (UNSUPPORTED_FUNCTIONS.contains(name)) {
+      throw SqlException.unsupported("function " + name, call.position());
+    }
+    if (name.equals("generate_series") || name.equals("unnest")) {
+      throw SqlException.unsupported(name + " outside a FROM clause", call.position());
+    }
+    if (call.window() != null) {
+      return bindWindowCall(call, call.window());
+    }
+    if (AggregateFunctions.isAggregate(name)) {
+      return bindAggregate(call);
+    }
+    if (WindowFunctions.isWindowFunction(name)) {
+      throw call.withinGroup()
+          ? SqlException.unsupported("hypothetical-set aggregate " + name, call.position())
+          : createKindError("window function " + name + " requires an OVER clause", call);
+    }
+    if (!call.equals(FunctionCall.of(name, call.arguments(), call.position()))) {
+      throw createKindError(name + " is not an aggregate function", call);
+    }
+    List<Expression> arguments = expressions.bindAll(call.arguments());
+    if (name.equals("grouping")) {
+      return bindGrouping(arguments, call.position());
+    }
+    return new SessionFunctions(context, expressions)
+        .bind(name, arguments, call.position())
+        .or(() -> new CatalogFunctions(context).bindCall(name, arguments))
+        .orElseGet(() -> Conditions.checkSize(context.getTyping().resolveCall(name, arguments)));
+  }
+
+  List<OrderKey> bindOrder(List<Query.OrderItem> items) {
+    return items.stream()
+        .map(
+            item ->
+                new OrderKey(
+                    expressions.resolveUntyped(expressions.bind(item.expression())),
+                    item.descending(),
+                    item.nullsFirst()))
+        .toList();
+  }
+
+  private Expression bindGrouping(List<Expression> arguments, int position) {
+    if (arguments.size() > MAX_GROUPING_ARGUMENT_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "GROUPING must have fewer than 32 arguments", position);
+    }
+    return findOwningCalls(arguments, position)
+        .groupings()
+        .computeIfAbsent(arguments, _ -> context.getPlans().allocate("grouping", DataType.INTEGER));
+  }
+
+  private Expression bindAggregate(FunctionCall call) {
+    String name = call.name();
+    if (AggregateFunctions.isOrderedSet(name) != call.withinGroup()) {
+      throw createKindError(
+          call.withinGroup()
+              ? name + " is not an ordered-set aggregate, so it cannot have WITHIN GROUP"
+              : "WITHIN GROUP is required for ordered-set aggregate " + name,
+          call);
+    }
+    List<OrderKey> order = bindOrder(call.order());
+    List<Expression> arguments = expressions.bindAll(call.arguments());
+    if (call.withinGroup()) {
+      arguments = Plans.concatenate(arguments, OrderKey.getExpressions(order));
+    } else if (call.distinct() && !arguments.containsAll(OrderKey.getExpressions(order))) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list",
+          call.position());
+    }
+    Signature signature = AggregateFunctions.resolve(name, getTypes(arguments));
+    BoundCall bound = createCall(call, signature, arguments, order);
+    return findOwningCalls(bound.getOperands(), call.position())
+        .aggregates()
+        .computeIfAbsent(bound, _ -> context.getPlans().allocate(name, signature.resultType()));
+  }
+
+  private Expression bindWindowCall(FunctionCall call, WindowDefinition window) {
+    String name = call.name();
+    BlockCalls calls = expressions.getScope().calls();
+    if (calls == null) {
+      throw createWindowError(expressions.getClause(), call.position());
+    }
+    if (!AggregateFunctions.isAggregate(name) && !WindowFunctions.isWindowFunction(name)) {
+      throw createKindError(
+          "OVER specified, but " + name + " is not a window function nor an aggregate function",
+          call);
+    }
+    if (call.distinct()
+        || !call.order().isEmpty()
+        || (call.filter() != null && WindowFunctions.isWindowFunction(name))) {
+      throw SqlException.unsupported(
+          (call.distinct() ? "DISTINCT" : call.order().isEmpty() ? "FILTER" : "ORDER BY")
+              + " in a call of "
+              + name
+              + " with OVER",
+          call.position());
+    }
+    List<Expression> arguments = expressions.bindAll(call.arguments());
+    Signature signature = WindowFunctions.resolve(name, getTypes(arguments));
+    BoundWindowCall bound =
+        new WindowBinder(context, expressions, calls)
+            .bind(createCall(call, signature, arguments, List.of()), window);
+    if (findColumns(bound.getOperands()).stream().anyMatch(calls.windows()::containsValue)) {
+      throw new SqlException(
+          SqlState.WINDOWING_ERROR, "window function calls cannot be nested", call.position());
+    }
+    return calls
+        .windows()
+        .computeIfAbsent(bound, _ -> context.getPlans().allocate(name, signature.resultType()));
+  }
+
+  private BoundCall createCall(
+      FunctionCall call, Signature signature, List<Expression> arguments, List<OrderKey> order) {
+    if (call.name().equals("count") && arguments.isEmpty() && !call.star()) {
+      throw createKindError(
+          "count(*) must be used to call a parameterless aggregate function", call);
+    }
+    Expression filter =
+        call.filter() == null ? null : expressions.bindBoolean(call.filter(), "FILTER");
+    List<Expression> operands = new ArrayList<>();
+    for (DataType type : signature.argumentTypes()) {
+      Expression operand = context.getTyping().castImplicitly(arguments.get(operands.size()), type);
+      // An argument must not raise an error on a row that the filter rejects.
+      boolean needsGuard =
+          filter != null
+              && ExpressionProperties.canFail(operand)
+              && !ExpressionProperties.isVolatile(filter);
+      operands.add(filter != null && needsGuard ? Conditions.nullUnless(filter, operand) : operand);
+    }
+    List<OrderKey> keys = List.of();
+    if (call.withinGroup()
+        || (call.distinct() && !order.isEmpty() && isOrderSensitive(signature))) {
+      // These keys are arguments, so they must be the same columns after the casts.
+      keys =
+          order.stream()
+              .map(
+                  key ->
+                      new OrderKey(
+                          operands.get(arguments.lastIndexOf(key.expression())),
+                          key.descending(),
+                          key.nullsFirst()))
+              .toList();
+    } else if (isOrderSensitive(signature)) {
+      keys = order;
+    }
+    return new BoundCall(signature.function(), operands, call.distinct(), filter, keys);
+  }
+
+  private static boolean isOrderSensitive(Signature signature) {
+    return signature.function().equals("string_agg");
+  }
+
+  /** An aggregate belongs to the innermost block whose columns it reads. */
+  private BlockCalls findOwningCalls(List<Expression> operands, int position) {
+    List<Column> columns = findColumns(operands);
+    Scope scope = expressions.getScope();
+    boolean hasSubquery = operands.stream().anyMatch(context.getPlans()::containsSubquery);
+    BlockCalls calls = (hasSubquery ? scope : scope.findOwner(columns)).calls();
+    if (calls == null) {
+      throw createAggregateError(expressions.getClause(), position);
+    }
+    if (columns.stream()
+        .anyMatch(column -> calls.isAggregate(column) || calls.windows().containsValue(column))) {
+      throw new SqlException(
+          SqlState.GROUPING_ERROR,
+          "aggregate function calls cannot contain aggregate or window function calls",
+          position);
+    }
+    return calls;
+  }
+
+  private static List<Column> findColumns(List<Expression> operands) {
+    return operands.stream().flatMap(operand -> Expressions.findColumns(operand).stream()).toList();
+  }
+
+  private static List<DataType> getTypes(List<Expression> arguments) {
+    return arguments.stream().map(Expression::type).toList();
+  }
+
+  private static SqlException createKindError(String message, FunctionCall call) {
+    return new SqlException(SqlState.WRONG_OBJECT_TYPE, message, call.position());
+  }
+}

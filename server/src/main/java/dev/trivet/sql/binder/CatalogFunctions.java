@@ -1,0 +1,33 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.plan.Expression;
+import dev.trivet.sql.ast.TypeName;
+import dev.trivet.sql.parser.SqlParser;
+import dev.trivet.sql.planner.Conditions;
+import java.util.List;
+import java.util.Optional;
+
+/** Expands the functions whose SQL bodies {@link VirtualTables} supplies. */
+final class CatalogFunctions {
+  private final BindContext context;
+
+  CatalogFunctions(BindContext context) {
+    this.context = context;
+  }
+
+  Optional<Expression> bindCall(String name, List<Expression> arguments) {
+    ExpressionBinder binder = new ExpressionBinder(context, Scope.ofFunction(arguments), name);
+    return context
+        .getSession()
+        .getVirtualTables()
+        .findFunctionBody(name, arguments.size())
+        .map(body -> Conditions.checkSize(binder.bind(SqlParser.parseExpression(body))));
+  }
+
+  /** Binds a cast to an object identifier type, such as {@code regclass}. */
+  Optional<Expression> bindCast(Expression operand, TypeName type) {
+    return type.name().startsWith("reg") && !type.array()
+        ? bindCall(type.name(), List.of(operand))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,192 @@
+package dev.trivet.sql.binder;
+
+import static dev.trivet.sql.planner.Conditions.combineDisjuncts;
+import static dev.trivet.sql.planner.Conditions.negate;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.SqlExpression;
+import dev.trivet.sql.planner.Conditions;
+import dev.trivet.sql.planner.Subquery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Binds operators and predicates. A scalar operand is treated as a row of one field. */
+final class ComparisonBinder {
+  private static final Map<String, String> NEGATED_OPERATORS =
+      Map.of("=", "<>", "<>", "=", "<", ">=", "<=", ">", ">", "<=", ">=", "<");
+
+  private final BindContext context;
+  private final Typing typing;
+  private final ExpressionBinder expressions;
+
+  ComparisonBinder(BindContext context, ExpressionBinder expressions) {
+    this.context = context;
+    this.typing = context.getTyping();
+    this.expressions = expressions;
+  }
+
+  Expression bindOperation(SqlExpression.Operation operation) {
+    String operator = operation.operator();
+    SqlExpression first = operation.operands().getFirst();
+    SqlExpression last = operation.operands().getLast();
+    if (operator.equals("not")) {
+      return negate(expressions.bindBoolean(first, "NOT"));
+    }
+    if (!(first instanceof SqlExpression.Row) || operation.operands().size() != 2) {
+      return typing.resolveCall(operator, expressions.bindAll(operation.operands()));
+    }
+    return last instanceof SqlExpression.Subquery subquery
+        ? compareWithSubquery(
+            Subquery.Kind.SCALAR,
+            subquery,
+            bindRow(first),
+            (left, right) -> compareRows(operator, left, right))
+        : compareRows(operator, bindRow(first), bindRow(last));
+  }
+
+  Expression bindTest(SqlExpression.IsTest test) {
+    Function<Expression, Expression> applySign = result -> test.negated() ? negate(result) : result;
+    if (test.value().equals("NULL")) {
+      // A row IS NULL if all its fields are, and IS NOT NULL if none is.
+      List<SqlExpression> fields =
+          test.operand() instanceof SqlExpression.Row row ? row.fields() : List.of(test.operand());
+      return Expressions.combineConjuncts(
+          expressions.bindAll(fields).stream()
+              .map(field -> Conditions.isNull(typing.resolveUntyped(field)))
+              .map(applySign)
+              .toList());
+    }
+    Expression operand = expressions.bindBoolean(test.operand(), "IS " + test.value());
+    return applySign.apply(
+        switch (test.value()) {
+          case "TRUE" -> Conditions.isNotDistinct(operand, Constant.TRUE);
+          case "FALSE" -> Conditions.isNotDistinct(operand, Constant.FALSE);
+          default -> Conditions.isNull(operand);
+        });
+  }
+
+  Expression bindBetween(SqlExpression.Between between) {
+    List<Expression> operand = bindRow(between.operand());
+    List<Expression> low = bindRow(between.low());
+    List<Expression> high = bindRow(between.high());
+    Expression ascending = testRange(operand, low, high);
+    return between.symmetric()
+        ? combineDisjuncts(List.of(ascending, testRange(operand, high, low)))
+        : ascending;
+  }
+
+  Expression bindIn(SqlExpression.InValues in) {
+    List<Expression> operand = bindRow(in.operand());
+    return in.operand() instanceof SqlExpression.Row
+        ? combineDisjuncts(
+            in.values().stream().map(value -> compareRows("=", operand, bindRow(value))).toList())
+        : typing.resolveIn(operand.getFirst(), expressions.bindAll(in.values()));
+  }
+
+  /** ALL is true exactly if the opposite comparison holds for no row, so it is NOT ANY. */
+  Expression bindQuantified(SqlExpression.Quantified quantified) {
+    String opposite = quantified.all() ? NEGATED_OPERATORS.get(quantified.operator()) : null;
+    String operator = opposite == null ? quantified.operator() : opposite;
+    RowComparator comparator =
+        (left, right) -> {
+          Expression result = typing.castToBoolean(compareRows(operator, left, right), "ANY/ALL");
+          return quantified.all() && opposite == null ? negate(result) : result;
+        };
+    List<Expression> operand = bindRow(quantified.operand());
+    Expression any;
+    if (quantified.source() instanceof SqlExpression.Subquery subquery) {
+      any = compareWithSubquery(Subquery.Kind.ANY, subquery, operand, comparator);
+    } else {
+      List<Expression> elements =
+          new ArrayBinder(context, expressions).bindElements(quantified.source());
+      any =
+          operator.equals("=") && operand.size() == 1 && !elements.isEmpty()
+              ? typing.resolveIn(operand.getFirst(), elements)
+              : combineDisjuncts(
+                  elements.stream()
+                      .map(element -> comparator.compare(operand, List.of(element)))
+                      .toList());
+    }
+    return quantified.all() ? negate(any) : any;
+  }
+
+  private Expression compareWithSubquery(
+      Subquery.Kind kind,
+      SqlExpression.Subquery subquery,
+      List<Expression> operand,
+      RowComparator comparator) {
+    Relation rows = expressions.bindSubquery(subquery.query());
+    if (rows.columns().size() != operand.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "subquery has too "
+              + (rows.columns().size() > operand.size() ? "many" : "few")
+              + " columns",
+          subquery.position());
+    }
+    Expression comparison = comparator.compare(operand, List.copyOf(rows.columns()));
+    return context.getPlans().addSubquery(new Subquery(kind, rows.plan(), comparison));
+  }
+
+  private List<Expression> bindRow(SqlExpression operand) {
+    List<SqlExpression> fields =
+        operand instanceof SqlExpression.Row row ? row.fields() : List.of(operand);
+    return fields.stream().map(expressions::bindRepeated).toList();
+  }
+
+  private Expression testRange(
+      List<Expression> operand, List<Expression> low, List<Expression> high) {
+    return new Expression.And(
+        List.of(compareRows(">=", operand, low), compareRows("<=", operand, high)));
+  }
+
+  private Expression compareRows(String operator, List<Expression> left, List<Expression> right) {
+    if (left.size() != right.size()) {
+      throw new TrivetException(
+          SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
+    }
+    if (left.size() == 1) {
+      return typing.resolveCall(operator, left.getFirst(), right.getFirst());
+    }
+    return switch (operator) {
+      case "=", "is_not_distinct_from" ->
+          Expressions.combineConjuncts(compareFields(operator, left, right));
+      case "<>" -> combineDisjuncts(compareFields(operator, left, right));
+      case "<", "<=", ">", ">=" -> compareLexicographically(operator, left, right);
+      default -> throw SqlException.unsupported("operator " + operator + " on rows", 0);
+    };
+  }
+
+  /** The first pair of fields that is not equal decides, and gives NULL if it has a NULL. */
+  private Expression compareLexicographically(
+      String operator, List<Expression> left, List<Expression> right) {
+    List<Expression> undecided = new ArrayList<>(compareFields("=", left, right));
+    List<Expression> results = new ArrayList<>(compareFields(operator, left, right));
+    undecided.removeLast();
+    Expression last = results.removeLast();
+    List<Expression> decided =
+        undecided.stream()
+            .map(equal -> negate(Conditions.isNotDistinct(equal, Constant.TRUE)))
+            .toList();
+    return new Expression.Case(decided, results, last);
+  }
+
+  private List<Expression> compareFields(
+      String operator, List<Expression> left, List<Expression> right) {
+    return IntStream.range(0, left.size())
+        .mapToObj(index -> typing.resolveCall(operator, left.get(index), right.get(index)))
+        .toList();
+  }
+
+  private interface RowComparator {
+    Expression compare(List<Expression> left, List<Expression> right);
+  }
+}

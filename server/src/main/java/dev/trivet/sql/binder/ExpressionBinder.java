@@ -1,0 +1,198 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.ConstantFolder;
+import dev.trivet.expression.Constants;
+import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.ast.SqlExpression;
+import dev.trivet.sql.planner.Conditions;
+import dev.trivet.sql.planner.Plans;
+import dev.trivet.sql.planner.Subquery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Binds the expressions of one clause. Subqueries and aggregate calls become placeholders. */
+final class ExpressionBinder {
+  private final BindContext context;
+  private final Typing typing;
+  private final Scope scope;
+  private final String clause;
+
+  /** {@code clause} names the clause in error messages. */
+  ExpressionBinder(BindContext context, Scope scope, String clause) {
+    this.context = context;
+    this.typing = context.getTyping();
+    this.scope = scope;
+    this.clause = clause;
+  }
+
+  Scope getScope() {
+    return scope;
+  }
+
+  String getClause() {
+    return clause;
+  }
+
+  Expression bind(SqlExpression syntax) {
+    return context.bindNested(
+        syntax.position(), () -> locateErrors(syntax, () -> bindNode(syntax)));
+  }
+
+  List<Expression> bindAll(List<SqlExpression> list) {
+    return list.stream().map(this::bind).toList();
+  }
+
+  Expression bindCondition(SqlExpression syntax) {
+    return bindBoolean(syntax, clause);
+  }
+
+  Expression bindBoolean(SqlExpression syntax, String construct) {
+    return locateErrors(syntax, () -> typing.castToBoolean(bind(syntax), construct));
+  }
+
+  Expression bindForAssignment(SqlExpression syntax, Column target) {
+    return syntax instanceof SqlExpression.DefaultValue
+        ? Constant.ofNull(target.type())
+        : locateErrors(
+            syntax, () -> typing.castForAssignment(bind(syntax), target.type(), target.name()));
+  }
+
+  /** Binds an operand that the caller will use more than once, but that has only one value. */
+  Expression bindRepeated(SqlExpression syntax) {
+    Expression operand = Conditions.checkSize(bind(syntax));
+    return ExpressionProperties.isVolatile(operand)
+        ? context
+            .getPlans()
+            .addSubquery(new Subquery(Subquery.Kind.SCALAR, Plans.SINGLE_ROW, operand))
+        : operand;
+  }
+
+  Expression resolveUntyped(Expression expression) {
+    return typing.resolveUntyped(expression);
+  }
+
+  Relation bindSubquery(Query query) {
+    context.getPlans().countTable();
+    return new QueryBinder(context).bindQuery(query, scope);
+  }
+
+  /** Returns the value of an expression that the plan needs as a constant. */
+  Constant evaluate(Expression expression, int position) {
+    if (!Expressions.findColumns(expression).isEmpty()) {
+      throw SqlException.unsupported("a column or a subquery in " + clause, position);
+    }
+    return expression instanceof Constant constant ? constant : ConstantFolder.evaluate(expression);
+  }
+
+  private Expression bindNode(SqlExpression syntax) {
+    return switch (syntax) {
+      case SqlExpression.Literal literal -> bindLiteral(literal);
+      case SqlExpression.ColumnName column -> scope.resolveColumn(column);
+      case SqlExpression.Parameter(int number, int position) ->
+          scope.functionArguments().isEmpty()
+              ? context.getParameters().bindParameter(number, position)
+              : scope.functionArguments().get(number - 1);
+      case SqlExpression.Operation operation -> createComparisons().bindOperation(operation);
+      case SqlExpression.Connective connective -> bindConnective(connective);
+      case SqlExpression.IsTest test -> createComparisons().bindTest(test);
+      case SqlExpression.Between between -> createComparisons().bindBetween(between);
+      case SqlExpression.InValues in -> createComparisons().bindIn(in);
+      case SqlExpression.Quantified quantified -> createComparisons().bindQuantified(quantified);
+      case SqlExpression.Subquery subquery -> bindScalarSubquery(subquery);
+      case SqlExpression.Exists exists ->
+          context
+              .getPlans()
+              .addSubquery(
+                  new Subquery(
+                      Subquery.Kind.EXISTS, bindSubquery(exists.query()).plan(), Constant.TRUE));
+      case SqlExpression.CaseWhen choice -> bindCase(choice);
+      case SqlExpression.TypeCast cast -> bindCast(cast);
+      case SqlExpression.FunctionCall call -> new CallBinder(context, this).bind(call);
+      case SqlExpression.Star _ ->
+          throw SqlException.unsupported("a whole-row reference", syntax.position());
+      case SqlExpression.Row _ ->
+          throw SqlException.unsupported("a row value outside a comparison", syntax.position());
+      case SqlExpression.ArrayValue _ ->
+          throw SqlException.unsupported("an array outside ANY, ALL and unnest", syntax.position());
+      case SqlExpression.DefaultValue _ ->
+          throw new SqlException(
+              SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context", syntax.position());
+    };
+  }
+
+  private ComparisonBinder createComparisons() {
+    return new ComparisonBinder(context, this);
+  }
+
+  private static Expression bindLiteral(SqlExpression.Literal literal) {
+    return switch (literal.kind()) {
+      case NUMBER -> Constants.parseNumber(literal.text());
+      case STRING -> Constant.ofString(DataType.UNKNOWN, literal.text());
+      case BOOLEAN -> literal.text().equals("true") ? Constant.TRUE : Constant.FALSE;
+      case NULL -> Constant.ofNull(DataType.UNKNOWN);
+    };
+  }
+
+  private Expression bindConnective(SqlExpression.Connective connective) {
+    String name = connective.conjunction() ? "AND" : "OR";
+    List<Expression> operands =
+        connective.operands().stream().map(operand -> bindBoolean(operand, name)).toList();
+    return connective.conjunction() ? new Expression.And(operands) : new Expression.Or(operands);
+  }
+
+  private Expression bindScalarSubquery(SqlExpression.Subquery subquery) {
+    Relation rows = bindSubquery(subquery.query());
+    if (rows.columns().size() != 1) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "subquery must return only one column", subquery.position());
+    }
+    return context
+        .getPlans()
+        .addSubquery(new Subquery(Subquery.Kind.SCALAR, rows.plan(), rows.columns().getFirst()));
+  }
+
+  private Expression bindCase(SqlExpression.CaseWhen choice) {
+    Expression operand =
+        choice.operand() == null ? null : resolveUntyped(bindRepeated(choice.operand()));
+    List<Expression> conditions = new ArrayList<>();
+    for (SqlExpression condition : choice.conditions()) {
+      conditions.add(
+          operand == null
+              ? bindBoolean(condition, "CASE/WHEN")
+              : typing.resolveCall("=", operand, bind(condition)));
+    }
+    Expression otherwise =
+        choice.otherwise() == null ? Constant.ofNull(DataType.UNKNOWN) : bind(choice.otherwise());
+    return typing.resolveCase(conditions, bindAll(choice.results()), otherwise);
+  }
+
+  private Expression bindCast(SqlExpression.TypeCast cast) {
+    Expression operand = bind(cast.operand());
+    return new CatalogFunctions(context)
+        .bindCast(operand, cast.type())
+        .orElseGet(() -> typing.castExplicitly(operand, TypeNames.resolve(cast.type())));
+  }
+
+  /**
+   * Gives an error from type resolution the position of the innermost expression that caused it.
+   */
+  private static Expression locateErrors(SqlExpression syntax, Supplier<Expression> step) {
+    try {
+      return step.get();
+    } catch (TrivetException error) {
+      throw error instanceof SqlException || error.getSqlState() == SqlState.QUERY_CANCELED
+          ? error
+          : new SqlException(error.getSqlState(), error.getMessage(), syntax.position());
+    }
+  }
+}

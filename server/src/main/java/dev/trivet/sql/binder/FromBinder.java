@@ -1,0 +1,191 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.expression.Casts;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.FromItem;
+import dev.trivet.sql.ast.FromItem.JoinedTables;
+import dev.trivet.sql.binder.Namespace.NamedColumn;
+import dev.trivet.sql.planner.PlanBuilder;
+import dev.trivet.sql.planner.PlanProperties;
+import dev.trivet.sql.planner.Plans;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Binds a FROM clause. */
+final class FromBinder {
+  private final BindContext context;
+  private final Scope outer;
+
+  FromBinder(BindContext context, Scope outer) {
+    this.context = context;
+    this.outer = outer;
+  }
+
+  Source bindAll(List<FromItem> items) {
+    if (items.isEmpty()) {
+      return new Source(Plans.SINGLE_ROW, Namespace.EMPTY, List.of());
+    }
+    Source result = bindItem(items.getFirst(), Namespace.EMPTY);
+    for (FromItem item : items.subList(1, items.size())) {
+      Source right = bindItem(item, result.namespace());
+      PlanNode joined = join(JoinType.INNER, result.plan(), right.plan(), Constant.TRUE);
+      result = new Source(joined, result.namespace().merge(right.namespace()), List.of());
+    }
+    return result;
+  }
+
+  /** {@code preceding} holds the items to the left, which only a LATERAL item can see. */
+  private Source bindItem(FromItem item, Namespace preceding) {
+    return switch (item) {
+      case FromItem.NamedTable table -> new RelationBinder(context).bind(table.name(), outer);
+      case FromItem.DerivedTable table -> {
+        context.getPlans().countTable();
+        Scope scope = table.lateral() ? outer.nest(preceding) : outer;
+        yield Source.of(new QueryBinder(context).bindQuery(table.query(), scope));
+      }
+      case FromItem.TableFunction function ->
+          bindFunction(function, function.call().name(), preceding);
+      case FromItem.Aliased aliased -> bindAliased(aliased, preceding);
+      case JoinedTables join -> bindJoin(join, preceding);
+    };
+  }
+
+  private Source bindFunction(FromItem.TableFunction function, String name, Namespace preceding) {
+    context.getPlans().countTable();
+    Source source =
+        Source.of(new TableFunctions(context, outer.nest(preceding)).bind(function, name));
+    return source.withNamespace(source.namespace().nameTable(null, name));
+  }
+
+  private Source bindAliased(FromItem.Aliased aliased, Namespace preceding) {
+    Source source =
+        aliased.item() instanceof FromItem.TableFunction function
+            ? bindFunction(function, aliased.alias(), preceding)
+            : bindItem(aliased.item(), preceding);
+    List<NamedColumn> columns = source.namespace().columns();
+    List<String> names =
+        OutputNames.applyAliases(
+            columns.stream().map(NamedColumn::name).toList(),
+            aliased.columnNames(),
+            aliased.alias(),
+            aliased.position());
+    return source.withNamespace(
+        Namespace.of(names, columns.stream().map(NamedColumn::column).toList())
+            .nameTable(null, aliased.alias()));
+  }
+
+  private Source bindJoin(JoinedTables join, Namespace preceding) {
+    Source left = bindItem(join.left(), preceding);
+    Source right = bindItem(join.right(), preceding.merge(left.namespace()));
+    if (join.type().keepsUnmatchedRight()
+        && !PlanProperties.findReadColumns(right.plan(), left.plan().outputs()).isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "the join type must be INNER or LEFT for a LATERAL reference",
+          join.position());
+    }
+    if (join.natural() || !join.usingColumns().isEmpty()) {
+      return bindUsing(join, left, right);
+    }
+    Namespace namespace = left.namespace().merge(right.namespace());
+    Expression condition =
+        join.condition() == null
+            ? Constant.TRUE
+            : new ExpressionBinder(context, outer.nest(namespace), "JOIN/ON")
+                .bindCondition(join.condition());
+    return new Source(
+        join(join.type(), left.plan(), right.plan(), condition), namespace, List.of());
+  }
+
+  private PlanNode join(JoinType type, PlanNode left, PlanNode right, Expression condition) {
+    if (context.getPlans().containsSubquery(condition)) {
+      return joinWithSubquery(type, left, right, condition);
+    }
+    PlanBuilder builder = new PlanBuilder(context.getPlans(), left);
+    builder.addJoin(type, right, condition);
+    return builder.getPlan();
+  }
+
+  /** An outer join's condition becomes a filter of the nullable side, which is then lateral. */
+  private PlanNode joinWithSubquery(
+      JoinType type, PlanNode left, PlanNode right, Expression condition) {
+    return switch (type) {
+      case INNER -> filter(join(type, left, right, Constant.TRUE), condition);
+      case LEFT -> join(type, left, filter(right, condition), Constant.TRUE);
+      case RIGHT -> join(JoinType.LEFT, right, filter(left, condition), Constant.TRUE);
+      default -> throw SqlException.unsupported("a subquery in the condition of a FULL JOIN", 0);
+    };
+  }
+
+  private PlanNode filter(PlanNode plan, Expression condition) {
+    PlanBuilder builder = new PlanBuilder(context.getPlans(), plan);
+    builder.addFilter(condition);
+    return builder.getPlan();
+  }
+
+  /** Each USING column appears once, before the other columns of both sides. */
+  private Source bindUsing(JoinedTables join, Source left, Source right) {
+    List<String> names = join.natural() ? findCommonNames(left, right) : join.usingColumns();
+    TableDefinitions.checkDistinct(names);
+    List<Expression> equalities = new ArrayList<>();
+    List<Expression> merged = new ArrayList<>();
+    for (String name : names) {
+      Column leftColumn = findUsingColumn(left, name, "left", join.position());
+      Column rightColumn = findUsingColumn(right, name, "right", join.position());
+      merged.add(mergeColumns(join.type(), leftColumn, rightColumn));
+      equalities.add(context.getTyping().resolveCall("=", leftColumn, rightColumn));
+    }
+    PlanNode joined =
+        join(join.type(), left.plan(), right.plan(), Expressions.combineConjuncts(equalities));
+    PlanBuilder builder = new PlanBuilder(context.getPlans(), joined);
+    Namespace common = Namespace.of(names, builder.addDistinctColumns(merged, names));
+    List<NamedColumn> others =
+        Stream.concat(left.namespace().columns().stream(), right.namespace().columns().stream())
+            .filter(column -> !names.contains(column.name()))
+            .toList();
+    Namespace namespace =
+        left.namespace().merge(right.namespace(), Plans.concatenate(common.columns(), others));
+    return new Source(builder.getPlan(), namespace, List.of());
+  }
+
+  private Expression mergeColumns(JoinType joinType, Column left, Column right) {
+    DataType type = Casts.findCommonType("JOIN/USING", List.of(left, right));
+    Expression leftValue = context.getTyping().castImplicitly(left, type);
+    Expression rightValue = context.getTyping().castImplicitly(right, type);
+    return switch (joinType) {
+      case FULL -> new Expression.Coalesce(List.of(leftValue, rightValue));
+      case RIGHT -> rightValue;
+      case INNER -> left.type().equals(type) || !right.type().equals(type) ? leftValue : rightValue;
+      default -> leftValue;
+    };
+  }
+
+  private static List<String> findCommonNames(Source left, Source right) {
+    List<String> rightNames = right.namespace().columns().stream().map(NamedColumn::name).toList();
+    return left.namespace().columns().stream()
+        .map(NamedColumn::name)
+        .filter(rightNames::contains)
+        .distinct()
+        .toList();
+  }
+
+  private static Column findUsingColumn(Source source, String name, String side, int position) {
+    return Namespace.findColumn(source.namespace().columns(), name, position)
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNDEFINED_COLUMN,
+                    "column \"%s\" specified in USING clause does not exist in %s table"
+                        .formatted(name, side),
+                    position));
+  }
+}

@@ -1,0 +1,125 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.execution.aggregation.AggregateFunctions;
+import dev.trivet.plan.AggregateCall;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.binder.BlockCalls.BoundCall;
+import dev.trivet.sql.binder.BlockCalls.OrderKey;
+import dev.trivet.sql.planner.ColumnRenamer;
+import dev.trivet.sql.planner.GroupingSets;
+import dev.trivet.sql.planner.PlanBuilder;
+import dev.trivet.sql.planner.PlanContext;
+import dev.trivet.sql.planner.Plans;
+import dev.trivet.sql.planner.Subquery;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Adds a block's aggregation to its plan, and rewrites expressions to read the groups. */
+final class GroupingPlanner {
+  private final PlanBuilder builder;
+  private final Namespace namespace;
+  private final BlockCalls calls;
+  private final Set<Column> inputColumns;
+  private final Map<Expression, Column> keyColumns = new HashMap<>();
+  private boolean hasSeveralSets;
+
+  GroupingPlanner(PlanBuilder builder, Namespace namespace, BlockCalls calls) {
+    this.builder = builder;
+    this.namespace = namespace;
+    this.calls = calls;
+    this.inputColumns = Set.copyOf(builder.getPlan().outputs());
+  }
+
+  void addAggregate(List<List<Expression>> sets) {
+    List<Expression> keys = sets.stream().flatMap(List::stream).distinct().toList();
+    List<Expression> operands = new ArrayList<>(keys);
+    calls.aggregates().keySet().forEach(call -> operands.addAll(call.getOperands()));
+    Function<Expression, Column> columns = builder.addColumns(operands);
+    List<AggregateCall> aggregates = new ArrayList<>();
+    calls.aggregates().forEach((call, output) -> aggregates.add(createCall(call, output, columns)));
+
+    GroupingSets grouping =
+        new GroupingSets(
+            builder.getContext(),
+            sets.stream().map(set -> set.stream().map(columns).toList()).toList());
+    PlanNode grouped = grouping.aggregate(builder.getPlan(), aggregates);
+    hasSeveralSets = sets.size() > 1;
+    keys.forEach(key -> keyColumns.put(key, grouping.getOutputKey(columns.apply(key))));
+
+    List<Expression> masks = new ArrayList<>();
+    for (List<Expression> arguments : calls.groupings().keySet()) {
+      if (!keys.containsAll(arguments)) {
+        throw createError(
+            "arguments to GROUPING must be grouping expressions of the associated query level");
+      }
+      masks.add(grouping.createMask(arguments.stream().map(columns).toList()));
+    }
+    builder.setPlan(Plans.extend(grouped, List.copyOf(calls.groupings().values()), masks));
+    calls.aggregates().keySet().forEach(this::checkDirectArguments);
+  }
+
+  /** A constant that is a key matches only a whole expression, and only where it can be NULL. */
+  Expression rewrite(Expression expression) {
+    Column key = hasSeveralSets ? keyColumns.get(expression) : null;
+    return key != null ? key : rewriteOperand(expression);
+  }
+
+  private Expression rewriteOperand(Expression expression) {
+    Column key = expression instanceof Constant ? null : keyColumns.get(expression);
+    if (key != null) {
+      return key;
+    }
+    if (!(expression instanceof Column column)) {
+      return Expressions.mapChildren(expression, this::rewriteOperand);
+    }
+    PlanContext context = builder.getContext();
+    Subquery subquery = context.findSubquery(column);
+    if (subquery != null) {
+      PlanNode plan = ColumnRenamer.rename(subquery.plan(), this::rewriteColumn);
+      context.replaceSubquery(
+          column, new Subquery(subquery.kind(), plan, rewriteOperand(subquery.expression())));
+    }
+    return rewriteColumn(column);
+  }
+
+  private Column rewriteColumn(Column column) {
+    if (inputColumns.contains(column) && !keyColumns.containsKey(column)) {
+      throw createError(
+          "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
+              .formatted(namespace.findName(column).orElse(column.name())));
+    }
+    return keyColumns.getOrDefault(column, column);
+  }
+
+  /** The direct arguments of an ordered-set aggregate must have one value in each group. */
+  private void checkDirectArguments(BoundCall call) {
+    if (AggregateFunctions.isOrderedSet(call.function())) {
+      call.arguments().subList(0, call.arguments().size() - 1).forEach(this::rewriteOperand);
+    }
+  }
+
+  private static AggregateCall createCall(
+      BoundCall call, Column output, Function<Expression, Column> columns) {
+    return new AggregateCall(
+        output,
+        call.function(),
+        call.arguments().stream().map(columns).toList(),
+        call.distinct(),
+        call.filter() == null ? null : columns.apply(call.filter()),
+        OrderKey.toSortKeys(call.order(), columns));
+  }
+
+  private static SqlException createError(String message) {
+    return new SqlException(SqlState.GROUPING_ERROR, message, 0);
+  }
+}

@@ -1,0 +1,74 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.catalog.Table;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.ast.QueryBody;
+import dev.trivet.sql.ast.Statement;
+import dev.trivet.sql.planner.PlanBuilder;
+import dev.trivet.storage.TableLayout.ColumnLayout;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Binds the rows of an INSERT to the columns of its table. */
+final class InsertBinder {
+  private final BindContext context;
+  private final Table table;
+  private final Statement.Insert insert;
+
+  InsertBinder(BindContext context, Table table, Statement.Insert insert) {
+    this.context = context;
+    this.table = table;
+    this.insert = insert;
+  }
+
+  /** Returns all the table's columns in order. One that the statement omits is NULL. */
+  Relation bindRows() {
+    List<Integer> targets = TableDefinitions.findColumnIndexes(table, insert.columnNames());
+    List<ColumnLayout> layouts = table.layout().columns();
+    Relation source = bindSource(targets.stream().map(layouts::get).toList());
+    checkColumnCount(source.columns().size(), targets.size());
+    List<Expression> values = new ArrayList<>();
+    layouts.forEach(layout -> values.add(Constant.ofNull(layout.type())));
+    for (int index = 0; index < source.columns().size(); index++) {
+      ColumnLayout target = layouts.get(targets.get(index));
+      values.set(
+          targets.get(index),
+          context
+              .getTyping()
+              .castForAssignment(source.getValue(index), target.type(), target.name()));
+    }
+    PlanBuilder builder = new PlanBuilder(context.getPlans(), source.plan());
+    List<Column> columns = builder.addDistinctColumns(values, table.getColumnNames());
+    return Relation.of(builder.getPlan(), columns, table.getColumnNames());
+  }
+
+  private Relation bindSource(List<ColumnLayout> targets) {
+    Query query = insert.query();
+    if (!(query.body() instanceof QueryBody.ValueRows values && query.equals(Query.of(values)))) {
+      return new QueryBinder(context).bindQuery(query, Scope.EMPTY);
+    }
+    int columnCount = ValuesBinder.getColumnCount(values);
+    checkColumnCount(columnCount, targets.size());
+    List<Column> columns =
+        targets.subList(0, columnCount).stream()
+            .map(target -> context.getPlans().allocate(target.name(), target.type()))
+            .toList();
+    return new ValuesBinder(context, Scope.EMPTY).bindForAssignment(values, columns);
+  }
+
+  private void checkColumnCount(int valueCount, int targetCount) {
+    if (valueCount > targetCount || (valueCount < targetCount && !insert.columnNames().isEmpty())) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          valueCount > targetCount
+              ? "INSERT has more expressions than target columns"
+              : "INSERT has more target columns than expressions",
+          insert.table().position());
+    }
+  }
+}

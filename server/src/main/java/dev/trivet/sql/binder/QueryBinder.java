@@ -1,0 +1,124 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.SortKey;
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.ast.QueryBody;
+import dev.trivet.sql.ast.SqlExpression;
+import dev.trivet.sql.planner.Plans;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a query's WITH clause, its body, and its LIMIT and OFFSET. */
+final class QueryBinder {
+  private final BindContext context;
+
+  QueryBinder(BindContext context) {
+    this.context = context;
+  }
+
+  Relation bindQuery(Query query, Scope outer) {
+    return context.bindNested(
+        0,
+        () -> {
+          Scope scope = bindCommonTables(query.commonTables(), outer);
+          return bindLimit(query, bindBody(query.body(), query.order(), scope), scope);
+        });
+  }
+
+  private Relation bindBody(QueryBody body, List<Query.OrderItem> order, Scope scope) {
+    if (body instanceof QueryBody.SelectBlock block) {
+      return new SelectBinder(context, block, scope).bind(order);
+    }
+    Relation rows =
+        switch (body) {
+          case QueryBody.ValueRows values -> new ValuesBinder(context, scope).bind(values);
+          case QueryBody.SetOperation operation ->
+              new SetOperationBinder(context).bind(operation, scope);
+          default -> bindQuery((Query) body, scope);
+        };
+    return order.isEmpty() ? rows : SelectList.sortRelation(context, rows, order, scope);
+  }
+
+  /** A CTE is bound once, which also checks one that is never used. Each use copies its plan. */
+  private Scope bindCommonTables(List<Query.CommonTable> tables, Scope outer) {
+    Scope scope = outer;
+    Set<String> names = new HashSet<>();
+    for (Query.CommonTable table : tables) {
+      if (!names.add(table.name())) {
+        throw new SqlException(
+            SqlState.DUPLICATE_ALIAS,
+            "WITH query name \"" + table.name() + "\" specified more than once",
+            table.position());
+      }
+      context.getPlans().countTable();
+      Relation relation = bindQuery(table.query(), scope);
+      Set<Column> columns = new LinkedHashSet<>(relation.columns());
+      relation.order().stream().map(SortKey::column).forEach(columns::add);
+      PlanNode shared =
+          context.getPlans().share(Plans.select(relation.plan(), List.copyOf(columns)));
+      List<String> columnNames =
+          OutputNames.applyAliases(
+              relation.names(), table.columnNames(), table.name(), table.position());
+      Map<String, Relation> visible = new HashMap<>(scope.commonTables());
+      visible.put(table.name(), relation.withPlan(shared, relation.order()).withNames(columnNames));
+      scope = scope.withCommonTables(visible);
+    }
+    return scope;
+  }
+
+  private Relation bindLimit(Query query, Relation relation, Scope scope) {
+    long limit = bindRowCount(query.limit(), "LIMIT", PlanNode.Sort.NO_LIMIT, scope);
+    long offset = bindRowCount(query.offset(), "OFFSET", 0, scope);
+    PlanNode plan = relation.plan();
+    if (query.withTies()) {
+      if (query.order().isEmpty()) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause", 0);
+      }
+      if (limit > 0 && limit < Long.MAX_VALUE - offset) {
+        PlanNode ranked = Plans.rank(context.getPlans(), plan, "rank", List.of(), relation.order());
+        plan = Plans.limitRank(ranked, 0, offset + limit);
+        limit = PlanNode.Sort.NO_LIMIT;
+      }
+    }
+    if (offset > 0 || limit != PlanNode.Sort.NO_LIMIT) {
+      plan = new PlanNode.Sort(plan, relation.order(), offset, limit);
+    }
+    return relation.withPlan(plan, relation.order());
+  }
+
+  private long bindRowCount(
+      @Nullable SqlExpression syntax, String clause, long defaultCount, Scope scope) {
+    if (syntax == null) {
+      return defaultCount;
+    }
+    ExpressionBinder binder = new ExpressionBinder(context, scope.nest(Namespace.EMPTY), clause);
+    Constant count =
+        binder.evaluate(
+            context.getTyping().castForAssignment(binder.bind(syntax), DataType.BIGINT, clause),
+            syntax.position());
+    if (count.longValue() == null) {
+      return defaultCount;
+    }
+    if (count.longValue() < 0) {
+      throw new SqlException(
+          clause.equals("LIMIT")
+              ? SqlState.INVALID_ROW_COUNT_IN_LIMIT
+              : SqlState.INVALID_ROW_COUNT_IN_OFFSET,
+          clause + " must not be negative",
+          syntax.position());
+    }
+    return count.longValue();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.SortKey;
+import dev.trivet.sql.planner.PlanContext;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A bound query.
+ *
+ * @param columns distinct outputs of {@code plan}, which may have others
+ * @param order the order of the rows, which {@code plan} does not establish. It is sorted only for
+ *     a LIMIT or for the client.
+ * @param untypedValues for each column that is a quoted literal or NULL, that value. The column is
+ *     TEXT, but a set operation or an INSERT gives the value another type.
+ */
+record Relation(
+    PlanNode plan,
+    List<Column> columns,
+    List<String> names,
+    List<SortKey> order,
+    Map<Column, Expression> untypedValues) {
+
+  static Relation of(PlanNode plan, List<Column> columns, List<String> names) {
+    return new Relation(plan, columns, names, List.of(), Map.of());
+  }
+
+  /** Returns all outputs of {@code plan} under their own names. */
+  static Relation of(PlanNode plan) {
+    return of(plan, plan.outputs(), plan.outputs().stream().map(Column::name).toList());
+  }
+
+  /** Returns the column at {@code index}, or its value if that has no type yet. */
+  Expression getValue(int index) {
+    return untypedValues.getOrDefault(columns.get(index), columns.get(index));
+  }
+
+  Relation withPlan(PlanNode newPlan, List<SortKey> newOrder) {
+    return new Relation(newPlan, columns, names, newOrder, untypedValues);
+  }
+
+  Relation withNames(List<String> newNames) {
+    return new Relation(plan, columns, newNames, order, untypedValues);
+  }
+
+  Relation copy(PlanContext context) {
+    PlanContext.Copy copy = context.copy(plan);
+    List<SortKey> keys =
+        order.stream()
+            .map(
+                key ->
+                    new SortKey(copy.getColumn(key.column()), key.descending(), key.nullsFirst()))
+            .toList();
+    return new Relation(
+        copy.plan(), columns.stream().map(copy::getColumn).toList(), names, keys, Map.of());
+  }
+}

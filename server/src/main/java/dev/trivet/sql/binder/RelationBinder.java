@@ -1,0 +1,117 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.catalog.Table;
+import dev.trivet.catalog.View;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.QualifiedName;
+import dev.trivet.sql.binder.VirtualTables.VirtualTable;
+import dev.trivet.sql.parser.SqlParser;
+import dev.trivet.storage.TableLayout.ColumnLayout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves a relation name: to a CTE, a table of {@code pg_catalog}, or a stored table or view. */
+final class RelationBinder {
+  static final String USER_SCHEMA = "public";
+  private static final String CATALOG_SCHEMA = "pg_catalog";
+
+  private final BindContext context;
+
+  RelationBinder(BindContext context) {
+    this.context = context;
+  }
+
+  Source bind(QualifiedName name, Scope scope) {
+    context.getPlans().countTable();
+    Relation commonTable = name.schema() == null ? scope.commonTables().get(name.name()) : null;
+    if (commonTable != null) {
+      return createSource(commonTable.copy(context.getPlans()), null, name);
+    }
+    Optional<VirtualTable> virtual = findVirtualTable(name);
+    if (virtual.isPresent()) {
+      String schema = Objects.requireNonNullElse(name.schema(), CATALOG_SCHEMA);
+      return createSource(bindVirtualTable(virtual.get()), schema, name);
+    }
+    Relation relation =
+        findView(name).map(this::bindView).orElseGet(() -> bindTable(resolveTable(name)));
+    context.getRelationNames().add(name.name());
+    return createSource(relation, USER_SCHEMA, name);
+  }
+
+  Table resolveTable(QualifiedName name) {
+    if (findView(name).isPresent() || findVirtualTable(name).isPresent()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a stored table", name.position());
+    }
+    return context
+        .getSnapshot()
+        .findTable(name.name())
+        .filter(_ -> isInUserSchema(name))
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNDEFINED_TABLE,
+                    "relation \"" + name + "\" does not exist",
+                    name.position()));
+  }
+
+  static boolean isInUserSchema(QualifiedName name) {
+    return name.schema() == null || name.schema().equals(USER_SCHEMA);
+  }
+
+  private Optional<View> findView(QualifiedName name) {
+    return context.getSnapshot().findView(name.name()).filter(_ -> isInUserSchema(name));
+  }
+
+  private Optional<VirtualTable> findVirtualTable(QualifiedName name) {
+    return context
+        .getSession()
+        .getVirtualTables()
+        .findTable(Objects.requireNonNullElse(name.schema(), CATALOG_SCHEMA), name.name());
+  }
+
+  private Relation bindTable(Table table) {
+    List<PlanNode.ScanColumn> columns = new ArrayList<>();
+    for (ColumnLayout layout : table.layout().columns()) {
+      int index = columns.size();
+      Column column = context.getPlans().allocate(layout.name(), layout.type());
+      columns.add(
+          new PlanNode.ScanColumn(column, index, table.statistics().columns().get(index).domain()));
+    }
+    List<Column> outputs = columns.stream().map(PlanNode.ScanColumn::column).toList();
+    return Relation.of(
+        new PlanNode.Scan(table.id(), table.name(), columns, Constant.TRUE, List.of(), outputs));
+  }
+
+  /** The statement depends on the view, and not directly on what the view reads. */
+  private Relation bindView(View view) {
+    Set<String> directNames = Set.copyOf(context.getRelationNames());
+    Relation relation =
+        new QueryBinder(context).bindQuery(SqlParser.parseQuery(view.sql()), Scope.EMPTY);
+    context.getRelationNames().retainAll(directNames);
+    return relation.withNames(
+        OutputNames.applyAliases(relation.names(), view.columnNames(), view.name(), 0));
+  }
+
+  private Relation bindVirtualTable(VirtualTable table) {
+    List<Column> columns = new ArrayList<>();
+    for (String name : table.columnNames()) {
+      columns.add(context.getPlans().allocate(name, table.columnTypes().get(columns.size())));
+    }
+    return Relation.of(new PlanNode.Values(columns, table.rows().get()));
+  }
+
+  private static Source createSource(
+      Relation relation, @Nullable String schema, QualifiedName name) {
+    Source source = Source.of(relation);
+    return source.withNamespace(source.namespace().nameTable(schema, name.name()));
+  }
+}

@@ -1,0 +1,169 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.SortKey;
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.ast.QueryBody.SelectBlock;
+import dev.trivet.sql.ast.SqlExpression;
+import dev.trivet.sql.binder.BlockCalls.OrderKey;
+import dev.trivet.sql.planner.PlanBuilder;
+import dev.trivet.sql.planner.Plans;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/**
+ * Binds one SELECT. All clauses are first bound against the FROM clause, because any of them can
+ * contain the aggregate call that makes the block a grouped one.
+ */
+final class SelectBinder {
+  private final BindContext context;
+  private final SelectBlock block;
+  private final Source source;
+  private final Scope scope;
+  private final BlockCalls calls;
+  private final PlanBuilder builder;
+
+  SelectBinder(BindContext context, SelectBlock block, Scope outer) {
+    this.context = context;
+    this.block = block;
+    this.source = new FromBinder(context, outer).bindAll(block.from());
+    this.scope = outer.nest(source.namespace());
+    this.calls = BlockCalls.create(block.windows());
+    this.builder = new PlanBuilder(context.getPlans(), source.plan());
+  }
+
+  Relation bind(List<Query.OrderItem> orderItems) {
+    SelectList list = SelectList.bind(block.items(), createBinder("SELECT"));
+    if (block.where() != null) {
+      builder.addFilter(new ExpressionBinder(context, scope, "WHERE").bindCondition(block.where()));
+    }
+    Expression having =
+        block.having() == null
+            ? Constant.TRUE
+            : createBinder("HAVING").bindCondition(block.having());
+    checkCalls(having, "HAVING", true);
+    List<OrderKey> order = list.bindOrder(orderItems, createBinder("ORDER BY"));
+    List<Expression> distinctKeys =
+        block.distinctOn().stream()
+            .map(key -> list.bindKey(key, createBinder("DISTINCT ON")))
+            .toList();
+
+    boolean isGrouped =
+        !block.groupingSets().isEmpty()
+            || block.having() != null
+            || !calls.aggregates().isEmpty()
+            || !calls.groupings().isEmpty();
+    UnaryOperator<Expression> rewriter = isGrouped ? addGrouping(list) : UnaryOperator.identity();
+    builder.addFilter(rewriter.apply(having));
+    WindowPlanner.addWindows(builder, calls.windows(), rewriter);
+    Relation result = addOutputs(list, order, distinctKeys, rewriter);
+
+    // As in PostgreSQL, a block that only filters and projects keeps the order of a sorted
+    // subquery.
+    boolean keepsOrder =
+        order.isEmpty()
+            && !isGrouped
+            && !block.distinct()
+            && distinctKeys.isEmpty()
+            && calls.windows().isEmpty();
+    return keepsOrder ? result.withPlan(result.plan(), source.order()) : result;
+  }
+
+  private ExpressionBinder createBinder(String clause) {
+    return new ExpressionBinder(context, scope.withCalls(calls), clause);
+  }
+
+  /** Returns the function that rewrites an expression over the input to one over the groups. */
+  private UnaryOperator<Expression> addGrouping(SelectList list) {
+    ExpressionBinder binder = new ExpressionBinder(context, scope, "GROUP BY");
+    Map<SqlExpression, Expression> keys = new HashMap<>();
+    List<List<Expression>> sets = new ArrayList<>();
+    for (List<SqlExpression> set : block.groupingSets()) {
+      sets.add(
+          set.stream()
+              .map(key -> keys.computeIfAbsent(key, _ -> list.bindGroupingKey(key, binder)))
+              .toList());
+    }
+    keys.values().forEach(key -> checkCalls(key, "GROUP BY", false));
+    GroupingPlanner planner = new GroupingPlanner(builder, source.namespace(), calls);
+    planner.addAggregate(sets.isEmpty() ? List.of(List.of()) : sets);
+    return planner::rewrite;
+  }
+
+  private void checkCalls(Expression expression, String clause, boolean allowsAggregates) {
+    for (Column column : Expressions.findColumns(expression)) {
+      if (calls.windows().containsValue(column)) {
+        throw CallBinder.createWindowError(clause, 0);
+      }
+      if (!allowsAggregates && calls.isAggregate(column)) {
+        throw CallBinder.createAggregateError(clause, 0);
+      }
+    }
+  }
+
+  /** Adds the select list, the sort keys that it lacks, and DISTINCT. */
+  private Relation addOutputs(
+      SelectList list,
+      List<OrderKey> order,
+      List<Expression> distinctKeys,
+      UnaryOperator<Expression> rewriter) {
+    List<Expression> expressions =
+        new ArrayList<>(list.values().stream().map(context.getTyping()::resolveUntyped).toList());
+    List<String> names = new ArrayList<>(list.names());
+    for (Expression key : Plans.concatenate(OrderKey.getExpressions(order), distinctKeys)) {
+      if (!expressions.contains(key)) {
+        if (block.distinct()) {
+          throw createReferenceError(
+              "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+        }
+        expressions.add(key);
+        names.add("sort_key");
+      }
+    }
+    List<Expression> rewritten = expressions.stream().map(rewriter).toList();
+    List<Column> columns = builder.addDistinctColumns(rewritten, names);
+    Function<Expression, Column> findColumn = key -> columns.get(expressions.indexOf(key));
+    List<SortKey> sortKeys = OrderKey.toSortKeys(order, findColumn);
+
+    PlanNode plan =
+        block.distinct() ? Plans.distinct(builder.getPlan(), columns) : builder.getPlan();
+    if (!distinctKeys.isEmpty()) {
+      plan =
+          keepFirstRows(plan, distinctKeys.stream().map(findColumn).distinct().toList(), sortKeys);
+    }
+    Map<Column, Expression> untypedValues = new HashMap<>();
+    for (int index = 0; index < list.values().size(); index++) {
+      if (Typing.isUntyped(list.values().get(index)) && rewritten.get(index) instanceof Constant) {
+        untypedValues.put(columns.get(index), list.values().get(index));
+      }
+    }
+    return new Relation(
+        plan, columns.subList(0, list.values().size()), list.names(), sortKeys, untypedValues);
+  }
+
+  private PlanNode keepFirstRows(PlanNode plan, List<Column> keys, List<SortKey> order) {
+    List<Column> leading = order.stream().map(SortKey::column).takeWhile(keys::contains).toList();
+    if (leading.size() < order.size() && !Set.copyOf(leading).containsAll(keys)) {
+      throw createReferenceError(
+          "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+    }
+    List<SortKey> remaining = order.subList(leading.size(), order.size());
+    return Plans.limitRank(
+        Plans.rank(context.getPlans(), plan, "row_number", keys, remaining), 0, 1);
+  }
+
+  private static SqlException createReferenceError(String message) {
+    return new SqlException(SqlState.INVALID_COLUMN_REFERENCE, message, 0);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.sql.SqlException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** Binds the functions that read the session, as constants, so every attempt of a query agrees. */
+final class SessionFunctions {
+  private final SessionContext session;
+  private final Typing typing;
+  private final ExpressionBinder expressions;
+
+  SessionFunctions(BindContext context, ExpressionBinder expressions) {
+    this.session = context.getSession();
+    this.typing = context.getTyping();
+    this.expressions = expressions;
+  }
+
+  Optional<Expression> bind(String name, List<Expression> arguments, int position) {
+    if (arguments.isEmpty()) {
+      return bindWithoutArguments(name, position);
+    }
+    Expression first = arguments.getFirst();
+    return Optional.ofNullable(
+        switch (name + "/" + arguments.size()) {
+          case "age/1" ->
+              typing.resolveCall(
+                  "age", typing.castExplicitly(getCurrentDate(), getAgeType(first)), first);
+          case "pg_typeof/1" -> createText(getTypeName(first.type()));
+          case "current_setting/1" -> getSetting(first, Constant.FALSE, position);
+          case "current_setting/2" -> getSetting(first, arguments.getLast(), position);
+          default -> null;
+        });
+  }
+
+  private Optional<Expression> bindWithoutArguments(String name, int position) {
+    return Optional.ofNullable(
+        switch (name) {
+          case "now", "current_timestamp", "transaction_timestamp" ->
+              createTimestamp(session.getTransactionStartTime());
+          case "statement_timestamp", "clock_timestamp" ->
+              createTimestamp(session.getStatementStartTime());
+          case "localtimestamp" ->
+              typing.castExplicitly(
+                  createTimestamp(session.getTransactionStartTime()), DataType.TIMESTAMP);
+          case "current_date" -> getCurrentDate();
+          case "current_time", "localtime" -> throw SqlException.unsupported("type time", position);
+          case "current_user", "current_role", "session_user", "user" ->
+              createText(session.getUserName());
+          case "current_catalog", "current_database" -> createText(session.getDatabaseName());
+          case "current_schema" -> createText(RelationBinder.USER_SCHEMA);
+          case "version" -> createText(session.getVersion());
+          case "pg_backend_pid" -> Constant.ofLong(DataType.INTEGER, session.getProcessId());
+          default -> null;
+        });
+  }
+
+  private Expression getCurrentDate() {
+    return typing.castExplicitly(createTimestamp(session.getTransactionStartTime()), DataType.DATE);
+  }
+
+  private Expression getSetting(Expression name, Expression missingAllowed, int position) {
+    Constant text = expressions.evaluate(typing.castImplicitly(name, DataType.TEXT), position);
+    if (text.bytesValue() == null) {
+      return text;
+    }
+    Optional<String> value =
+        session.findSetting(text.bytesValue().toString().toLowerCase(Locale.ROOT));
+    Constant allowed =
+        expressions.evaluate(typing.castToBoolean(missingAllowed, "current_setting"), position);
+    if (value.isEmpty() && allowed.equals(Constant.FALSE)) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT,
+          "unrecognized configuration parameter \"" + text.bytesValue() + "\"",
+          position);
+    }
+    return value.map(SessionFunctions::createText).orElse(Constant.ofNull(DataType.TEXT));
+  }
+
+  private static DataType getAgeType(Expression argument) {
+    return argument.type().equals(DataType.TIMESTAMP) ? DataType.TIMESTAMP : DataType.TIMESTAMPTZ;
+  }
+
+  private static String getTypeName(DataType type) {
+    return (type.kind() == DataType.Kind.DECIMAL ? DataType.NUMERIC : DataType.of(type.kind()))
+        .toString();
+  }
+
+  private static Constant createTimestamp(Instant time) {
+    return Constant.ofLong(DataType.TIMESTAMPTZ, ChronoUnit.MICROS.between(Instant.EPOCH, time));
+  }
+
+  private static Constant createText(String value) {
+    return Constant.ofString(DataType.TEXT, value);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.expression.Casts;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.ast.QueryBody.SetOperation;
+import dev.trivet.sql.ast.QueryBody.SetOperator;
+import dev.trivet.sql.planner.Conditions;
+import dev.trivet.sql.planner.PlanBuilder;
+import dev.trivet.sql.planner.Plans;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Binds UNION, INTERSECT and EXCEPT. */
+final class SetOperationBinder {
+  private final BindContext context;
+
+  SetOperationBinder(BindContext context) {
+    this.context = context;
+  }
+
+  Relation bind(SetOperation operation, Scope scope) {
+    QueryBinder queries = new QueryBinder(context);
+    List<Relation> operands =
+        operation.operands().stream()
+            .map(body -> queries.bindQuery(Query.of(body), scope))
+            .toList();
+    List<DataType> types = findColumnTypes(operation, operands);
+    List<PlanNode> plans = operands.stream().map(operand -> castColumns(operand, types)).toList();
+    List<String> names = operands.getFirst().names();
+    if (operation.operator() == SetOperator.UNION) {
+      List<Column> columns = context.getPlans().allocateLike(plans.getFirst().outputs());
+      PlanNode union = new PlanNode.Union(plans, columns);
+      return Relation.of(operation.all() ? union : Plans.distinct(union, columns), columns, names);
+    }
+    JoinType type = operation.operator() == SetOperator.INTERSECT ? JoinType.SEMI : JoinType.ANTI;
+    List<Column> columns = plans.getFirst().outputs();
+    PlanNode result =
+        operation.all() ? plans.getFirst() : Plans.distinct(plans.getFirst(), columns);
+    for (PlanNode right : plans.subList(1, plans.size())) {
+      result = Plans.select(result, columns);
+      result =
+          operation.all()
+              ? joinEqualRows(type, numberDuplicates(result), numberDuplicates(right))
+              : joinEqualRows(type, result, right);
+    }
+    return Relation.of(result, columns, names);
+  }
+
+  private static List<DataType> findColumnTypes(SetOperation operation, List<Relation> operands) {
+    int columnCount = operands.getFirst().columns().size();
+    String name = operation.operator().name();
+    if (operands.stream().anyMatch(operand -> operand.columns().size() != columnCount)) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "each " + name + " query must have the same number of columns",
+          operation.position());
+    }
+    return IntStream.range(0, columnCount)
+        .mapToObj(index -> operands.stream().map(operand -> operand.getValue(index)).toList())
+        .map(values -> Casts.findCommonType(name, values))
+        .toList();
+  }
+
+  /** Returns a plan whose outputs are exactly the operand's columns, with {@code types}. */
+  private PlanNode castColumns(Relation operand, List<DataType> types) {
+    List<Expression> values = new ArrayList<>();
+    for (DataType type : types) {
+      values.add(context.getTyping().castImplicitly(operand.getValue(values.size()), type));
+    }
+    PlanBuilder builder = new PlanBuilder(context.getPlans(), operand.plan());
+    List<Column> columns = builder.addDistinctColumns(values, operand.names());
+    return Plans.select(builder.getPlan(), columns);
+  }
+
+  /** With ALL, the n-th copy of a row on the left matches the n-th copy on the right. */
+  private PlanNode numberDuplicates(PlanNode plan) {
+    return Plans.rank(context.getPlans(), plan, "row_number", plan.outputs(), List.of());
+  }
+
+  private static PlanNode joinEqualRows(JoinType type, PlanNode left, PlanNode right) {
+    List<Expression> equalities = Conditions.areNotDistinct(left.outputs(), right.outputs());
+    return Plans.join(type, left, right, Expressions.combineConjuncts(equalities));
+  }
+}

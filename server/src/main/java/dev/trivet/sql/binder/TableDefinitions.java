@@ -1,0 +1,137 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.catalog.Table;
+import dev.trivet.catalog.View;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.plan.Column;
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.SqlLimits;
+import dev.trivet.sql.ast.QualifiedName;
+import dev.trivet.sql.ast.Statement;
+import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.TableLayout.Distribution;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Checks and resolves the definitions of tables and views. */
+public final class TableDefinitions {
+  private TableDefinitions() {}
+
+  /** Returns the catalog's name for a relation that a statement creates or drops. */
+  public static String getName(QualifiedName name) {
+    if (!RelationBinder.isInUserSchema(name)) {
+      throw new SqlException(
+          SqlState.INVALID_SCHEMA_NAME,
+          "schema \"" + name.schema() + "\" does not exist or holds only system tables",
+          name.position());
+    }
+    return name.name();
+  }
+
+  public static TableDefinition define(Statement.CreateTable create) {
+    List<ColumnLayout> columns =
+        create.columns().stream()
+            .map(
+                column ->
+                    new ColumnLayout(
+                        column.name(), TypeNames.resolve(column.type()), column.notNull()))
+            .toList();
+    return createDefinition(create.table(), columns, create.placement());
+  }
+
+  public static TableDefinition define(Statement.CreateTableAs create, BoundQuery query) {
+    List<String> names = applyColumnNames(create.table(), create.columnNames(), query);
+    List<ColumnLayout> columns = new ArrayList<>();
+    for (Column column : query.resultColumns()) {
+      columns.add(new ColumnLayout(names.get(columns.size()), column.type(), false));
+    }
+    return createDefinition(create.table(), columns, create.placement());
+  }
+
+  public static View define(Statement.CreateView create, BoundQuery query) {
+    return new View(
+        getName(create.view()),
+        create.queryText(),
+        applyColumnNames(create.view(), create.columnNames(), query),
+        query.relationNames().stream().sorted().toList());
+  }
+
+  /** Returns the index of each column that INSERT or COPY lists, or all if it lists none. */
+  public static List<Integer> findColumnIndexes(Table table, List<String> names) {
+    List<String> available = table.getColumnNames();
+    return names.isEmpty()
+        ? IntStream.range(0, available.size()).boxed().toList()
+        : findIndexes(names, available, table.name());
+  }
+
+  static void checkDistinct(List<String> names) {
+    Set<String> seen = new HashSet<>();
+    for (String name : names) {
+      if (!seen.add(name)) {
+        throw new TrivetException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+      }
+    }
+  }
+
+  private static List<String> applyColumnNames(
+      QualifiedName relation, List<String> aliases, BoundQuery query) {
+    if (aliases.size() > query.names().size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "too many column names were specified", relation.position());
+    }
+    List<String> names =
+        OutputNames.applyAliases(query.names(), aliases, relation.name(), relation.position());
+    checkDistinct(names);
+    return names;
+  }
+
+  private static TableDefinition createDefinition(
+      QualifiedName table, List<ColumnLayout> columns, Statement.Placement placement) {
+    String name = getName(table);
+    if (columns.isEmpty()) {
+      throw SqlException.unsupported("a table without columns", table.position());
+    }
+    SqlLimits.checkColumnCount(columns.size());
+    List<String> names = columns.stream().map(ColumnLayout::name).toList();
+    checkDistinct(names);
+    List<Integer> keys =
+        placement.keyColumns().isEmpty()
+            ? List.of(0)
+            : findIndexes(placement.keyColumns(), names, name);
+    TableLayout layout =
+        switch (placement.kind()) {
+          case HASH -> TableLayout.of(columns, Distribution.HASH, keys);
+          case REPLICATED -> TableLayout.of(columns, Distribution.REPLICATED, List.of());
+          case RANDOM -> TableLayout.of(columns, Distribution.RANDOM, List.of());
+        };
+    if (placement.sortColumn() == null) {
+      return new TableDefinition(name, layout);
+    }
+    int sortIndex = findIndexes(List.of(placement.sortColumn()), names, name).getFirst();
+    if (!columns.get(sortIndex).type().isOrderedLong()) {
+      throw SqlException.unsupported(
+          "SORTED BY a column of type " + columns.get(sortIndex).type(), table.position());
+    }
+    return new TableDefinition(
+        name, new TableLayout(columns, layout.distribution(), layout.keyIndexes(), sortIndex));
+  }
+
+  private static List<Integer> findIndexes(
+      List<String> names, List<String> available, String table) {
+    checkDistinct(names);
+    for (String name : names) {
+      if (!available.contains(name)) {
+        throw new TrivetException(
+            SqlState.UNDEFINED_COLUMN,
+            "column \"%s\" of relation \"%s\" does not exist".formatted(name, table));
+      }
+    }
+    return names.stream().map(available::indexOf).toList();
+  }
+}
