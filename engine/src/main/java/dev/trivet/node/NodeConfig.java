@@ -38,7 +38,7 @@ public record NodeConfig(
       long diskBytesPerSecond, long seekBytes, long linkBytesPerSecond, boolean enabled) {
     public static final Throttles NONE = new Throttles(0, 0, 0, true);
 
-    private static Throttles read(TomlTable table) {
+    public static Throttles read(TomlTable table) {
       return new Throttles(
           table.getLong("disk_bytes_per_second", 0, Long.MAX_VALUE, 0),
           table.getLong("seek_bytes", 0, Long.MAX_VALUE, 0),

@@ -1,0 +1,56 @@
+package dev.trivet.cli;
+
+import dev.trivet.columnar.TrivetException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.SQLException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of every command. */
+@Command(
+    name = "trivet",
+    description = "A shared-nothing SQL engine for large multi-table joins.",
+    footer = {"", "Example:", "  trivet demo", "", "In a checkout also: ./trivet test [--all], ./trivet package"},
+    subcommands = {
+      ClusterCommand.class,
+      NodeCommand.CoordinatorCommand.class,
+      NodeCommand.WorkerCommand.class,
+    })
+public final class TrivetCommand {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Print this help and exit.")
+  boolean helpRequested;
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the parser. Its exit status is 0 for success, 1 for a failure and 2 for misuse. */
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new TrivetCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(TrivetCommand::reportError);
+  }
+
+  /** Prints one line for an expected failure, and leaves a bug its stack trace. */
+  private static int reportError(Exception error, CommandLine command, ParseResult arguments)
+      throws Exception {
+    String message =
+        switch (error) {
+          case TrivetException _, SQLException _ -> error.getMessage();
+          case UncheckedIOException _ -> error.getMessage() + ": " + error.getCause();
+          case IOException _ -> error.toString();
+          default -> throw error;
+        };
+    command.getErr().println("error: " + message);
+    return 1;
+  }
+}

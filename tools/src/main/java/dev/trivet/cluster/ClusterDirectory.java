@@ -1,0 +1,120 @@
+package dev.trivet.cluster;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.node.Node;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The files of a local cluster: cluster.json, the two secrets, and a directory for each node with
+ * its configuration, log, process identifier and disks.
+ */
+record ClusterDirectory(Path root) {
+  static final JsonMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+          .enable(SerializationFeature.INDENT_OUTPUT)
+          .build();
+
+  private static final int SECRET_BYTES = 24;
+
+  /** Creates the directory if needed. Its real path identifies the cluster's processes. */
+  static ClusterDirectory create(Path path) {
+    try {
+      return new ClusterDirectory(Files.createDirectories(path).toRealPath());
+    } catch (IOException e) {
+      throw new TrivetException(SqlState.IO_ERROR, "cannot create directory " + path + ": " + e, e);
+    }
+  }
+
+  static ClusterDirectory open(Path path) {
+    if (!new ClusterDirectory(path).hasCluster()) {
+      throw new TrivetException(
+          SqlState.UNDEFINED_FILE, path + " holds no cluster; \"trivet cluster up\" creates one");
+    }
+    return create(path);
+  }
+
+  /** Replaces a file atomically. Like any temporary file, only its owner can read it. */
+  static void writeFile(Path file, String contents) {
+    try {
+      Path directory = Files.createDirectories(file.resolveSibling(""));
+      Path temporary = Files.createTempFile(directory, null, null);
+      Files.writeString(temporary, contents);
+      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + file, e);
+    }
+  }
+
+  boolean hasCluster() {
+    return Files.exists(getSettingsFile());
+  }
+
+  /** Excludes other launcher processes until the channel is closed. */
+  FileChannel acquireLock() throws IOException {
+    FileChannel channel =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    var _ = channel.lock();
+    return channel;
+  }
+
+  ClusterSettings readSettings() {
+    try {
+      return JSON.readValue(getSettingsFile(), ClusterSettings.class);
+    } catch (JacksonException e) {
+      throw new TrivetException(
+          SqlState.CONFIG_FILE_ERROR,
+          "cannot read " + getSettingsFile() + ": " + e.getOriginalMessage(),
+          e);
+    }
+  }
+
+  void writeSettings(ClusterSettings settings) {
+    writeFile(getSettingsFile(), JSON.writeValueAsString(settings));
+  }
+
+  void createMissingSecrets() {
+    for (Path file : new Path[] {getSecretFile(), getPasswordFile()}) {
+      if (!Files.exists(file)) {
+        byte[] secret = new byte[SECRET_BYTES];
+        new SecureRandom().nextBytes(secret);
+        writeFile(file, HexFormat.of().formatHex(secret) + "\n");
+      }
+    }
+  }
+
+  Path getSecretFile() {
+    return root.resolve("cluster-secret");
+  }
+
+  Path getPasswordFile() {
+    return root.resolve("admin-password");
+  }
+
+  String readPassword() {
+    return Node.readSecret(getPasswordFile());
+  }
+
+  Path getNodeDirectory(String nodeId) {
+    return root.resolve("nodes").resolve(nodeId);
+  }
+
+  private Path getSettingsFile() {
+    return root.resolve("cluster.json");
+  }
+}

@@ -1,0 +1,88 @@
+package dev.trivet.cluster;
+
+import dev.trivet.node.NodeAddress;
+import dev.trivet.node.NodeConfig;
+import dev.trivet.node.NodeConfig.Throttles;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** Derives each node's identifier, ports, resources and configuration file from the settings. */
+record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
+  static final String ADMIN_USER = "trivet";
+  static final int PORT_COUNT = 3000;
+
+  private static final TomlMapper TOML = new TomlMapper();
+private static final int COORDINATOR_PORT_OFFSET = 10;
+  private static final int WORKER_PORT_OFFSET = 100;
+  private static final long COORDINATOR_MEMORY_BYTES = 512_000_000;
+
+  /** Each lane builds tables of its own, so more lanes than this allows would only spill. */
+  private static final long MIN_LANE_MEMORY_BYTES = 128_000_000;
+
+  /** Returns the coordinators, then the workers. */
+  List<ClusterNode> createNodes() {
+    Profile profile = settings.profile();
+    List<ClusterNode> nodes = new ArrayList<>();
+    long linkRate = profile.workerGroups().getFirst().throttles().linkBytesPerSecond();
+    Profile.WorkerGroup coordinators =
+        new Profile.WorkerGroup(1, 1, new Throttles(0, 0, linkRate), COORDINATOR_MEMORY_BYTES);
+    for (int i = 0; i < profile.coordinatorCount(); i++) {
+      int port = settings.basePort() + COORDINATOR_PORT_OFFSET + i;
+      nodes.add(createNode("coordinator-" + i, port, settings.basePort() + i, coordinators));
+    }
+    List<Profile.WorkerGroup> workers = profile.getWorkers();
+    for (int i = 0; i < workers.size(); i++) {
+      int port = settings.basePort() + WORKER_PORT_OFFSET + i;
+      nodes.add(createNode("worker-" + i, port, ClusterNode.NO_SQL_PORT, workers.get(i)));
+    }
+    return nodes;
+  }
+
+  Throttles getThrottles(ClusterNode node) {
+    return settings.changedThrottles().getOrDefault(node.getNodeId(), node.hardware().throttles());
+  }
+
+  /** Returns the lanes of a node: its share of this machine's cores, if its memory allows. */
+  int getLaneCount(ClusterNode node) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int coreShare = node.isCoordinator() ? coreCount : coreCount / settings.profile().getWorkerCount();
+    return Math.clamp(node.hardware().memoryBytes() / MIN_LANE_MEMORY_BYTES, 1, Math.max(1, coreShare));
+  }
+
+  String formatConfig(ClusterNode node, List<ClusterNode> coordinators) {
+    Map<String, Object> config = new LinkedHashMap<>();
+    config.put("node_id", node.getNodeId());
+    config.put("data_directories", node.getDataDirectories().stream().map(Path::toString).toList());
+    config.put("secret_file", directory.getSecretFile().toString());
+    config.put("memory_bytes", node.hardware().memoryBytes());
+    config.put("lane_count", getLaneCount(node));
+    config.put("allow_fault_injection", true);
+    if (node.isCoordinator()) {
+      config.put("sql_port", node.sqlPort());
+      config.put("worker_count", settings.profile().getWorkerCount());
+      config.put("admin_user", ADMIN_USER);
+      config.put("admin_password_file", directory.getPasswordFile().toString());
+    } else {
+      config.put("port", node.address().port());
+    }
+    Throttles throttles = getThrottles(node);
+    config.put(
+        "throttles",
+        settings.throttled() ? throttles : new Throttles(0, throttles.seekBytes(), 0));
+    config.put("coordinators", coordinators.stream().map(ClusterNode::address).toList());
+    return "# Generated at each start of the node.\n"
+        + TOML.writeValueAsString(ClusterDirectory.JSON.valueToTree(config));
+  }
+
+  private ClusterNode createNode(String nodeId, int port, int sqlPort, Profile.WorkerGroup group) {
+    NodeAddress address = new NodeAddress(nodeId, NodeConfig.LOOPBACK, port);
+    return new ClusterNode(address, sqlPort, group, directory.getNodeDirectory(nodeId));
+  }
+
+  
+}

@@ -1,0 +1,154 @@
+package dev.trivet.cluster;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
+import dev.trivet.io.Futures;
+import dev.trivet.node.NodeAddress;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** One node of a {@link LocalCluster}: its files and its process. */
+public record ClusterNode(
+    NodeAddress address, int sqlPort, Profile.WorkerGroup hardware, Path directory) {
+  static final int NO_SQL_PORT = 0;
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+  private static final int LOG_TAIL_LINE_COUNT = 10;
+
+  public String getNodeId() {
+    return address.nodeId();
+  }
+
+  public boolean isCoordinator() {
+    return sqlPort != NO_SQL_PORT;
+  }
+
+  public List<Path> getDataDirectories() {
+    return IntStream.range(0, hardware.diskCount())
+        .mapToObj(index -> directory.resolve("disk-" + index))
+        .toList();
+  }
+
+  public Path getLogFile() {
+    return directory.resolve("node.log");
+  }
+
+  /** Returns the node's JVM. A zombie, or another program that reuses its pid, does not count. */
+  public Optional<ProcessHandle> findProcess() {
+    if (!Files.exists(getPidFile())) {
+      return Optional.empty();
+    }
+    return ProcessHandle.of(Long.parseLong(readText(getPidFile()).strip()))
+        .filter(
+            process ->
+                process.info().commandLine().orElse("").contains(getArgumentFile().toString()));
+  }
+
+  /** Sends SIGKILL, and returns once the process is gone. */
+  public void kill() {
+    findProcess().ifPresent(ProcessHandle::destroyForcibly);
+    if (!awaitExit(KILL_TIMEOUT)) {
+      throw new TrivetException(SqlState.SYSTEM_ERROR, getNodeId() + " survived SIGKILL");
+    }
+  }
+
+  /** Sends SIGSTOP. */
+  public void freeze() {
+    sendSignal("STOP");
+  }
+
+  /** Sends SIGCONT. */
+  public void resume() {
+    sendSignal("CONT");
+  }
+
+  /** Returns whether the process ended within {@code timeout}. */
+  public boolean awaitExit(Duration timeout) {
+    Clock clock = Clock.getSystemClock();
+    long deadlineNanos = clock.getNanoTime() + timeout.toNanos();
+    while (findProcess().isPresent()) {
+      if (clock.getNanoTime() > deadlineNanos) {
+        return false;
+      }
+      clock.sleep(POLL_INTERVAL);
+    }
+    return true;
+  }
+
+  Path getConfigFile() {
+    return directory.resolve("config.toml");
+  }
+
+  /** Starts a JVM in a session of its own, so that it outlives the launcher and its terminal. */
+  void startProcess(List<String> javaCommand) {
+    ClusterDirectory.writeFile(
+        getArgumentFile(),
+        javaCommand.stream().skip(1).map(ClusterNode::quoteArgument).collect(Collectors.joining("\n")));
+    String detacher = Files.isExecutable(SETSID) ? SETSID.toString() : "nohup";
+    ProcessBuilder builder =
+        new ProcessBuilder(detacher, javaCommand.getFirst(), "@" + getArgumentFile())
+            .directory(directory.toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(getLogFile().toFile()));
+    // glibc otherwise gives each thread an arena that keeps its peak size.
+    builder.environment().put("MALLOC_ARENA_MAX", "2");
+    try {
+      ClusterDirectory.writeFile(getPidFile(), builder.start().pid() + "\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot start " + getNodeId(), e);
+    }
+  }
+
+  String readLogTail() {
+    List<String> lines = readText(getLogFile()).lines().toList();
+    return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
+  }
+
+  private void sendSignal(String signalName) {
+    findProcess()
+        .ifPresent(
+            process -> {
+              String command = "kill -" + signalName + " " + process.pid();
+              try {
+                Futures.await(new ProcessBuilder("sh", "-c", command).start().onExit());
+              } catch (IOException e) {
+                throw new UncheckedIOException("cannot run " + command, e);
+              }
+            });
+  }
+
+  private Path getPidFile() {
+    return directory.resolve("pid");
+  }
+
+  private Path getArgumentFile() {
+    return directory.resolve("java.args");
+  }
+
+  private static String quoteArgument(String argument) {
+    return '"' + argument.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+  }
+
+  private static String readText(Path file) {
+    try {
+      return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + file, e);
+    }
+  }
+}

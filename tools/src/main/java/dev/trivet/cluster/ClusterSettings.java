@@ -1,0 +1,24 @@
+package dev.trivet.cluster;
+
+import dev.trivet.node.NodeConfig.Throttles;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * What the launcher remembers, so that a restarted node gets the settings of the running ones.
+ *
+ * @param changedThrottles the rates of the nodes that no longer have the profile's
+ */
+record ClusterSettings(
+    Profile profile, int basePort, boolean throttled, Map<String, Throttles> changedThrottles) {
+
+  ClusterSettings withThrottled(boolean newThrottled) {
+    return new ClusterSettings(profile, basePort, newThrottled, changedThrottles);
+  }
+
+  ClusterSettings withThrottles(String nodeId, Throttles throttles) {
+    Map<String, Throttles> changed = new HashMap<>(changedThrottles);
+    changed.put(nodeId, throttles);
+    return new ClusterSettings(profile, basePort, throttled, changed);
+  }
+}

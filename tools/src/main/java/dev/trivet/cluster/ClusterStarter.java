@@ -1,0 +1,145 @@
+package dev.trivet.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
+import dev.trivet.node.NodeState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The steps of {@code trivet cluster up}. */
+final class ClusterStarter {
+  static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+  /** SQL works while a worker catches up, so a start waits only this long for that. */
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_BASE_PORT = 65_536 - ClusterLayout.PORT_COUNT;
+
+  private ClusterStarter() {}
+
+  static LocalCluster startCluster(
+      ClusterDirectory directory, @Nullable Profile profile, @Nullable Integer basePort) {
+    try (var _ = directory.acquireLock()) {
+      ClusterSettings previous = directory.hasCluster() ? directory.readSettings() : null;
+      ClusterSettings settings = chooseSettings(previous, profile, basePort);
+      if (previous != null && !previous.equals(settings)) {
+        LocalCluster.stopNodes(new ClusterLayout(directory, previous).createNodes());
+      }
+      directory.createMissingSecrets();
+      directory.writeSettings(settings);
+      return startMissingNodes(new LocalCluster(directory));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot lock " + directory.root(), e);
+    }
+  }
+
+  /**
+   * Waits until SQL works and all nodes are up, and then at most {@code catchUpTimeout} until all
+   * are ready.
+   */
+  static void awaitReady(LocalCluster cluster, Duration catchUpTimeout) {
+    Clock clock = Clock.getSystemClock();
+    long startNanos = clock.getNanoTime();
+    long lastNotUpNanos = startNanos;
+    while (true) {
+      StatusReport status = cluster.getStatus();
+      long readyCount = status.countNodes(NodeState.READY);
+      if (readyCount + status.countNodes(NodeState.CATCHING_UP) < status.nodes().size()) {
+        lastNotUpNanos = clock.getNanoTime();
+      }
+      boolean isWaitOver =
+          readyCount == status.nodes().size()
+              || clock.getNanoTime() - lastNotUpNanos > catchUpTimeout.toNanos();
+      String problem =
+          isWaitOver ? findSqlProblem(cluster) : readyCount + " of " + status.nodes().size() + " nodes are ready";
+      if (problem == null) {
+        return;
+      }
+      if (clock.getNanoTime() - startNanos > START_TIMEOUT.toNanos()) {
+        throw new TrivetException(
+            SqlState.CANNOT_CONNECT_NOW,
+            "the cluster is not ready after " + START_TIMEOUT.toSeconds() + " s: " + problem);
+      }
+      clock.sleep(POLL_INTERVAL);
+      checkNoNodeExited(cluster, status);
+    }
+  }
+
+  private static ClusterSettings chooseSettings(
+      @Nullable ClusterSettings previous, @Nullable Profile profile, @Nullable Integer basePort) {
+    Profile lastProfile = previous == null ? Profile.DEFAULT : previous.profile();
+    Profile newProfile = requireNonNullElse(profile, lastProfile);
+    if (previous != null && !newProfile.hasSameTopology(lastProfile)) {
+      throw new TrivetException(
+          SqlState.CONFIG_FILE_ERROR,
+          "the directory holds a cluster of %d coordinators and %d workers; a new profile may change rates and memory, but not the nodes or their disk counts"
+              .formatted(lastProfile.coordinatorCount(), lastProfile.getWorkerCount()));
+    }
+    int port =
+        requireNonNullElse(basePort, previous == null ? LocalCluster.DEFAULT_BASE_PORT : previous.basePort());
+    if (port < 1 || port > MAX_BASE_PORT) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the base port is " + port + "; expected a number from 1 to " + MAX_BASE_PORT);
+    }
+    return new ClusterSettings(newProfile, port, true, Map.of());
+  }
+
+  /** On failure, stops the nodes that it started. */
+  private static LocalCluster startMissingNodes(LocalCluster cluster) {
+    List<ClusterNode> missing =
+        cluster.getNodes().stream().filter(node -> node.findProcess().isEmpty()).toList();
+    try {
+      missing.forEach(node -> cluster.startNode(node.getNodeId()));
+      awaitReady(cluster, CATCH_UP_TIMEOUT);
+      return cluster;
+    } catch (RuntimeException e) {
+      cluster.close();
+      boolean interrupted = Thread.interrupted();
+      LocalCluster.stopNodes(missing);
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+      throw e;
+    }
+  }
+
+  /** Looks again before it fails, because a process has no command line while it execs. */
+  private static void checkNoNodeExited(LocalCluster cluster, StatusReport status) {
+    for (StatusReport.NodeStatus nodeStatus : status.nodes()) {
+      if (nodeStatus.state() == NodeState.DOWN) {
+        ClusterNode node = cluster.getNode(nodeStatus.nodeId());
+        if (node.findProcess().isEmpty()) {
+          throw new TrivetException(
+              SqlState.SYSTEM_ERROR,
+              "node %s has exited. The end of %s:%n%s"
+                  .formatted(node.getNodeId(), node.getLogFile(), node.readLogTail()));
+        }
+      }
+    }
+  }
+
+  private static @Nullable String findSqlProblem(LocalCluster cluster) {
+    String url = "jdbc:postgresql://" + cluster.getSqlHosts() + "/trivet?socketTimeout=30";
+    String password = cluster.getDirectory().readPassword();
+    try (Connection connection = DriverManager.getConnection(url, ClusterLayout.ADMIN_USER, password);
+        Statement statement = connection.createStatement()) {
+      statement.execute("SELECT 1");
+      return null;
+    } catch (SQLException e) {
+      return "SELECT 1 fails: " + e.getMessage();
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.trivet.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.server.Coordinator;
+import dev.trivet.node.NodeConfig;
+import dev.trivet.worker.Worker;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The command line of a node's JVM. journal/jvm-options.md has the measurements behind it. */
+public final class JavaCommand {
+  private static final long MEGABYTE = 1 << 20;
+
+  /** Exchange and I/O buffers, plans, and the collector's young generation. */
+  private static final long WORKER_BASE_HEAP_BYTES = 144 * MEGABYTE;
+
+  private static final long COORDINATOR_BASE_HEAP_BYTES = 2048 * MEGABYTE;
+  private static final long MAX_YOUNG_BYTES_PER_LANE = 128 * MEGABYTE;
+
+  private JavaCommand() {}
+
+  /** Returns the command that runs the node of {@code configFile}. */
+  public static List<String> create(Path configFile) {
+    NodeConfig config = NodeConfig.read(configFile);
+    boolean isCoordinator = config.coordinatorOptions() != null;
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-Dorg.slf4j.simpleLogger.showDateTime=true",
+            "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
+            "-Dorg.slf4j.simpleLogger.showShortLogName=true",
+            "-Dio.netty.leakDetection.level=disabled"));
+    command.addAll(isCoordinator ? getCoordinatorOptions(config) : getWorkerOptions(config));
+    String variable = isCoordinator ? "TRIVET_COORDINATOR_OPTIONS" : "TRIVET_WORKER_OPTIONS";
+    Stream.of(System.getenv().getOrDefault(variable, "").split("\\s+"))
+        .filter(option -> !option.isEmpty())
+        .forEach(command::add);
+    command.add("-cp");
+    command.add(joinPaths(isCoordinator ? getOwnClassPath() : getWorkerClassPath()));
+    command.add((isCoordinator ? Coordinator.class : Worker.class).getName());
+    command.add(configFile.toAbsolutePath().toString());
+    return command;
+  }
+
+  private static List<String> getCoordinatorOptions(NodeConfig config) {
+    return List.of(
+        "-XX:+UseG1GC",
+        "-Xms128m",
+        "-Xmx" + (COORDINATOR_BASE_HEAP_BYTES + config.memoryBytes() * 3 / 2) / MEGABYTE + "m",
+        "-Xss8m",
+        "-XX:ActiveProcessorCount=" + Math.max(2, 2 * config.laneCount()));
+  }
+
+  /** With default options each JVM would size about 100 threads for the whole host. */
+  private static List<String> getWorkerOptions(NodeConfig config) {
+    int laneCount = config.laneCount();
+    long heapBytes = WORKER_BASE_HEAP_BYTES + config.memoryBytes() * 3 / 2;
+    long youngBytes = Math.min(heapBytes / 4, laneCount * MAX_YOUNG_BYTES_PER_LANE);
+    return List.of(
+        laneCount == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
+        "-Xms" + heapBytes / MEGABYTE + "m",
+        "-Xmx" + heapBytes / MEGABYTE + "m",
+        "-Xmn" + youngBytes / MEGABYTE + "m",
+        "-XX:+UseTransparentHugePages",
+        "-XX:-UsePerfData",
+        "-XX:ActiveProcessorCount=" + Math.max(2, laneCount),
+        "-Djdk.virtualThreadScheduler.parallelism=" + laneCount);
+  }
+
+  private static Stream<Path> getOwnClassPath() {
+    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath());
+  }
+
+  /** Returns the engine module and the libraries that its build lists. */
+  private static Stream<Path> getWorkerClassPath() {
+    Set<Path> libraryNames;
+    try (InputStream list = requireNonNull(Worker.class.getResourceAsStream("libraries.txt"))) {
+      libraryNames =
+          Stream.of(new String(list.readAllBytes(), UTF_8).strip().split(File.pathSeparator))
+              .map(entry -> Path.of(entry).getFileName())
+              .collect(Collectors.toSet());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    String engine = Worker.class.getProtectionDomain().getCodeSource().getLocation().toString();
+    return Stream.concat(
+        Stream.of(Path.of(URI.create(engine))),
+        getOwnClassPath().filter(entry -> libraryNames.contains(entry.getFileName())));
+  }
+
+  private static String joinPaths(Stream<Path> paths) {
+    return paths.map(Path::toString).collect(Collectors.joining(File.pathSeparator));
+  }
+}

@@ -1,0 +1,256 @@
+package dev.trivet.cluster;
+
+import java.util.Objects;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Credential;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoControl;
+import dev.trivet.io.NetworkFault;
+import dev.trivet.io.Request;
+import dev.trivet.io.Transport;
+import dev.trivet.io.TransportConfig;
+import dev.trivet.node.Node;
+import dev.trivet.node.NodeConfig.Throttles;
+import dev.trivet.node.NodeMessages;
+import dev.trivet.node.NodeState;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A handle on a cluster of processes on this machine. Closing it leaves them running. */
+public final class LocalCluster implements AutoCloseable {
+  public static final int DEFAULT_BASE_PORT = 15_432;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LocalCluster.class);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration MEASUREMENT_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
+
+  private final ClusterDirectory directory;
+  private final List<ClusterNode> nodes;
+  private final Transport transport;
+
+  LocalCluster(ClusterDirectory directory) {
+    this.directory = directory;
+    nodes = readLayout().createNodes();
+    Credential secret = Credential.ofClusterSecret(Node.readSecret(directory.getSecretFile()));
+    transport = new Transport(new TransportConfig("launcher-" + UUID.randomUUID(), 1, null, secret, 1));
+    nodes.forEach(node -> transport.setAddress(node.getNodeId(), node.address().toSocketAddress()));
+  }
+
+  /**
+   * Creates or reopens a cluster, starts the nodes that are not running, and returns when SQL
+   * works. A null argument stands for the value of the last start, or else the default.
+   */
+  public static LocalCluster start(Path path, @Nullable Profile profile, @Nullable Integer basePort) {
+    return ClusterStarter.startCluster(ClusterDirectory.create(path), profile, basePort);
+  }
+
+  /** Opens an existing cluster, whether or not it runs. */
+  public static LocalCluster open(Path path) {
+    return new LocalCluster(ClusterDirectory.open(path));
+  }
+
+  public Profile getProfile() {
+    return directory.readSettings().profile();
+  }
+
+  /** Returns the superuser's URL, with every coordinator as a host. */
+  public String getUrl() {
+    return "postgresql://%s:%s@%s/trivet"
+        .formatted(ClusterLayout.ADMIN_USER, directory.readPassword(), getSqlHosts());
+  }
+
+  /** Returns the coordinators, then the workers. */
+  public List<ClusterNode> getNodes() {
+    return nodes;
+  }
+
+  public List<ClusterNode> getCoordinators() {
+    return nodes.stream().filter(ClusterNode::isCoordinator).toList();
+  }
+
+  public List<ClusterNode> getWorkers() {
+    return nodes.stream().filter(node -> !node.isCoordinator()).toList();
+  }
+
+  public ClusterNode getNode(String nodeId) {
+    return nodes.stream()
+        .filter(node -> node.getNodeId().equals(nodeId))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new TrivetException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "the cluster has no node \"%s\"; its nodes range from %s to %s"
+                        .formatted(nodeId, nodes.getFirst().getNodeId(), nodes.getLast().getNodeId())));
+  }
+
+  /** Returns every node's state. It needs no quorum, and waits only briefly for a frozen node. */
+  public StatusReport getStatus() {
+    return StatusReport.create(
+        getUrl(),
+        nodes,
+        callRunningNodes(getCoordinators(), _ -> new NodeMessages.GetStatus(), STATUS_TIMEOUT));
+  }
+
+  /** Waits until every node is ready and SQL works. Fails at once if a node is not running. */
+  public void awaitReady() {
+    ClusterStarter.awaitReady(this, ClusterStarter.START_TIMEOUT);
+  }
+
+  /** Starts a stopped node, and returns without waiting for it. */
+  public void startNode(String nodeId) {
+    ClusterNode node = getNode(nodeId);
+    if (node.findProcess().isPresent()) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "node " + nodeId + " is running already");
+    }
+    ClusterDirectory.writeFile(node.getConfigFile(), readLayout().formatConfig(node, getCoordinators()));
+    node.startProcess(JavaCommand.create(node.getConfigFile()));
+  }
+
+  /** Calls one node, for example with a fault of {@link IoControl}. */
+  public <R> R call(String nodeId, Request<R> request) {
+    return Futures.await(transport.call(getNode(nodeId).getNodeId(), request), CALL_TIMEOUT);
+  }
+
+  /** Returns the I/O counters of the nodes that answer. */
+  public Map<String, IoControl.Counters> getCounters() {
+    return callRunningNodes(nodes, _ -> new IoControl.GetCounters(), CALL_TIMEOUT);
+  }
+
+  /** Switches all token buckets, and returns once the workers have measured their rates again. */
+  public void setThrottled(boolean throttled) {
+    directory.writeSettings(directory.readSettings().withThrottled(throttled));
+    ClusterLayout layout = readLayout();
+    // A node that started while the throttles were off does not know its rates.
+    changeRunningNodes(node -> createRateRequest(layout.getThrottles(node)));
+    changeRunningNodes(_ -> new IoControl.SetThrottled(throttled));
+    StatusReport.NodeStatus coordinator =
+        getStatus().nodes().stream()
+            .filter(node -> node.sqlPort() != null && node.state() == NodeState.READY)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new TrivetException(
+                        SqlState.CANNOT_CONNECT_NOW,
+                        "no coordinator is ready, so the rates were not measured again"));
+    Futures.await(transport.call(coordinator.nodeId(), new NodeMessages.MeasureRates()), MEASUREMENT_TIMEOUT);
+  }
+
+  /** Changes one node's rates without telling the planner. Null keeps a rate. */
+  public void setRates(String nodeId, @Nullable Long diskBytesPerSecond, @Nullable Long linkBytesPerSecond) {
+    ClusterLayout layout = readLayout();
+    Throttles current = layout.getThrottles(getNode(nodeId));
+    Throttles changed =
+        new Throttles(
+            Objects.requireNonNullElse(diskBytesPerSecond, current.diskBytesPerSecond()),
+            current.seekBytes(),
+            Objects.requireNonNullElse(linkBytesPerSecond, current.linkBytesPerSecond()));
+    call(nodeId, new IoControl.SetThrottled(layout.settings().throttled()));
+    call(nodeId, createRateRequest(changed));
+    directory.writeSettings(layout.settings().withThrottles(nodeId, changed));
+  }
+
+  /**
+   * Cuts all traffic between {@code nodeIds} and the other nodes, in place of any earlier cut. Both
+   * sides apply it, so it outlasts a restart on one side.
+   */
+  public void partition(Collection<String> nodeIds) {
+    Set<String> inside = nodeIds.stream().map(id -> getNode(id).getNodeId()).collect(Collectors.toSet());
+    Set<String> outside = new HashSet<>(nodes.stream().map(ClusterNode::getNodeId).toList());
+    outside.removeAll(inside);
+    changeRunningNodes(
+        node ->
+            new IoControl.SetNetworkFault(
+                NetworkFault.ofPartition(inside.contains(node.getNodeId()) ? outside : inside)));
+  }
+
+  /** Ends every network fault. */
+  public void heal() {
+    changeRunningNodes(_ -> new IoControl.SetNetworkFault(NetworkFault.NONE));
+  }
+
+  /** Stops every node, frozen ones too, and keeps the data. */
+  public void stop() {
+    stopNodes(nodes);
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  ClusterDirectory getDirectory() {
+    return directory;
+  }
+
+  String getSqlHosts() {
+    return getCoordinators().stream()
+        .map(node -> node.address().host() + ":" + node.sqlPort())
+        .collect(Collectors.joining(","));
+  }
+
+  /** Sends SIGTERM, and SIGKILL to what remains after a short time. */
+  static void stopNodes(List<ClusterNode> targets) {
+    targets.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
+    long deadlineNanos = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
+    targets.forEach(node -> node.awaitExit(Duration.ofNanos(deadlineNanos - System.nanoTime())));
+    targets.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+    targets.forEach(ClusterNode::kill);
+  }
+
+  private ClusterLayout readLayout() {
+    return new ClusterLayout(directory, directory.readSettings());
+  }
+
+  private static Request<Void> createRateRequest(Throttles throttles) {
+    return new IoControl.SetRates(throttles.diskBytesPerSecond(), throttles.linkBytesPerSecond());
+  }
+
+  private void changeRunningNodes(Function<ClusterNode, Request<Void>> requests) {
+    Set<String> answered = callRunningNodes(nodes, requests, CALL_TIMEOUT).keySet();
+    for (ClusterNode node : nodes) {
+      if (!answered.contains(node.getNodeId()) && node.findProcess().isPresent()) {
+        LOG.warn("node {} did not answer, and may keep its previous setting", node.getNodeId());
+      }
+    }
+  }
+
+  /** Returns the responses that arrive within {@code timeout}. */
+  private <R> Map<String, R> callRunningNodes(
+      List<ClusterNode> targets, Function<ClusterNode, Request<R>> requests, Duration timeout) {
+    Map<String, CompletableFuture<R>> calls = new LinkedHashMap<>();
+    for (ClusterNode node : targets) {
+      if (node.findProcess().isPresent()) {
+        CompletableFuture<R> call = transport.call(node.getNodeId(), requests.apply(node));
+        calls.put(node.getNodeId(), call.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS));
+      }
+    }
+    Map<String, R> responses = new LinkedHashMap<>();
+    calls.forEach(
+        (nodeId, call) -> {
+          if (Futures.await(call.handle((_, error) -> error == null))) {
+            responses.put(nodeId, call.join());
+          }
+        });
+    return responses;
+  }
+}

@@ -1,0 +1,70 @@
+package dev.trivet.cluster;
+
+import dev.trivet.node.NodeConfig.Throttles;
+import dev.trivet.node.TomlTable;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The hardware that a local cluster stands in for.
+ *
+ * @param timeFactor the seconds at full size that one measured second stands for
+ */
+public record Profile(long timeFactor, int coordinatorCount, List<WorkerGroup> workerGroups) {
+  /** A small unthrottled cluster. */
+  public static final Profile DEFAULT =
+      new Profile(1, 3, List.of(new WorkerGroup(3, 1, Throttles.NONE, 512_000_000)));
+
+  static final int MAX_COORDINATOR_COUNT = 9;
+  static final int MAX_WORKER_COUNT = 2000;
+  private static final int MAX_DISK_COUNT = 64;
+  private static final long MIN_MEMORY_BYTES = 1 << 20;
+
+  /** Workers that are alike. */
+  public record WorkerGroup(int count, int diskCount, Throttles throttles, long memoryBytes) {
+    private static WorkerGroup read(TomlTable table) {
+      return new WorkerGroup(
+          (int) table.getLong("count", 1, MAX_WORKER_COUNT),
+          (int) table.getLong("disk_count", 1, MAX_DISK_COUNT, 1),
+          Throttles.read(table),
+          table.getLong("memory_bytes", MIN_MEMORY_BYTES, Long.MAX_VALUE));
+    }
+  }
+
+  /** Reads a TOML file like those in workload/profiles. */
+  public static Profile read(Path file) {
+    TomlTable table = TomlTable.read(file);
+    Profile profile =
+        new Profile(
+            table.getLong("time_factor", 1, Long.MAX_VALUE, 1),
+            (int) table.getLong("coordinator_count", 1, MAX_COORDINATOR_COUNT, 3),
+            table.getTables("workers").stream().map(WorkerGroup::read).toList());
+    table.rejectUnknownKeys();
+    if (profile.getWorkerCount() > MAX_WORKER_COUNT) {
+      throw table.createError("workers", "at most " + MAX_WORKER_COUNT + " workers in all");
+    }
+    return profile;
+  }
+
+  public int getWorkerCount() {
+    return workerGroups.stream().mapToInt(WorkerGroup::count).sum();
+  }
+
+  /** Returns the group of each worker. */
+  public List<WorkerGroup> getWorkers() {
+    return workerGroups.stream()
+        .flatMap(group -> Collections.nCopies(group.count, group).stream())
+        .toList();
+  }
+
+  /** Returns whether both profiles have the same nodes and disks, whatever their rates. */
+  boolean hasSameTopology(Profile other) {
+    return coordinatorCount == other.coordinatorCount
+        && getDiskCounts().equals(other.getDiskCounts());
+  }
+
+  private List<Integer> getDiskCounts() {
+    return getWorkers().stream().map(WorkerGroup::diskCount).toList();
+  }
+}
