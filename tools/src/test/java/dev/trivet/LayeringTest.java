@@ -15,9 +15,27 @@ class LayeringTest {
   /** Lowest first. A package may depend only on those before it. */
   private static final List<String> LAYERS =
       List.of(
-          "columnar", "io", "plan", "expression", "storage", "exchange", "execution", "node",
-          "worker", "catalog", "sql", "optimizer", "coordinator", "session", "pgwire", "web",
-          "server", "loader", "cluster", "benchmark", "cli");
+          "columnar",
+          "io",
+          "plan",
+          "expression",
+          "storage",
+          "exchange",
+          "execution",
+          "node",
+          "worker",
+          "catalog",
+          "sql",
+          "optimizer",
+          "coordinator",
+          "session",
+          "pgwire",
+          "web",
+          "server",
+          "loader",
+          "cluster",
+          "benchmark",
+          "cli");
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -60,7 +78,11 @@ class LayeringTest {
 
   @Test
   void nothingDeserializesJavaObjects() {
-    noClasses().should().dependOnClassesThat().areAssignableTo(ObjectInputStream.class).check(CLASSES);
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .areAssignableTo(ObjectInputStream.class)
+        .check(CLASSES);
   }
 
   private static String[] getPackages(List<String> layers) {

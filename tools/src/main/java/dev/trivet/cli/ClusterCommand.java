@@ -1,7 +1,5 @@
 package dev.trivet.cli;
 
-import java.util.stream.Stream;
-
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.cluster.Profile;
 import dev.trivet.cluster.StatusReport;
@@ -11,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,16 +50,28 @@ final class ClusterCommand {
   }
 
   static final class ThrottleOptions {
-    @Parameters(arity = "0..1", paramLabel = "on|off", description = "The state of the token buckets.")
+    @Parameters(
+        arity = "0..1",
+        paramLabel = "on|off",
+        description = "The state of the token buckets.")
     @Nullable Switch state;
 
-    @Option(names = "--node", paramLabel = "NODE_ID", description = "Change only this node, and tell the planner nothing.")
+    @Option(
+        names = "--node",
+        paramLabel = "NODE_ID",
+        description = "Change only this node, and tell the planner nothing.")
     @Nullable String nodeId;
 
-    @Option(names = "--disk-bytes-per-second", paramLabel = "R", description = "With --node: the rate of each disk; 0 for no limit.")
+    @Option(
+        names = "--disk-bytes-per-second",
+        paramLabel = "R",
+        description = "With --node: the rate of each disk; 0 for no limit.")
     @Nullable Long diskBytesPerSecond;
 
-    @Option(names = "--link-bytes-per-second", paramLabel = "R", description = "With --node: the rate of each direction; 0 for no limit.")
+    @Option(
+        names = "--link-bytes-per-second",
+        paramLabel = "R",
+        description = "With --node: the rate of each direction; 0 for no limit.")
     @Nullable Long linkBytesPerSecond;
   }
 
@@ -72,9 +83,19 @@ final class ClusterCommand {
       footer = EXAMPLE + "up --directory cluster --profile workload/profiles/small-5.toml")
   void startCluster(
       @Mixin DirectoryOption directory,
-      @Option(names = "--profile", paramLabel = "FILE", description = "The nodes and their rates. Default: the last one, or 3 unthrottled workers.")
+      @Option(
+              names = "--profile",
+              paramLabel = "FILE",
+              description =
+                  "The nodes and their rates. Default: the last one, or 3 unthrottled workers.")
           @Nullable Path profileFile,
-      @Option(names = "--base-port", paramLabel = "N", description = "The first SQL port; all ports lie in N to N+2999. Default: the last one, or " + LocalCluster.DEFAULT_BASE_PORT + ".")
+      @Option(
+              names = "--base-port",
+              paramLabel = "N",
+              description =
+                  "The first SQL port; all ports lie in N to N+2999. Default: the last one, or "
+                      + LocalCluster.DEFAULT_BASE_PORT
+                      + ".")
           @Nullable Integer basePort) {
     Profile profile = profileFile == null ? null : Profile.read(profileFile);
     PrintWriter progress = spec.commandLine().getErr();
@@ -83,7 +104,9 @@ final class ClusterCommand {
     try (LocalCluster cluster = LocalCluster.start(directory.path, profile, basePort)) {
       progress.printf(
           "%d coordinators and %d workers are up after %.1f s. Pass this URL to psql:%n",
-          cluster.getCoordinators().size(), cluster.getWorkers().size(), (System.nanoTime() - startNanos) / 1e9);
+          cluster.getCoordinators().size(),
+          cluster.getWorkers().size(),
+          (System.nanoTime() - startNanos) / 1e9);
       spec.commandLine().getOut().println(cluster.getUrl());
     }
   }
@@ -108,19 +131,25 @@ final class ClusterCommand {
       footer = EXAMPLE + "start-node --directory cluster worker-2")
   void startNode(
       @Mixin DirectoryOption directory,
-      @Parameters(paramLabel = "NODE_ID", description = "The node, as status names it.") String nodeId) {
+      @Parameters(paramLabel = "NODE_ID", description = "The node, as status names it.")
+          String nodeId) {
     directory.useCluster(cluster -> cluster.startNode(nodeId));
   }
 
   @Command(
       name = "throttle",
-      description = "Switch the token buckets and measure the rates again, or change one node's rates.",
-      footer = EXAMPLE + "throttle --directory cluster off%n  trivet cluster throttle --directory cluster --node worker-2 \\%n      --disk-bytes-per-second 400000")
+      description =
+          "Switch the token buckets and measure the rates again, or change one node's rates.",
+      footer =
+          EXAMPLE
+              + "throttle --directory cluster off%n  trivet cluster throttle --directory cluster --node worker-2 \\%n      --disk-bytes-per-second 400000")
   void changeThrottles(@Mixin DirectoryOption directory, @Mixin ThrottleOptions options) {
     Switch state = options.state;
     String nodeId = options.nodeId;
     List<Long> rates =
-        Stream.of(options.diskBytesPerSecond, options.linkBytesPerSecond).filter(Objects::nonNull).toList();
+        Stream.of(options.diskBytesPerSecond, options.linkBytesPerSecond)
+            .filter(Objects::nonNull)
+            .toList();
     checkUsage(state != null || !rates.isEmpty(), "expected on, off, or --node with a rate");
     checkUsage(nodeId != null || rates.isEmpty(), "a rate needs --node");
     checkUsage(rates.stream().allMatch(rate -> rate >= 0), "a rate is negative: " + rates);
@@ -139,15 +168,20 @@ final class ClusterCommand {
 
   @Command(
       name = "partition",
-      description = "Silently cut the traffic between some nodes and the rest. Clients still reach all.",
+      description =
+          "Silently cut the traffic between some nodes and the rest. Clients still reach all.",
       footer = EXAMPLE + "partition --directory cluster coordinator-0 worker-2")
   void partitionNodes(
       @Mixin DirectoryOption directory,
-      @Parameters(arity = "1..*", paramLabel = "NODE_ID", description = "The nodes on one side.") List<String> nodeIds) {
+      @Parameters(arity = "1..*", paramLabel = "NODE_ID", description = "The nodes on one side.")
+          List<String> nodeIds) {
     directory.useCluster(cluster -> cluster.partition(nodeIds));
   }
 
-  @Command(name = "heal", description = "End a partition.", footer = EXAMPLE + "heal --directory cluster")
+  @Command(
+      name = "heal",
+      description = "End a partition.",
+      footer = EXAMPLE + "heal --directory cluster")
   void healPartition(@Mixin DirectoryOption directory) {
     directory.useCluster(LocalCluster::heal);
   }
@@ -162,15 +196,19 @@ final class ClusterCommand {
 
   private void checkUsage(boolean condition, String message) {
     if (!condition) {
-      throw new ParameterException(spec.subcommands().getOrDefault("throttle", spec.commandLine()), message);
+      throw new ParameterException(
+          spec.subcommands().getOrDefault("throttle", spec.commandLine()), message);
     }
   }
 
   private static String formatStatus(StatusReport status) {
-    StringBuilder text = new StringBuilder(STATUS_ROW.formatted("NODE", "STATE", "PID", "SQL PORT"));
+    StringBuilder text =
+        new StringBuilder(STATUS_ROW.formatted("NODE", "STATE", "PID", "SQL PORT"));
     for (StatusReport.NodeStatus node : status.nodes()) {
       String port = Objects.toString(node.sqlPort(), "") + (node.isLeader() ? " (leader)" : "");
-      text.append(STATUS_ROW.formatted(node.nodeId(), node.state(), Objects.toString(node.pid(), "-"), port));
+      text.append(
+          STATUS_ROW.formatted(
+              node.nodeId(), node.state(), Objects.toString(node.pid(), "-"), port));
     }
     return text.append(status.url()).toString();
   }

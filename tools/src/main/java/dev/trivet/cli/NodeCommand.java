@@ -55,7 +55,8 @@ abstract class NodeCommand implements Callable<Integer> {
       throw new TrivetException(
           SqlState.CONFIG_FILE_ERROR,
           "%s: node_id = \"%s\"; expected an identifier that coordinators %s"
-              .formatted(configFile, config.getNodeId(), isCoordinator ? "lists" : "does not list"));
+              .formatted(
+                  configFile, config.getNodeId(), isCoordinator ? "lists" : "does not list"));
     }
     List<String> command = JavaCommand.create(configFile);
     // bin/trivet names a file, and then execs the command that it finds there.

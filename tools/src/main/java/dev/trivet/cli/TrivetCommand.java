@@ -14,7 +14,13 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "trivet",
     description = "A shared-nothing SQL engine for large multi-table joins.",
-    footer = {"", "Example:", "  trivet demo", "", "In a checkout also: ./trivet test [--all], ./trivet package"},
+    footer = {
+      "",
+      "Example:",
+      "  trivet demo",
+      "",
+      "In a checkout also: ./trivet test [--all], ./trivet package"
+    },
     subcommands = {
       ClusterCommand.class,
       NodeCommand.CoordinatorCommand.class,

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import tools.jackson.dataformat.toml.TomlMapper;
 
 /** Derives each node's identifier, ports, resources and configuration file from the settings. */
@@ -17,7 +16,7 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
   static final int PORT_COUNT = 3000;
 
   private static final TomlMapper TOML = new TomlMapper();
-private static final int COORDINATOR_PORT_OFFSET = 10;
+  private static final int COORDINATOR_PORT_OFFSET = 10;
   private static final int WORKER_PORT_OFFSET = 100;
   private static final long COORDINATOR_MEMORY_BYTES = 512_000_000;
 
@@ -50,8 +49,10 @@ private static final int COORDINATOR_PORT_OFFSET = 10;
   /** Returns the lanes of a node: its share of this machine's cores, if its memory allows. */
   int getLaneCount(ClusterNode node) {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    int coreShare = node.isCoordinator() ? coreCount : coreCount / settings.profile().getWorkerCount();
-    return Math.clamp(node.hardware().memoryBytes() / MIN_LANE_MEMORY_BYTES, 1, Math.max(1, coreShare));
+    int coreShare =
+        node.isCoordinator() ? coreCount : coreCount / settings.profile().getWorkerCount();
+    return Math.clamp(
+        node.hardware().memoryBytes() / MIN_LANE_MEMORY_BYTES, 1, Math.max(1, coreShare));
   }
 
   String formatConfig(ClusterNode node, List<ClusterNode> coordinators) {
@@ -72,8 +73,7 @@ private static final int COORDINATOR_PORT_OFFSET = 10;
     }
     Throttles throttles = getThrottles(node);
     config.put(
-        "throttles",
-        settings.throttled() ? throttles : new Throttles(0, throttles.seekBytes(), 0));
+        "throttles", settings.throttled() ? throttles : new Throttles(0, throttles.seekBytes(), 0));
     config.put("coordinators", coordinators.stream().map(ClusterNode::address).toList());
     return "# Generated at each start of the node.\n"
         + TOML.writeValueAsString(ClusterDirectory.JSON.valueToTree(config));
@@ -83,6 +83,4 @@ private static final int COORDINATOR_PORT_OFFSET = 10;
     NodeAddress address = new NodeAddress(nodeId, NodeConfig.LOOPBACK, port);
     return new ClusterNode(address, sqlPort, group, directory.getNodeDirectory(nodeId));
   }
-
-  
 }

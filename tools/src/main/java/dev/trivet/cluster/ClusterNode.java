@@ -13,7 +13,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -97,7 +96,10 @@ public record ClusterNode(
   void startProcess(List<String> javaCommand) {
     ClusterDirectory.writeFile(
         getArgumentFile(),
-        javaCommand.stream().skip(1).map(ClusterNode::quoteArgument).collect(Collectors.joining("\n")));
+        javaCommand.stream()
+            .skip(1)
+            .map(ClusterNode::quoteArgument)
+            .collect(Collectors.joining("\n")));
     String detacher = Files.isExecutable(SETSID) ? SETSID.toString() : "nohup";
     ProcessBuilder builder =
         new ProcessBuilder(detacher, javaCommand.getFirst(), "@" + getArgumentFile())
@@ -116,7 +118,8 @@ public record ClusterNode(
 
   String readLogTail() {
     List<String> lines = readText(getLogFile()).lines().toList();
-    return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
+    return String.join(
+        "\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
   }
 
   private void sendSignal(String signalName) {

@@ -63,7 +63,9 @@ final class ClusterStarter {
           readyCount == status.nodes().size()
               || clock.getNanoTime() - lastNotUpNanos > catchUpTimeout.toNanos();
       String problem =
-          isWaitOver ? findSqlProblem(cluster) : readyCount + " of " + status.nodes().size() + " nodes are ready";
+          isWaitOver
+              ? findSqlProblem(cluster)
+              : readyCount + " of " + status.nodes().size() + " nodes are ready";
       if (problem == null) {
         return;
       }
@@ -88,7 +90,8 @@ final class ClusterStarter {
               .formatted(lastProfile.coordinatorCount(), lastProfile.getWorkerCount()));
     }
     int port =
-        requireNonNullElse(basePort, previous == null ? LocalCluster.DEFAULT_BASE_PORT : previous.basePort());
+        requireNonNullElse(
+            basePort, previous == null ? LocalCluster.DEFAULT_BASE_PORT : previous.basePort());
     if (port < 1 || port > MAX_BASE_PORT) {
       throw new TrivetException(
           SqlState.INVALID_PARAMETER_VALUE,
@@ -134,7 +137,8 @@ final class ClusterStarter {
   private static @Nullable String findSqlProblem(LocalCluster cluster) {
     String url = "jdbc:postgresql://" + cluster.getSqlHosts() + "/trivet?socketTimeout=30";
     String password = cluster.getDirectory().readPassword();
-    try (Connection connection = DriverManager.getConnection(url, ClusterLayout.ADMIN_USER, password);
+    try (Connection connection =
+            DriverManager.getConnection(url, ClusterLayout.ADMIN_USER, password);
         Statement statement = connection.createStatement()) {
       statement.execute("SELECT 1");
       return null;

@@ -3,8 +3,8 @@ package dev.trivet.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.server.Coordinator;
 import dev.trivet.node.NodeConfig;
+import dev.trivet.server.Coordinator;
 import dev.trivet.worker.Worker;
 import java.io.File;
 import java.io.IOException;

@@ -1,7 +1,5 @@
 package dev.trivet.cluster;
 
-import java.util.Objects;
-
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Credential;
@@ -22,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +49,8 @@ public final class LocalCluster implements AutoCloseable {
     this.directory = directory;
     nodes = readLayout().createNodes();
     Credential secret = Credential.ofClusterSecret(Node.readSecret(directory.getSecretFile()));
-    transport = new Transport(new TransportConfig("launcher-" + UUID.randomUUID(), 1, null, secret, 1));
+    transport =
+        new Transport(new TransportConfig("launcher-" + UUID.randomUUID(), 1, null, secret, 1));
     nodes.forEach(node -> transport.setAddress(node.getNodeId(), node.address().toSocketAddress()));
   }
 
@@ -58,7 +58,8 @@ public final class LocalCluster implements AutoCloseable {
    * Creates or reopens a cluster, starts the nodes that are not running, and returns when SQL
    * works. A null argument stands for the value of the last start, or else the default.
    */
-  public static LocalCluster start(Path path, @Nullable Profile profile, @Nullable Integer basePort) {
+  public static LocalCluster start(
+      Path path, @Nullable Profile profile, @Nullable Integer basePort) {
     return ClusterStarter.startCluster(ClusterDirectory.create(path), profile, basePort);
   }
 
@@ -99,7 +100,8 @@ public final class LocalCluster implements AutoCloseable {
                 new TrivetException(
                     SqlState.UNDEFINED_OBJECT,
                     "the cluster has no node \"%s\"; its nodes range from %s to %s"
-                        .formatted(nodeId, nodes.getFirst().getNodeId(), nodes.getLast().getNodeId())));
+                        .formatted(
+                            nodeId, nodes.getFirst().getNodeId(), nodes.getLast().getNodeId())));
   }
 
   /** Returns every node's state. It needs no quorum, and waits only briefly for a frozen node. */
@@ -122,7 +124,8 @@ public final class LocalCluster implements AutoCloseable {
       throw new TrivetException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "node " + nodeId + " is running already");
     }
-    ClusterDirectory.writeFile(node.getConfigFile(), readLayout().formatConfig(node, getCoordinators()));
+    ClusterDirectory.writeFile(
+        node.getConfigFile(), readLayout().formatConfig(node, getCoordinators()));
     node.startProcess(JavaCommand.create(node.getConfigFile()));
   }
 
@@ -152,11 +155,13 @@ public final class LocalCluster implements AutoCloseable {
                     new TrivetException(
                         SqlState.CANNOT_CONNECT_NOW,
                         "no coordinator is ready, so the rates were not measured again"));
-    Futures.await(transport.call(coordinator.nodeId(), new NodeMessages.MeasureRates()), MEASUREMENT_TIMEOUT);
+    Futures.await(
+        transport.call(coordinator.nodeId(), new NodeMessages.MeasureRates()), MEASUREMENT_TIMEOUT);
   }
 
   /** Changes one node's rates without telling the planner. Null keeps a rate. */
-  public void setRates(String nodeId, @Nullable Long diskBytesPerSecond, @Nullable Long linkBytesPerSecond) {
+  public void setRates(
+      String nodeId, @Nullable Long diskBytesPerSecond, @Nullable Long linkBytesPerSecond) {
     ClusterLayout layout = readLayout();
     Throttles current = layout.getThrottles(getNode(nodeId));
     Throttles changed =
@@ -174,7 +179,8 @@ public final class LocalCluster implements AutoCloseable {
    * sides apply it, so it outlasts a restart on one side.
    */
   public void partition(Collection<String> nodeIds) {
-    Set<String> inside = nodeIds.stream().map(id -> getNode(id).getNodeId()).collect(Collectors.toSet());
+    Set<String> inside =
+        nodeIds.stream().map(id -> getNode(id).getNodeId()).collect(Collectors.toSet());
     Set<String> outside = new HashSet<>(nodes.stream().map(ClusterNode::getNodeId).toList());
     outside.removeAll(inside);
     changeRunningNodes(

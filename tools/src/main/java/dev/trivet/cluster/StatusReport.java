@@ -28,14 +28,16 @@ public record StatusReport(String url, List<NodeStatus> nodes) {
   }
 
   /** Combines the state of the processes with the views of the coordinators that answered. */
-  static StatusReport create(String url, List<ClusterNode> nodes, Map<String, ClusterStatus> views) {
+  static StatusReport create(
+      String url, List<ClusterNode> nodes, Map<String, ClusterStatus> views) {
     // A coordinator that is cut off sees no workers, so take the best-informed one.
     Map<String, NodeState> workerStates =
         views.values().stream()
             .max(
                 Comparator.comparing((ClusterStatus view) -> view.state() == NodeState.READY)
                     .thenComparing(ClusterStatus::leader)
-                    .thenComparing(view -> view.workers().values().stream().filter(NodeState::isUp).count()))
+                    .thenComparing(
+                        view -> view.workers().values().stream().filter(NodeState::isUp).count()))
             .map(ClusterStatus::workers)
             .orElse(Map.of());
     return new StatusReport(
@@ -58,7 +60,8 @@ public record StatusReport(String url, List<NodeStatus> nodes) {
     Long pid = node.findProcess().map(ProcessHandle::pid).orElse(null);
     NodeState reported =
         view != null ? view.state() : workerStates.getOrDefault(node.getNodeId(), NodeState.DOWN);
-    NodeState state = pid == null ? NodeState.DOWN : reported.isUp() ? reported : NodeState.UNREACHABLE;
+    NodeState state =
+        pid == null ? NodeState.DOWN : reported.isUp() ? reported : NodeState.UNREACHABLE;
     return new NodeStatus(
         node.getNodeId(),
         node.isCoordinator() ? "coordinator" : "worker",
