@@ -29,7 +29,8 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
     List<ClusterNode> nodes = new ArrayList<>();
     long linkRate = profile.workerGroups().getFirst().throttles().linkBytesPerSecond();
     Profile.WorkerGroup coordinators =
-        new Profile.WorkerGroup(1, 1, new Throttles(0, 0, linkRate), COORDINATOR_MEMORY_BYTES);
+        new Profile.WorkerGroup(
+            1, 1, new Throttles(0, 0, linkRate, true), COORDINATOR_MEMORY_BYTES);
     for (int i = 0; i < profile.coordinatorCount(); i++) {
       int port = settings.basePort() + COORDINATOR_PORT_OFFSET + i;
       nodes.add(createNode("coordinator-" + i, port, settings.basePort() + i, coordinators));
@@ -62,7 +63,7 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
     config.put("secret_file", directory.getSecretFile().toString());
     config.put("memory_bytes", node.hardware().memoryBytes());
     config.put("lane_count", getLaneCount(node));
-    config.put("allow_fault_injection", true);
+    config.put("fault_injection", true);
     if (node.isCoordinator()) {
       config.put("sql_port", node.sqlPort());
       config.put("worker_count", settings.profile().getWorkerCount());
@@ -73,7 +74,12 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
     }
     Throttles throttles = getThrottles(node);
     config.put(
-        "throttles", settings.throttled() ? throttles : new Throttles(0, throttles.seekBytes(), 0));
+        "throttles",
+        new Throttles(
+            throttles.diskBytesPerSecond(),
+            throttles.seekBytes(),
+            throttles.linkBytesPerSecond(),
+            settings.throttled()));
     config.put("coordinators", coordinators.stream().map(ClusterNode::address).toList());
     return "# Generated at each start of the node.\n"
         + TOML.writeValueAsString(ClusterDirectory.JSON.valueToTree(config));

@@ -142,9 +142,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Switches all token buckets, and returns once the workers have measured their rates again. */
   public void setThrottled(boolean throttled) {
     directory.writeSettings(directory.readSettings().withThrottled(throttled));
-    ClusterLayout layout = readLayout();
-    // A node that started while the throttles were off does not know its rates.
-    changeRunningNodes(node -> createRateRequest(layout.getThrottles(node)));
+
     changeRunningNodes(_ -> new IoControl.SetThrottled(throttled));
     StatusReport.NodeStatus coordinator =
         getStatus().nodes().stream()
@@ -168,9 +166,9 @@ public final class LocalCluster implements AutoCloseable {
         new Throttles(
             Objects.requireNonNullElse(diskBytesPerSecond, current.diskBytesPerSecond()),
             current.seekBytes(),
-            Objects.requireNonNullElse(linkBytesPerSecond, current.linkBytesPerSecond()));
-    call(nodeId, new IoControl.SetThrottled(layout.settings().throttled()));
-    call(nodeId, createRateRequest(changed));
+            Objects.requireNonNullElse(linkBytesPerSecond, current.linkBytesPerSecond()),
+            true);
+    call(nodeId, new IoControl.SetRates(diskBytesPerSecond, linkBytesPerSecond));
     directory.writeSettings(layout.settings().withThrottles(nodeId, changed));
   }
 
@@ -225,10 +223,6 @@ public final class LocalCluster implements AutoCloseable {
 
   private ClusterLayout readLayout() {
     return new ClusterLayout(directory, directory.readSettings());
-  }
-
-  private static Request<Void> createRateRequest(Throttles throttles) {
-    return new IoControl.SetRates(throttles.diskBytesPerSecond(), throttles.linkBytesPerSecond());
   }
 
   private void changeRunningNodes(Function<ClusterNode, Request<Void>> requests) {
