@@ -89,11 +89,11 @@ public final class JavaCommand {
 
   /** Returns the engine module and the libraries that its build lists. */
   private static Stream<Path> getWorkerClassPath() {
-    Set<Path> libraryNames;
+    Set<String> libraryNames;
     try (InputStream list = requireNonNull(Worker.class.getResourceAsStream("libraries.txt"))) {
       libraryNames =
           Stream.of(new String(list.readAllBytes(), UTF_8).strip().split(File.pathSeparator))
-              .map(entry -> Path.of(entry).getFileName())
+              .map(entry -> getArtifactName(Path.of(entry)))
               .collect(Collectors.toSet());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -101,7 +101,12 @@ public final class JavaCommand {
     String engine = Worker.class.getProtectionDomain().getCodeSource().getLocation().toString();
     return Stream.concat(
         Stream.of(Path.of(URI.create(engine))),
-        getOwnClassPath().filter(entry -> libraryNames.contains(entry.getFileName())));
+        getOwnClassPath().filter(entry -> libraryNames.contains(getArtifactName(entry))));
+  }
+
+  /** Drops the version, which Maven resolves separately for each module. */
+  private static String getArtifactName(Path jar) {
+    return String.valueOf(jar.getFileName()).replaceFirst("-\\d.*", "");
   }
 
   private static String joinPaths(Stream<Path> paths) {

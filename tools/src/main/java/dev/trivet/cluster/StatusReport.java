@@ -36,7 +36,7 @@ public record StatusReport(String url, List<NodeStatus> nodes) {
             .max(
                 Comparator.comparing((ClusterStatus view) -> view.state() == NodeState.READY)
                     .thenComparing(ClusterStatus::leader)
-                    .thenComparing(
+                    .thenComparingLong(
                         view -> view.workers().values().stream().filter(NodeState::isUp).count()))
             .map(ClusterStatus::workers)
             .orElse(Map.of());
