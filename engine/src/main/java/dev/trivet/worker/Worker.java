@@ -2,6 +2,8 @@ package dev.trivet.worker;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.exchange.ExchangeService;
+import dev.trivet.execution.MemoryPool;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.RateCalibrator;
 import dev.trivet.io.Transport;
@@ -9,11 +11,14 @@ import dev.trivet.node.MembershipAgent;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeProcess;
+import dev.trivet.storage.Storage;
 import org.jspecify.annotations.Nullable;
 
 /** A running worker: stores buckets and runs fragments. Several can share one JVM. */
 public final class Worker implements AutoCloseable {
   private final Node node;
+  private final MemoryPool memoryPool;
+  private final FragmentService fragments;
 
   private Worker(Node node, @Nullable NodeRates fixedRates) {
     this.node = node;
@@ -21,6 +26,23 @@ public final class Worker implements AutoCloseable {
     Transport transport = node.getTransport();
     RateCalibrator calibrator =
         new RateCalibrator(transport, node.getDisks(), node.getClock(), config.laneCount());
+    memoryPool = new MemoryPool(config.memoryBytes());
+    Storage storage =
+        node.addService(
+            new Storage(
+                transport,
+                node.getDisks(),
+                config.memoryBytes(),
+                memoryPool.createReservation()::tryResize));
+    fragments =
+        node.addService(
+            new FragmentService(
+                transport,
+                node.getClock(),
+                node.getDisks(),
+                storage,
+                new ExchangeService(transport),
+                memoryPool));
     // Last, because the first heartbeat invites requests to every other service.
     node.addService(
         new MembershipAgent(node, fixedRates == null ? calibrator::measureRates : _ -> fixedRates));
@@ -48,6 +70,14 @@ public final class Worker implements AutoCloseable {
 
   public Node getNode() {
     return node;
+  }
+
+  public MemoryPool getMemoryPool() {
+    return memoryPool;
+  }
+
+  public FragmentService getFragments() {
+    return fragments;
   }
 
   @Override

@@ -1,0 +1,188 @@
+package dev.trivet.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.DataType;
+import dev.trivet.exchange.FragmentExchanges;
+import dev.trivet.execution.BlockReader;
+import dev.trivet.execution.BlockStore;
+import dev.trivet.execution.BlockWriter;
+import dev.trivet.execution.ExecutionContext;
+import dev.trivet.execution.MemoryPool;
+import dev.trivet.execution.TaskGroup;
+import dev.trivet.execution.pipeline.FragmentAnalysis;
+import dev.trivet.execution.pipeline.FragmentExecutor;
+import dev.trivet.execution.pipeline.FragmentInputs;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import dev.trivet.node.QueryMessages.Completed;
+import dev.trivet.node.QueryMessages.MirrorBlock;
+import dev.trivet.node.QueryMessages.RunFragment;
+import dev.trivet.node.QueryMessages.StoredOutput;
+import dev.trivet.node.StoredOutputs;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.FragmentStatistics;
+import dev.trivet.plan.PlanNode.ReadOutput;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.ScanColumn;
+import dev.trivet.storage.ScanFilter;
+import dev.trivet.storage.ScanRequest;
+import dev.trivet.storage.TableVersion;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One run of a fragment on one worker: connects the executor to storage, exchanges and outputs. */
+final class FragmentAttempt implements FragmentInputs {
+  private static final int READ_AHEAD_BLOCK_COUNT = 8;
+  private static final OperatingSystemMXBean OPERATING_SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
+  private final FragmentService worker;
+  private final WorkerQuery query;
+  private final RunFragment request;
+  private final FragmentAnalysis analysis;
+  private final IoAccount account;
+  private final long startNanos;
+  private final long startCpuNanos = OPERATING_SYSTEM.getProcessCpuTime();
+  private final Map<Integer, Integer> blockCounts = new ConcurrentHashMap<>();
+  private final AtomicLong outputRowCount = new AtomicLong();
+  private final FragmentExchanges exchanges;
+
+  FragmentAttempt(FragmentService worker, WorkerQuery query, RunFragment request) {
+    this.worker = worker;
+    this.query = query;
+    this.request = request;
+    startNanos = worker.clock.getNanoTime();
+    analysis = new FragmentAnalysis(request.fragment().root());
+    account = new IoAccount(request.attemptId());
+    account.setPrioritySeconds(request.prioritySeconds());
+    exchanges =
+        worker.exchanges.open(
+            request.attemptId(),
+            request.layout(),
+            analysis.getExchanges(),
+            request.options().batchRowCount(),
+            account);
+  }
+
+  Completed run(CompletableFuture<Void> end) {
+    MemoryPool grant = worker.memoryPool.createGrant(request.options().getGrantBytes());
+    worker.transport.addAccount(account);
+    try (exchanges;
+        ExecutionContext context =
+            new ExecutionContext(grant, worker.space, account, request.options().batchRowCount())) {
+      TaskGroup tasks = query.beginAttempt(request.attemptId(), end);
+      FragmentExecutor executor =
+          new FragmentExecutor(
+              analysis, request.layout(), worker.transport.getNodeId(), context, this, tasks);
+      executor.run(LaneOutput::new, exchanges::finish);
+      FragmentStatistics statistics =
+          new FragmentStatistics(
+              account.getDiskBytes(),
+              account.getDiskBusySeconds(),
+              context.getSpilledBytes(),
+              account.getSentBytes(),
+              account.getReceivedBytes(),
+              // The whole process: collection, compilation and sockets are costs of the query too.
+              (OPERATING_SYSTEM.getProcessCpuTime() - startCpuNanos) / 1e9,
+              grant.takePeakBytes(),
+              worker.clock.getSecondsSince(startNanos),
+              outputRowCount.get(),
+              executor.getRowCounts(),
+              executor.getFinishSeconds());
+      return new Completed(statistics, blockCounts);
+    } finally {
+      worker.transport.removeAccount(account);
+    }
+  }
+
+  @Override
+  public BatchReader openScan(Scan scan, int[] buckets, List<ScanFilter> filters) {
+    TableVersion table =
+        request.tables().stream()
+            .filter(t -> t.tableId() == scan.tableId())
+            .findAny()
+            .orElseThrow();
+    return worker.storage.openScan(
+        new ScanRequest(
+            table,
+            buckets,
+            scan.columns().stream().mapToInt(ScanColumn::storageIndex).toArray(),
+            filters,
+            Column.findIndexes(
+                scan.outputs(), scan.columns().stream().map(ScanColumn::column).toList()),
+            request.options().batchRowCount(),
+            request.options().usesBufferCache(),
+            account));
+  }
+
+  @Override
+  public BatchReader openOutput(ReadOutput node, int lane) {
+    StoredOutput output = requireNonNull(request.inputs().get(node.fragmentId()));
+    List<DataType> types = Column.getTypes(node.outputs());
+    if (output.blockCounts()[lane] > 0
+        && output.nodeIds().get(lane).equals(worker.transport.getNodeId())) {
+      BlockStore store = query.getOutput(output.attemptId(), lane);
+      return BlockReader.open(types, store, READ_AHEAD_BLOCK_COUNT, account);
+    }
+    return new StoredOutputs(worker.transport, request.queryId(), account)
+        .openReader(output, lane, types, READ_AHEAD_BLOCK_COUNT);
+  }
+
+  @Override
+  public BatchSink openSender(int exchangeId, int lane) {
+    return exchanges.openSender(exchangeId, lane);
+  }
+
+  @Override
+  public BatchReader openReceiver(int exchangeId, int lane) {
+    return exchanges.openReceiver(exchangeId, lane);
+  }
+
+  /** Stores a lane's rows, and copies each block to the lane's mirror while the next is made. */
+  private final class LaneOutput implements BatchSink {
+    private final int lane;
+    private final BlockStore store;
+    private final BlockWriter writer;
+    private CompletableFuture<?> mirrorCall = CompletableFuture.completedFuture(null);
+
+    LaneOutput(int lane) {
+      this.lane = lane;
+      store = query.openOutput(request.attemptId(), lane, request.fragment().residentFraction());
+      List<DataType> types = Column.getTypes(request.fragment().root().outputs());
+      writer = new BlockWriter(types, request.firstBlockRowCount(), this::storeBlock);
+    }
+
+    @Override
+    public void accept(Batch batch) {
+      writer.accept(batch);
+    }
+
+    @Override
+    public void finish() {
+      writer.finish();
+      store.flush();
+      Futures.await(mirrorCall);
+      blockCounts.put(lane, store.getBlockCount());
+      outputRowCount.addAndGet(writer.getRowCount());
+    }
+
+    private void storeBlock(byte[] block) {
+      if (!request.mirrorNodeIds().isEmpty()) {
+        Futures.await(mirrorCall);
+        MirrorBlock call =
+            new MirrorBlock(request.queryId(), request.attemptId(), lane, query.coordinatorId);
+        mirrorCall = worker.transport.call(request.mirrorNodeIds().get(lane), call, block, account);
+      }
+      store.append(block, account);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package dev.trivet.worker;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.exchange.ExchangeService;
+import dev.trivet.execution.BlockStore;
+import dev.trivet.execution.MemoryPool;
+import dev.trivet.execution.TemporarySpace;
+import dev.trivet.io.Call;
+import dev.trivet.io.Clock;
+import dev.trivet.io.Disk;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Reply;
+import dev.trivet.io.Transport;
+import dev.trivet.node.QueryMessages.AbortAttempt;
+import dev.trivet.node.QueryMessages.EndQuery;
+import dev.trivet.node.QueryMessages.Failed;
+import dev.trivet.node.QueryMessages.FragmentOutcome;
+import dev.trivet.node.QueryMessages.MirrorBlock;
+import dev.trivet.node.QueryMessages.ReadBlock;
+import dev.trivet.node.QueryMessages.RunFragment;
+import dev.trivet.storage.Storage;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A worker's side of {@link dev.trivet.node.QueryMessages}. */
+public final class FragmentService implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FragmentService.class);
+
+  final Transport transport;
+  final Clock clock;
+  final Storage storage;
+  final ExchangeService exchanges;
+  final MemoryPool memoryPool;
+  final TemporarySpace space;
+
+  private final WorkerQueries queries;
+  private final Map<String, Long> disconnectNanos = new ConcurrentHashMap<>();
+
+  /** Registers the handlers. */
+  public FragmentService(
+      Transport transport,
+      Clock clock,
+      List<Disk> disks,
+      Storage storage,
+      ExchangeService exchanges,
+      MemoryPool memoryPool) {
+    this.transport = transport;
+    this.clock = clock;
+    this.storage = storage;
+    this.exchanges = exchanges;
+    this.memoryPool = memoryPool;
+    space = new TemporarySpace(disks);
+    queries = new WorkerQueries(transport, clock, space, memoryPool);
+    transport.addDisconnectListener(
+        (nodeId, _) -> disconnectNanos.put(nodeId, clock.getNanoTime()));
+    transport.registerWithPayload(RunFragment.class, call -> new Reply<>(runFragment(call)));
+    transport.registerWithPayload(ReadBlock.class, this::readBlock);
+    transport.registerWithPayload(MirrorBlock.class, this::mirrorBlock);
+    transport.registerWithPayload(AbortAttempt.class, this::abortAttempt);
+    transport.registerAction(EndQuery.class, request -> queries.end(request.queryId()));
+  }
+
+  /** Returns the number of queries for which this worker holds any state. */
+  public int getQueryCount() {
+    return queries.getCount();
+  }
+
+  public long getTemporaryBytes() {
+    return space.getUsedBytes();
+  }
+
+  @Override
+  public void close() {
+    queries.endAll();
+  }
+
+  private FragmentOutcome runFragment(Call<RunFragment> call) {
+    RunFragment request = call.request();
+    long startNanos = clock.getNanoTime();
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    try {
+      WorkerQuery query = queries.open(request.queryId(), call.sourceNodeId());
+      request.releasedAttemptIds().forEach(query::abortAttempt);
+      return new FragmentAttempt(this, query, request).run(end);
+    } catch (RuntimeException e) {
+      TrivetException error = TrivetException.from(e);
+      if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
+        LOG.error("fragment {} of query {} failed", request.fragment().id(), request.queryId(), e);
+      }
+      List<String> lostNodeIds =
+          disconnectNanos.entrySet().stream()
+              .filter(entry -> entry.getValue() - startNanos >= 0)
+              .map(Map.Entry::getKey)
+              .toList();
+      return new Failed(error.getSqlState(), error.getMessage(), lostNodeIds);
+    } finally {
+      end.complete(null);
+    }
+  }
+
+  private Reply<Void> readBlock(Call<ReadBlock> call) {
+    ReadBlock request = call.request();
+    BlockStore store =
+        queries.get(request.queryId()).getOutput(request.attemptId(), request.lane());
+    return Reply.ofPayload(Futures.await(store.readAsync(request.index(), call.account())));
+  }
+
+  /** The sender waits for each reply before it sends the next block, so blocks arrive in order. */
+  private Reply<Void> mirrorBlock(Call<MirrorBlock> call) {
+    MirrorBlock request = call.request();
+    WorkerQuery query = queries.open(request.queryId(), request.coordinatorId());
+    query.openOutput(request.attemptId(), request.lane(), 0).append(call.payload(), call.account());
+    return Reply.ofPayload(Reply.NO_PAYLOAD);
+  }
+
+  private Reply<Void> abortAttempt(Call<AbortAttempt> call) {
+    AbortAttempt request = call.request();
+    WorkerQuery query = queries.open(request.queryId(), call.sourceNodeId());
+    Futures.await(query.abortAttempt(request.attemptId()));
+    return Reply.ofPayload(Reply.NO_PAYLOAD);
+  }
+}
