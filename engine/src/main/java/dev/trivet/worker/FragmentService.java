@@ -85,7 +85,7 @@ public final class FragmentService implements AutoCloseable {
     CompletableFuture<Void> end = new CompletableFuture<>();
     try {
       WorkerQuery query = queries.open(request.queryId(), call.sourceNodeId());
-      request.releasedAttemptIds().forEach(query::abortAttempt);
+      request.releasedAttemptIds().forEach(id -> Futures.await(query.abortAttempt(id)));
       return new FragmentAttempt(this, query, request).run(end);
     } catch (RuntimeException e) {
       TrivetException error = TrivetException.from(e);
