@@ -23,16 +23,31 @@ public final class BytesVectorBuilder extends VectorBuilder {
 
   /** Appends the bytes of {@code source} from {@code start} up to {@code end} as one row. */
   public void append(byte[] source, int start, int end) {
+    int offset = addRow(end - start);
+    System.arraycopy(source, start, data, offset, end - start);
+  }
+
+  /** Appends the bytes of {@code BigInteger.valueOf(value).toByteArray()} as one row. */
+  public void appendTwosComplement(long value) {
+    int length = (Long.SIZE - Long.numberOfLeadingZeros(value ^ (value >> 63))) / Byte.SIZE + 1;
+    int offset = addRow(length);
+    for (int i = 0; i < length; i++) {
+      data[offset + i] = (byte) (value >> ((length - 1 - i) * Byte.SIZE));
+    }
+  }
+
+  /** Adds a row of {@code length} unwritten bytes, and returns its offset. */
+  private int addRow(int length) {
     if (rowCount + 1 == offsets.length) {
       offsets = Arrays.copyOf(offsets, offsets.length * 2);
     }
     int offset = offsets[rowCount];
-    int nextOffset = Math.addExact(offset, end - start);
+    int nextOffset = Math.addExact(offset, length);
     if (nextOffset > data.length) {
       data = Arrays.copyOf(data, Math.max(nextOffset, data.length * 2));
     }
-    System.arraycopy(source, start, data, offset, end - start);
     offsets[++rowCount] = nextOffset;
+    return offset;
   }
 
   @Override

@@ -1,19 +1,136 @@
 package dev.trivet.expression;
 
+import static dev.trivet.columnar.DataType.BIGINT;
+import static dev.trivet.columnar.DataType.INTEGER;
+import static dev.trivet.columnar.DataType.TIMESTAMP;
+
+import dev.trivet.columnar.Bytes;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.DataType.Kind;
+import dev.trivet.columnar.Dictionary;
+import dev.trivet.columnar.DictionaryVector;
+import dev.trivet.columnar.LongVector;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.And;
+import dev.trivet.plan.Expression.Call;
+import dev.trivet.plan.Expression.Case;
+import dev.trivet.plan.Expression.Cast;
+import dev.trivet.plan.Expression.Coalesce;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expression.InList;
+import dev.trivet.plan.Expression.Or;
+import dev.trivet.plan.Expressions;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
-/** Builds the evaluator of an expression over batches whose columns are {@code input}. */
-@SuppressWarnings("DoNotCallSuggester") // The bodies follow in the next commit.
+/** Builds the evaluator of an expression over batches whose columns are the given input. */
 public final class ExpressionCompiler {
-  private ExpressionCompiler() {}
+  private final List<Column> input;
+
+  /** False below a {@link DictionaryEvaluator}, which already covers the whole subtree. */
+  private final boolean cachesDictionaries;
+
+  private ExpressionCompiler(List<Column> input, boolean cachesDictionaries) {
+    this.input = input;
+    this.cachesDictionaries = cachesDictionaries;
+  }
 
   public static CompiledExpression compile(Expression expression, List<Column> input) {
-    throw Errors.createUnsupported("evaluation");
+    return new ExpressionCompiler(input, true).compileNode(expression);
   }
 
   public static CompiledFilter compileFilter(Expression predicate, List<Column> input) {
-    throw Errors.createUnsupported("evaluation");
+    return FilterCompiler.compile(predicate, input);
+  }
+
+  private CompiledExpression compileNode(Expression expression) {
+    if (cachesDictionaries && !(expression instanceof Column)) {
+      List<Column> columns = List.copyOf(Expressions.findColumns(expression));
+      if (columns.size() == 1
+          && !columns.getFirst().type().isLong()
+          && !ExpressionProperties.isVolatile(expression)) {
+        return new DictionaryEvaluator(
+            columns.getFirst().findIndex(input),
+            new ExpressionCompiler(columns, false).compileNode(expression));
+      }
+    }
+    return switch (expression) {
+      case Column column -> {
+        int index = column.findIndex(input);
+        yield batch -> batch.getColumn(index);
+      }
+      case Constant constant -> new ConstantEvaluator(constant);
+      case Call call -> compileCall(call);
+      case Cast cast -> CastCompiler.compile(cast, compileNode(cast.argument()));
+      case And and -> new LogicalEvaluator(and.arguments(), 0, input);
+      case Or or -> new LogicalEvaluator(or.arguments(), 1, input);
+      case Case choice -> compileCase(choice);
+      case Coalesce coalesce -> new CoalesceEvaluator(coalesce, input);
+      case InList in ->
+          new InListEvaluator(compileNode(in.argument()), in.argument().type(), in.values());
+    };
+  }
+
+  private CompiledExpression compileCall(Call call) {
+    List<CompiledExpression> arguments = call.arguments().stream().map(this::compileNode).toList();
+    boolean nullSafe = call.function().equals("is_not_distinct_from");
+    Comparison comparison = nullSafe ? Comparison.EQUAL : Comparison.find(call.function());
+    if (comparison != null) {
+      DataType type = call.arguments().getFirst().type();
+      return new ComparisonEvaluator(
+          comparison, nullSafe, type, arguments.get(0), arguments.get(1));
+    }
+    LongOperator operator = ArithmeticResolver.findKernelOperator(call);
+    if (operator != null) {
+      return compileArithmetic(call, operator, arguments.get(0), arguments.get(1));
+    }
+    OptionalLong shift = ArithmeticResolver.findTimestampShift(call);
+    if (shift.isPresent()) {
+      CompiledExpression offset = new ConstantEvaluator(Constant.ofLong(BIGINT, shift.getAsLong()));
+      return new LongArithmeticEvaluator(
+          LongOperator.ADD, arguments.getFirst(), offset, TIMESTAMP, true);
+    }
+    return new RowEvaluator(
+        FunctionRegistry.findImplementation(call), call.arguments(), arguments, call.type());
+  }
+
+  private static CompiledExpression compileArithmetic(
+      Call call, LongOperator operator, CompiledExpression left, CompiledExpression right) {
+    DataType type = call.type();
+    if (type.isLong() && call.arguments().stream().allMatch(operand -> operand.type().isLong())) {
+      // A DECIMAL result's precision bounds its values.
+      return new LongArithmeticEvaluator(operator, left, right, type, type.kind() != Kind.DECIMAL);
+    }
+    return new WideArithmeticEvaluator(operator, left, right, type);
+  }
+
+  /** A CASE that picks among byte string constants picks dictionary codes, which group faster. */
+  private CompiledExpression compileCase(Case choice) {
+    List<Expression> branches = new ArrayList<>(choice.results());
+    branches.add(choice.otherwise());
+    if (choice.type().isLong() || !branches.stream().allMatch(Constant.class::isInstance)) {
+      return new CaseEvaluator(choice, input);
+    }
+    List<Bytes> entries = new ArrayList<>();
+    List<Expression> codes = new ArrayList<>();
+    for (Expression branch : branches) {
+      Bytes value = ((Constant) branch).bytesValue();
+      if (value == null) {
+        codes.add(Constant.ofNull(INTEGER));
+      } else {
+        codes.add(Constant.ofLong(INTEGER, entries.size()));
+        entries.add(value);
+      }
+    }
+    Expression otherwise = codes.removeLast();
+    CompiledExpression picker =
+        new CaseEvaluator(new Case(choice.conditions(), codes, otherwise), input);
+    Dictionary dictionary = Dictionary.of(entries);
+    return batch -> {
+      LongVector picked = (LongVector) picker.evaluate(batch);
+      return new DictionaryVector(picked.values(), dictionary, picked.nulls());
+    };
   }
 }

@@ -69,7 +69,7 @@ public final class NumericMath {
     BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);
     BigInteger unscaled = rounded.unscaledValue();
     if (type.isInteger()
-        ? unscaled.bitLength() >= getBitCount(type)
+        ? unscaled.bitLength() >= Long.SIZE || !TypeRanges.contains(type, unscaled.longValue())
         : rounded.precision() > type.precision()) {
       throw Errors.createOutOfRange(type);
     }
@@ -135,26 +135,6 @@ public final class NumericMath {
       case INTEGER -> 10;
       case BIGINT -> 19;
       default -> type.precision() - type.scale();
-    };
-  }
-
-  /** Returns the largest unscaled value of a fixed-point type that also fits a long. */
-  public static long getMaximum(DataType type) {
-    if (type.isInteger()) {
-      return Long.MAX_VALUE >> (Long.SIZE - getBitCount(type));
-    }
-    return type.isLong() ? POWERS_OF_TEN[type.precision()] - 1 : Long.MAX_VALUE;
-  }
-
-  static long getMinimum(DataType type) {
-    return type.isInteger() ? ~getMaximum(type) : -getMaximum(type);
-  }
-
-  private static int getBitCount(DataType integerType) {
-    return switch (integerType.kind()) {
-      case SMALLINT -> Short.SIZE;
-      case INTEGER -> Integer.SIZE;
-      default -> Long.SIZE;
     };
   }
 

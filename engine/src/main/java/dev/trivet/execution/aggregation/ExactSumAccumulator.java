@@ -9,6 +9,7 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.expression.NumericMath;
+import dev.trivet.expression.TypeRanges;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -146,7 +147,7 @@ final class ExactSumAccumulator extends LongStateAccumulator {
     if (carries.length > 0 || resultType.kind() == DataType.Kind.NUMERIC) {
       return false;
     }
-    long maximum = NumericMath.getMaximum(resultType);
+    long maximum = TypeRanges.getMaximum(resultType);
     boolean fits = true;
     for (int group = start; group < end; group++) {
       fits &= states[group] <= maximum && states[group] >= -maximum;

@@ -1,0 +1,93 @@
+package dev.trivet.expression;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.And;
+import dev.trivet.plan.Expression.Call;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expression.Or;
+import dev.trivet.plan.Expressions;
+import java.util.List;
+
+/**
+ * Builds filters. NOT is pushed to the leaves, where it selects the rows that are false, so that no
+ * filter needs to report NULL.
+ */
+final class FilterCompiler {
+  private FilterCompiler() {}
+
+  static CompiledFilter compile(Expression predicate, List<Column> input) {
+    return compile(predicate, true, input);
+  }
+
+  /** Returns a filter for the rows on which {@code predicate} equals {@code expected}. */
+  private static CompiledFilter compile(
+      Expression predicate, boolean expected, List<Column> input) {
+    List<Expression> arguments = Expressions.getChildren(predicate);
+    if (predicate instanceof And || predicate instanceof Or) {
+      List<CompiledFilter> terms =
+          arguments.stream().map(term -> compile(term, expected, input)).toList();
+      return (predicate instanceof And) == expected ? intersect(terms) : new UnionFilter(terms);
+    }
+    if (predicate instanceof Call call) {
+      if (call.function().equals("not")) {
+        return compile(arguments.getFirst(), !expected, input);
+      }
+      if (call.function().equals("is_null")) {
+        Operand operand = new Operand(arguments.getFirst(), input);
+        return (batch, selection, count) ->
+            Selections.retainByNull(
+                operand.evaluate(batch, selection, count), expected, selection, count);
+      }
+      Comparison comparison = Comparison.find(call.function());
+      if (comparison != null && arguments.stream().allMatch(side -> side.type().isOrderedLong())) {
+        return compileComparison(
+            expected ? comparison : comparison.negate(), arguments.get(0), arguments.get(1), input);
+      }
+    }
+    return compileComparison(
+        Comparison.EQUAL, predicate, expected ? Constant.TRUE : Constant.FALSE, input);
+  }
+
+  private static CompiledFilter compileComparison(
+      Comparison comparison, Expression left, Expression right, List<Column> input) {
+    return new LongComparisonFilter(
+        comparison, new Operand(left, input), new Operand(right, input));
+  }
+
+  private static CompiledFilter intersect(List<CompiledFilter> terms) {
+    return (batch, selection, count) -> {
+      int remainingCount = count;
+      for (int index = 0; index < terms.size() && remainingCount > 0; index++) {
+        remainingCount = terms.get(index).refine(batch, selection, remainingCount);
+      }
+      return remainingCount;
+    };
+  }
+
+  /** Selects the rows that any term accepts. Each term sees the rows that no earlier one did. */
+  private static final class UnionFilter implements CompiledFilter {
+    private final List<CompiledFilter> terms;
+    private final ResultBuffer rejectedBuffer = new ResultBuffer();
+    private final ResultBuffer acceptedBuffer = new ResultBuffer();
+
+    UnionFilter(List<CompiledFilter> terms) {
+      this.terms = terms;
+    }
+
+    @Override
+    public int refine(Batch batch, int[] selection, int count) {
+      int[] rejected = rejectedBuffer.getRows(count);
+      int[] accepted = acceptedBuffer.getRows(count);
+      System.arraycopy(selection, 0, rejected, 0, count);
+      int rejectedCount = count;
+      for (int index = 0; index < terms.size() && rejectedCount > 0; index++) {
+        System.arraycopy(rejected, 0, accepted, 0, rejectedCount);
+        int acceptedCount = terms.get(index).refine(batch, accepted, rejectedCount);
+        rejectedCount = Selections.removeAll(rejected, rejectedCount, accepted, acceptedCount);
+      }
+      return Selections.removeAll(selection, count, rejected, rejectedCount);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.trivet.expression;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.util.stream.IntStream;
+
+/** A LIKE pattern, matched on UTF-8 bytes in at most text length times pattern length steps. */
+final class LikePattern {
+  private static final int ANY_CHARACTER = 256;
+  private static final int ANY_SEQUENCE = 257;
+
+  /** Unsigned byte values and wildcards. */
+  private final int[] tokens;
+
+  private final boolean ignoresCase;
+
+  LikePattern(String pattern, String escape, boolean ignoresCase) {
+    this.ignoresCase = ignoresCase;
+    int escapeCharacter = parseEscape(escape);
+    IntStream.Builder builder = IntStream.builder();
+    boolean escaped = false;
+    for (int character : pattern.codePoints().toArray()) {
+      if (!escaped && character == escapeCharacter) {
+        escaped = true;
+        continue;
+      }
+      if (!escaped && (character == '%' || character == '_')) {
+        builder.add(character == '%' ? ANY_SEQUENCE : ANY_CHARACTER);
+      } else {
+        for (byte unit : Character.toString(character).getBytes(UTF_8)) {
+          builder.add(foldCase(unit));
+        }
+      }
+      escaped = false;
+    }
+    if (escaped) {
+      throw new TrivetException(
+          SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+    }
+    tokens = builder.build().toArray();
+  }
+
+  /** Returns the escape character, or -1 for none. */
+  static int parseEscape(String escape) {
+    if (Strings.getLength(escape) > 1) {
+      throw new TrivetException(
+          SqlState.INVALID_ESCAPE_SEQUENCE,
+          "invalid escape string \"" + escape + "\": it must be empty or one character");
+    }
+    return escape.isEmpty() ? -1 : escape.codePointAt(0);
+  }
+
+  /** On a mismatch, only the latest {@code %} needs to absorb one more character. */
+  boolean matches(byte[] data, int start, int end) {
+    int offset = start;
+    int index = 0;
+    int retryIndex = -1;
+    int retryOffset = start;
+    while (offset < end || index < tokens.length) {
+      int token = index < tokens.length ? tokens[index] : -1;
+      if (token == ANY_SEQUENCE) {
+        if (++index == tokens.length) {
+          return true;
+        }
+        retryIndex = index;
+        retryOffset = offset;
+      } else if (offset == end) {
+        return false;
+      } else if (token == ANY_CHARACTER || token == foldCase(data[offset])) {
+        offset = token == ANY_CHARACTER ? Strings.skipCharacters(data, offset, end, 1) : offset + 1;
+        index++;
+      } else if (retryIndex < 0) {
+        return false;
+      } else {
+        retryOffset = Strings.skipCharacters(data, retryOffset, end, 1);
+        offset = retryOffset;
+        index = retryIndex;
+      }
+    }
+    return true;
+  }
+
+  private int foldCase(byte unit) {
+    return ignoresCase && unit >= 'A' && unit <= 'Z'
+        ? unit + ('a' - 'A')
+        : Byte.toUnsignedInt(unit);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.trivet.expression;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.util.stream.Stream;
+
+/** Compiles PostgreSQL's regular expressions with RE2, which matches in linear time. */
+final class RegularExpressions {
+  private RegularExpressions() {}
+
+  /** Compiles a POSIX expression. {@code flags} are those of {@code regexp_replace}. */
+  static Pattern compile(String expression, String flags) {
+    // POSIX prefers the longest match, unless the expression has a non-greedy quantifier.
+    boolean isLazy = Stream.of("*?", "+?", "??", "}?").anyMatch(expression::contains);
+    int options = Pattern.DOTALL | (isLazy ? 0 : Pattern.LONGEST_MATCH);
+    for (char flag : flags.toCharArray()) {
+      options =
+          switch (flag) {
+            case 'g' -> options;
+            case 'i' -> options | Pattern.CASE_INSENSITIVE;
+            case 'c' -> options & ~Pattern.CASE_INSENSITIVE;
+            case 'm', 'n' -> (options & ~Pattern.DOTALL) | Pattern.MULTILINE;
+            case 's' -> (options & ~Pattern.MULTILINE) | Pattern.DOTALL;
+            default ->
+                throw Errors.createInvalidParameter(
+                    "invalid regular expression option: \"" + flag + "\"");
+          };
+    }
+    try {
+      return Pattern.compile(translateEscapes(expression), options);
+    } catch (PatternSyntaxException exception) {
+      throw new TrivetException(
+          SqlState.INVALID_REGULAR_EXPRESSION,
+          "invalid regular expression: "
+              + exception.getDescription()
+              + ": "
+              + exception.getPattern(),
+          exception);
+    }
+  }
+
+  /** Compiles the pattern of SIMILAR TO, which must match the whole text. */
+  static Pattern compileSimilar(String pattern, String escape) {
+    int escapeCharacter = LikePattern.parseEscape(escape);
+    StringBuilder expression = new StringBuilder("^(?:");
+    boolean escaped = false;
+    boolean inClass = false;
+    for (int codePoint : pattern.codePoints().toArray()) {
+      String character = Character.toString(codePoint);
+      if (escaped) {
+        expression.append(codePoint < 0x80 ? "\\" : "").append(character);
+      } else if (codePoint != escapeCharacter) {
+        expression.append(inClass && codePoint != '\\' ? character : translateSimilar(character));
+        inClass = codePoint == '[' || (inClass && codePoint != ']');
+      }
+      escaped = !escaped && codePoint == escapeCharacter;
+    }
+    return compile(expression.append(")$").toString(), "");
+  }
+
+  private static String translateSimilar(String character) {
+    return switch (character) {
+      case "%" -> ".*";
+      case "_" -> ".";
+      case ".", "^", "$", "\\" -> "\\" + character;
+      default -> character;
+    };
+  }
+
+  /** Rewrites the escapes that mean something else to RE2, and refuses those that it lacks. */
+  private static String translateEscapes(String expression) {
+    if (Stream.of("(?=", "(?!", "(?<=", "(?<!").anyMatch(expression::contains)) {
+      throw Errors.createUnsupported("a lookaround constraint in a regular expression");
+    }
+    StringBuilder result = new StringBuilder();
+    int index = 0;
+    while (index < expression.length()) {
+      char character = expression.charAt(index++);
+      if (character != '\\' || index == expression.length()) {
+        result.append(character);
+        continue;
+      }
+      char escaped = expression.charAt(index++);
+      if (escaped == 'm' || escaped == 'M' || (escaped >= '1' && escaped <= '9')) {
+        throw Errors.createUnsupported("the regular expression escape \\" + escaped);
+      }
+      result.append(
+          switch (escaped) {
+            case 'y' -> "\\b";
+            case 'Y' -> "\\B";
+            case 'Z' -> "\\z";
+            case 'b' -> "\\x08";
+            case 'B' -> "\\\\";
+            default -> "\\" + escaped;
+          });
+    }
+    return result.toString();
+  }
+}

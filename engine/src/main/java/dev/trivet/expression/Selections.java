@@ -1,0 +1,43 @@
+package dev.trivet.expression;
+
+import dev.trivet.columnar.Vector;
+
+/** Operations on selections: arrays of ascending row indexes. */
+final class Selections {
+  private Selections() {}
+
+  static int[] selectAll(int[] selection, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      selection[row] = row;
+    }
+    return selection;
+  }
+
+  /** Keeps the rows of {@code vector} whose NULL flag equals {@code isNull}. */
+  static int retainByNull(Vector vector, boolean isNull, int[] selection, int count) {
+    boolean[] nulls = vector.nulls();
+    if (nulls == null) {
+      return isNull ? 0 : count;
+    }
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int row = selection[i];
+      selection[kept] = row;
+      kept += nulls[row] == isNull ? 1 : 0;
+    }
+    return kept;
+  }
+
+  /** Removes {@code subset}, whose rows must all be in {@code selection}. */
+  static int removeAll(int[] selection, int count, int[] subset, int subsetCount) {
+    int removed = 0;
+    int i = 0;
+    for (; removed < subsetCount; i++) {
+      int row = selection[i];
+      selection[i - removed] = row;
+      removed += row == subset[removed] ? 1 : 0;
+    }
+    System.arraycopy(selection, i, selection, i - removed, count - i);
+    return count - removed;
+  }
+}

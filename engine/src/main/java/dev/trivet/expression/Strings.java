@@ -1,0 +1,131 @@
+package dev.trivet.expression;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.DataType.Kind;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.util.HexFormat;
+
+/** String operations that count code points, as PostgreSQL does. */
+final class Strings {
+  /** The longest string that a function may build, in characters. */
+  static final int MAX_LENGTH = 16 << 20;
+
+  private Strings() {}
+
+  static int getLength(String text) {
+    return text.codePointCount(0, text.length());
+  }
+
+  /** Returns the characters from the zero-based {@code start} up to {@code end}, both clamped. */
+  static String slice(String text, long start, long end) {
+    int length = getLength(text);
+    int first = Math.clamp(start, 0, length);
+    int last = Math.clamp(end, first, length);
+    return text.substring(text.offsetByCodePoints(0, first), text.offsetByCodePoints(0, last));
+  }
+
+  /** Removes the characters of {@code characters} from either end. */
+  static String trim(String text, String characters, boolean leading, boolean trailing) {
+    int start = 0;
+    int end = text.length();
+    while (leading && start < end && characters.indexOf(text.codePointAt(start)) >= 0) {
+      start = text.offsetByCodePoints(start, 1);
+    }
+    while (trailing && start < end && characters.indexOf(text.codePointBefore(end)) >= 0) {
+      end = text.offsetByCodePoints(end, -1);
+    }
+    return text.substring(start, end);
+  }
+
+  /** Applies an explicit cast to a string type, which truncates silently. */
+  static String truncate(String text, DataType type) {
+    String kept = type.precision() == 0 ? text : slice(text, 0, type.precision());
+    return type.kind() == Kind.CHAR ? trim(kept, " ", false, true) : kept;
+  }
+
+  /** Returns the end of the value that {@code type} stores. Only spaces may be cut off. */
+  static int fitLength(byte[] data, int start, int end, DataType type) {
+    int trimmedEnd = end;
+    while (trimmedEnd > start && data[trimmedEnd - 1] == ' ') {
+      trimmedEnd--;
+    }
+    int limit = end;
+    if (type.precision() > 0 && end - start > type.precision()) {
+      limit = skipCharacters(data, start, end, type.precision());
+      if (limit < trimmedEnd) {
+        throw new TrivetException(
+            SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type);
+      }
+    }
+    return type.kind() == Kind.CHAR ? trimmedEnd : limit;
+  }
+
+  /** Returns the offset after {@code count} UTF-8 characters, or {@code end} if there are fewer. */
+  static int skipCharacters(byte[] data, int start, int end, long count) {
+    int offset = start;
+    for (long skipped = 0; skipped < count && offset < end; skipped++) {
+      do {
+        offset++;
+      } while (offset < end && (data[offset] & 0xC0) == 0x80);
+    }
+    return offset;
+  }
+
+  /** Rejects malformed UTF-8 and the zero byte. */
+  static void checkEncoding(byte[] data, int start, int end) {
+    int signs = 0;
+    for (int index = start; index < end; index++) {
+      signs |= data[index] - 1;
+    }
+    if (signs >= 0) {
+      return;
+    }
+    ByteBuffer input = ByteBuffer.wrap(data, start, end - start);
+    UTF_8.newDecoder().decode(input, CharBuffer.allocate(end - start), true);
+    int invalidIndex = start;
+    while (invalidIndex < input.position() && data[invalidIndex] != 0) {
+      invalidIndex++;
+    }
+    if (invalidIndex < end) {
+      throw new TrivetException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "invalid byte sequence for encoding \"UTF8\": 0x"
+              + HexFormat.of().toHexDigits(data[invalidIndex]));
+    }
+  }
+
+  static void checkLength(long length) {
+    if (length > MAX_LENGTH) {
+      throw new TrivetException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "requested length " + length + " exceeds the limit of " + MAX_LENGTH + " characters");
+    }
+  }
+
+  /** Changes the case of ASCII letters only, as the C collation does. */
+  static char changeCase(char character, boolean upper) {
+    if (character >= 0x80) {
+      return character;
+    }
+    return upper ? Character.toUpperCase(character) : Character.toLowerCase(character);
+  }
+
+  static String changeCase(String text, boolean upper) {
+    char[] characters = text.toCharArray();
+    for (int index = 0; index < characters.length; index++) {
+      characters[index] = changeCase(characters[index], upper);
+    }
+    return new String(characters);
+  }
+
+  /** Formats a value with at least {@code width} digits. */
+  static String padWithZeros(long value, int width) {
+    String digits = Long.toString(Math.abs(value));
+    return (value < 0 ? "-" : "") + "0".repeat(Math.max(0, width - digits.length())) + digits;
+  }
+}
