@@ -106,9 +106,9 @@ final class DecimalFunctions {
     Expression digits = arguments.size() == 1 ? Constant.ofLong(INTEGER, 0) : arguments.get(1);
     if (type.kind() == Kind.DECIMAL
         && digits instanceof Constant constant
-        && constant.longValue() instanceof Long scale) {
+        && constant.longValue() != null) {
       return NumericMath.createType(
-          NumericMath.getIntegerDigits(type) + 1, Math.max(0, clampScale(scale)));
+          NumericMath.getIntegerDigits(type) + 1, Math.max(0, clampScale(constant.longValue())));
     }
     return NUMERIC;
   }

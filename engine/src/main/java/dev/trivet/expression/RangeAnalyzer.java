@@ -62,8 +62,10 @@ public final class RangeAnalyzer {
         int index = column.findIndex(columns);
         yield (minimums, maximums) -> new Range(minimums[index], maximums[index]);
       }
-      case Constant constant when constant.longValue() instanceof Long value ->
-          (_, _) -> new Range(value, value);
+      case Constant constant when constant.longValue() != null -> {
+        Range range = new Range(constant.longValue(), constant.longValue());
+        yield (_, _) -> range;
+      }
       case And _ -> reduce(nodes, Math::min);
       case Or _ -> reduce(nodes, Math::max);
       case InList in -> compileIn(in, nodes.getFirst());
