@@ -15,7 +15,8 @@ final class RegularExpressions {
     // POSIX prefers the longest match, unless the expression has a non-greedy quantifier.
     boolean isLazy = Stream.of("*?", "+?", "??", "}?").anyMatch(expression::contains);
     int options = Pattern.DOTALL | (isLazy ? 0 : Pattern.LONGEST_MATCH);
-    for (char flag : flags.toCharArray()) {
+    for (int index = 0; index < flags.length(); index++) {
+      char flag = flags.charAt(index);
       options =
           switch (flag) {
             case 'g' -> options;

@@ -201,7 +201,8 @@ final class StringFunctions {
       return text;
     }
     if (replacement.length() > target.length()) {
-      long matchCount = (text.length() - text.replace(target, "").length()) / target.length();
+      long matchCount =
+          ((long) text.length() - text.replace(target, "").length()) / target.length();
       Strings.checkLength(matchCount * replacement.length());
     }
     return text.replace(target, replacement);
