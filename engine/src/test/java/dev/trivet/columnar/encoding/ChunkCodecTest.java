@@ -1,0 +1,98 @@
+package dev.trivet.columnar.encoding;
+
+import static dev.trivet.columnar.encoding.ChunkEncoder.PAGE_ROW_COUNT;
+import static dev.trivet.columnar.encoding.RandomColumns.toValues;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.columnar.BytesVector;
+import dev.trivet.columnar.DictionaryVector;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.Test;
+
+class ChunkCodecTest {
+  private static final int TRIAL_COUNT = Integer.getInteger("trivet.fuzz.trials", 600);
+
+  private final SplittableRandom random = new SplittableRandom(Long.getLong("trivet.fuzz.seed", 1));
+  private final ChunkEncoder encoder = new ChunkEncoder();
+
+  @Test
+  void randomLongsRoundTrip() {
+    ChunkDecoder decoder = new ChunkDecoder(true);
+    for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+      int rowCount = 1 + random.nextInt(1 << random.nextInt(17));
+      checkRoundTrip(RandomColumns.createLongs(random, rowCount), rowCount, decoder);
+    }
+  }
+
+  @Test
+  void randomStringsRoundTrip() {
+    ChunkDecoder decoder = new ChunkDecoder(false);
+    for (int trial = 0; trial < TRIAL_COUNT / 2; trial++) {
+      int rowCount = 1 + random.nextInt(1 << random.nextInt(15));
+      checkRoundTrip(RandomColumns.createStrings(random, rowCount), rowCount, decoder);
+    }
+  }
+
+  @Test
+  void moreFrequentValuesThanSymbolsRoundTrip() {
+    long[] distinctValues = random.longs(10_000).toArray();
+    long[] values = random.ints(200_000, 0, 10_000).mapToLong(i -> distinctValues[i]).toArray();
+    checkRoundTrip(new LongVector(values, null), values.length, new ChunkDecoder(true));
+  }
+
+  @Test
+  void sizesApproachTheEntropy() {
+    long[] runValues = random.longs(100_000, 0, 1 << 20).toArray();
+    assertThat(measureBitsPerValue(_ -> 42)).isLessThan(0.01);
+    assertThat(measureBitsPerValue(row -> 5L * row)).isLessThan(0.05);
+    assertThat(measureBitsPerValue(_ -> random.nextInt(1024) * 1_000_000L)).isLessThan(10.01);
+    // One value in 100 is 1, which is 0.081 bits.
+    assertThat(measureBitsPerValue(_ -> random.nextInt(100) == 0 ? 1 : 0)).isLessThan(0.12);
+    // Three equally likely values are 1.585 bits.
+    assertThat(measureBitsPerValue(_ -> runValues[random.nextInt(3)])).isLessThan(1.63);
+    // A run of 50 rows needs 20 bits for its value and about 7 for its start.
+    assertThat(measureBitsPerValue(row -> runValues[row / 50])).isLessThan(0.65);
+  }
+
+  private double measureBitsPerValue(IntToLongFunction generator) {
+    long[] values = new long[100_000];
+    Arrays.setAll(values, generator);
+    ByteOutput output = new ByteOutput();
+    encoder.encodeLongs(new LongVector(values, null), values.length, output);
+    return 8.0 * output.getSize() / values.length;
+  }
+
+  /** Decodes the pages last to first, since a scan may skip any of them. */
+  private void checkRoundTrip(Vector vector, int rowCount, ChunkDecoder decoder) {
+    List<Object> expected = toValues(vector, rowCount);
+    ByteOutput output = new ByteOutput();
+    int[] ends =
+        vector instanceof LongVector longs
+            ? encoder.encodeLongs(longs, rowCount, output)
+            : encoder.encodeStrings((BytesVector) vector, rowCount, output);
+    output.writePadding();
+    byte[] data = output.toByteArray();
+    decoder.readHeader(new ByteInput(data, 0));
+    for (int page = ends.length - 2; page >= 0; page--) {
+      int start = page * PAGE_ROW_COUNT;
+      int count = Math.min(PAGE_ROW_COUNT, rowCount - start);
+      ByteInput input = new ByteInput(data, ends[page]);
+      Vector decoded = decoder.readPage(input, count);
+      assertThat(toValues(decoded, count)).isEqualTo(expected.subList(start, start + count));
+      assertThat(input.getPosition()).isEqualTo(ends[page + 1]);
+      if (decoded instanceof DictionaryVector coded) {
+        assertThat(Arrays.stream(coded.codes(), 0, count).filter(code -> isOutside(code, coded)))
+            .isEmpty();
+      }
+    }
+  }
+
+  private static boolean isOutside(long code, DictionaryVector vector) {
+    return code < 0 || code >= vector.dictionary().size();
+  }
+}

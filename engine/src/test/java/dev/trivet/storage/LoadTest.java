@@ -1,0 +1,233 @@
+package dev.trivet.storage;
+
+import static dev.trivet.storage.EventTable.LAYOUT;
+import static dev.trivet.storage.StorageCluster.countRows;
+import static dev.trivet.storage.StorageCluster.createFullScan;
+import static dev.trivet.storage.StorageCluster.createVersion;
+import static dev.trivet.storage.StorageCluster.describeLoad;
+import static dev.trivet.storage.StorageCluster.toRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.Bytes;
+import dev.trivet.columnar.BytesVector;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Domain;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Serialization;
+import dev.trivet.io.Transport;
+import dev.trivet.io.TransportConfig;
+import dev.trivet.storage.StorageMessages.CompactLoads;
+import dev.trivet.storage.StorageMessages.DeleteLoads;
+import dev.trivet.storage.StorageMessages.SealedSections;
+import dev.trivet.storage.StorageMessages.SectionSummary;
+import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.TableLayout.Distribution;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LoadTest {
+  private StorageCluster cluster;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) {
+    cluster = new StorageCluster(directory);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HASH, 4", "RANDOM, 4", "REPLICATED, 1"})
+  void storesEveryRowOnceUnderEachDistribution(Distribution distribution, int bucketCount) {
+    TableLayout layout = EventTable.createLayout(distribution);
+    Batch rows = EventTable.createRows(0, 3000);
+    StoredLoad load = cluster.loadRows(layout, rows);
+    assertThat(load.buckets().stream()).hasSize(bucketCount);
+    assertThat(countRows(cluster.scanRows("b", createFullScan(createVersion(layout, load)))))
+        .isEqualTo(countRows(toRows(rows)));
+  }
+
+  @Test
+  void concurrentWritersSpillAndLeaveIdenticalReplicas() throws IOException {
+    LoadTarget target = cluster.createTarget(LAYOUT);
+    WriteSummary summary = writeConcurrently(target, 8, 10_000);
+    assertThat(cluster.listFiles("a")).anyMatch(path -> path.toString().contains("staging"));
+    List<Integer> checksums = getChecksums(cluster.sealLoad("a", target, summary));
+    assertThat(getChecksums(cluster.sealLoad("b", target, summary))).isEqualTo(checksums);
+    assertThat(getChecksums(cluster.sealLoad("a", target, summary))).isEqualTo(checksums);
+    assertThat(cluster.listFiles("a")).hasSize(2).allMatch(p -> p.toString().endsWith(".data"));
+  }
+
+  @Test
+  void cutsALargeBucketIntoRowGroupsAndSlices() {
+    ColumnLayout key = new ColumnLayout("constant_key", DataType.BIGINT, true);
+    ColumnLayout value = new ColumnLayout("value", DataType.BIGINT, true);
+    TableLayout layout = TableLayout.of(List.of(key, value), Distribution.HASH, List.of(0));
+    long[] values = new SplittableRandom(1).longs(450_000).toArray();
+    Batch rows =
+        new Batch(
+            values.length,
+            new LongVector(new long[values.length], null),
+            new LongVector(values, null));
+    TableVersion table = createVersion(layout, cluster.loadRows(layout, rows));
+    assertThat(cluster.scanRows("a", createFullScan(table))).isEqualTo(toRows(rows));
+  }
+
+  @Test
+  void mergedStatisticsDescribeAllRows() {
+    WriteSummary summary = writeConcurrently(cluster.createTarget(LAYOUT), 4, 20_000);
+    TableStatistics statistics =
+        Serialization.fromBytes(Serialization.toBytes(summary), WriteSummary.class).statistics();
+    List<ColumnStatistics> columns = statistics.columns();
+    assertThat(statistics.rowCount()).isEqualTo(80_000);
+    assertThat(columns.get(EventTable.ID).domain()).isEqualTo(Domain.ofRange(false, 0, 79_999));
+    assertThat(columns.get(EventTable.COLOR).domain())
+        .isEqualTo(
+            Domain.ofValues(true, List.of(Bytes.of(""), Bytes.of("green"), Bytes.of("red"))));
+    assertThat(columns.get(EventTable.CODE).domain().values()).isNull();
+    assertThat(columns.get(EventTable.VARIANT).nullCount()).isCloseTo(4000, withinPercentage(10));
+    ColumnStatistics items = columns.get(EventTable.ITEM);
+    assertThat(items.getDistinctCount()).isCloseTo(5000, withinPercentage(8));
+    assertThat(items.frequentValues().getFirst().value()).isZero();
+    assertThat(items.frequentValues().getFirst().rowCount()).isCloseTo(8000, withinPercentage(10));
+    assertThat(statistics.distinctKeys().estimate()).isCloseTo(80_000, withinPercentage(8));
+    Batch sample = statistics.decodeSample();
+    long[] sampledIds = ((LongVector) sample.getColumn(EventTable.ID)).values();
+    assertThat(sampledIds).hasSize(TableStatistics.SAMPLE_ROW_COUNT).doesNotHaveDuplicates();
+    assertThat(Arrays.stream(sampledIds).filter(id -> id < 20_000).count()).isBetween(240L, 360L);
+  }
+
+  @Test
+  void aLoadOfOnlyNullsDoesNotWidenTheDomain() {
+    LoadTarget target = cluster.createTarget(createSingleColumnLayout(DataType.BIGINT));
+    Batch nulls = new Batch(1, new LongVector(new long[1], new boolean[] {true}));
+    Batch values = new Batch(2, new LongVector(new long[] {70, 90}, null));
+    TableStatistics statistics =
+        cluster.writeRows(target, nulls).merge(cluster.writeRows(target, values)).statistics();
+    assertThat(statistics.columns().getFirst().domain()).isEqualTo(Domain.ofRange(true, 70, 90));
+    assertThat(statistics.decodeSample().rowCount()).isEqualTo(3);
+  }
+
+  @Test
+  void refusesANullInANotNullColumnAndAnOversizedRow() {
+    Batch rows = EventTable.createRows(0, 1);
+    rows.columns()[EventTable.DAY] = new LongVector(new long[1], new boolean[] {true});
+    assertThatThrownBy(() -> cluster.writeRows(cluster.createTarget(LAYOUT), rows))
+        .hasMessageContaining("null value in column \"day\" of relation \"events\"");
+    Batch oversized =
+        new Batch(1, new BytesVector(new byte[17 << 20], new int[] {0, 17 << 20}, null));
+    LoadTarget target = cluster.createTarget(createSingleColumnLayout(DataType.TEXT));
+    assertThatThrownBy(() -> cluster.writeRows(target, oversized))
+        .hasMessageContaining("exceeds the limit of 16777216");
+  }
+
+  @Test
+  void continuesWithOneReplicaAndFailsWithNone() {
+    cluster.stopNode("a");
+    LoadTarget target = cluster.createTarget(LAYOUT);
+    WriteSummary summary = cluster.writeRows(target, EventTable.createRows(0, 100));
+    assertThat(summary.failedNodes()).containsOnlyKeys("a");
+    cluster.sealLoad("b", target, summary);
+    TableVersion table = createVersion(LAYOUT, describeLoad(target, summary));
+    assertThat(cluster.scanRows("c", createFullScan(table))).hasSize(100);
+    cluster.stopNode("b");
+    assertThatThrownBy(
+            () -> cluster.writeRows(cluster.createTarget(LAYOUT), EventTable.createRows(0, 100)))
+        .hasMessageContainingAll("table \"events\"", "every replica", "a=", "b=");
+  }
+
+  @Test
+  void aWorkerThatRestartedDuringTheLoadCannotSeal() throws IOException {
+    LoadTarget target = cluster.createTarget(LAYOUT);
+    WriteSummary early = cluster.writeRows(target, EventTable.createRows(0, 50_000));
+    cluster.restartNode("a");
+    WriteSummary summary = early.merge(cluster.writeRows(target, EventTable.createRows(0, 100)));
+    assertThatThrownBy(() -> cluster.sealLoad("a", target, summary))
+        .hasMessageContaining("but the writers sent");
+    assertThat(cluster.listFiles("a")).isEmpty();
+  }
+
+  @Test
+  void deletionFreesFilesAndMemoryAndRefusesLateRows() throws IOException {
+    StoredLoad sealed = cluster.loadRows(LAYOUT, EventTable.createRows(0, 5000));
+    LoadTarget staged = cluster.createTarget(LAYOUT);
+    cluster.writeRows(staged, EventTable.createRows(0, 50_000));
+    assertThat(cluster.listInventory("a").stagedLoadIds()).containsExactly(staged.loadId());
+    cluster.call("a", new DeleteLoads(List.of(sealed.loadId(), staged.loadId())));
+    assertThat(cluster.writeRows(staged, EventTable.createRows(0, 10)).failedNodes().get("a"))
+        .contains("was sealed or aborted");
+    assertThat(cluster.listFiles("a")).isEmpty();
+    assertThat(cluster.listInventory("a").loads()).isEmpty();
+    assertThat(cluster.getNode("a").reservedBytes()).hasValue(0);
+  }
+
+  @Test
+  void aTokenPermitsOnlyItsOwnLoad() {
+    LoadTarget permitted = cluster.createTarget(LAYOUT);
+    var token = cluster.client.issueToken(LoadWriter.getTokenScope(permitted.loadId()));
+    try (Transport loader = new Transport(new TransportConfig("loader", 1, null, token, 1))) {
+      StorageCluster.NODE_IDS.forEach(
+          id -> loader.setAddress(id, cluster.getNode(id).transport().getAddress()));
+      LoadWriter writer = new LoadWriter(loader, permitted, 1);
+      writer.accept(EventTable.createRows(0, 10));
+      writer.finish();
+      assertThat(writer.getSummary().failedNodes()).isEmpty();
+      LoadWriter otherWriter = new LoadWriter(loader, cluster.createTarget(LAYOUT), 1 << 20);
+      otherWriter.accept(EventTable.createRows(0, 10));
+      assertThatThrownBy(otherWriter::finish).hasMessageContaining("does not permit");
+    }
+  }
+
+  @Test
+  void compactionKeepsTheRowsAndGivesEveryNodeTheSameBytes() {
+    TableVersion source =
+        createVersion(
+            LAYOUT,
+            IntStream.of(1, 300, 9000)
+                .mapToObj(count -> cluster.loadRows(LAYOUT, EventTable.createRows(count, count)))
+                .toArray(StoredLoad[]::new));
+    cluster.call("b", new DeleteLoads(List.of(source.loads().get(1).loadId())));
+    int[] buckets = IntStream.range(0, StorageCluster.BUCKET_COUNT).toArray();
+    CompactLoads request = new CompactLoads(99, LAYOUT, source, buckets);
+    List<Integer> checksums = getChecksums(cluster.call("a", request));
+    assertThat(getChecksums(cluster.call("b", request))).isEqualTo(checksums);
+    assertThat(getChecksums(cluster.call("b", request))).isEqualTo(checksums);
+    StoredLoad compacted = new StoredLoad(99, 9301, BucketSet.of(Arrays.stream(buckets)), 1, 0);
+    assertThat(countRows(cluster.scanRows("b", createFullScan(createVersion(LAYOUT, compacted)))))
+        .isEqualTo(countRows(cluster.scanRows("a", createFullScan(source))));
+  }
+
+  private WriteSummary writeConcurrently(LoadTarget target, int writerCount, int rowCount) {
+    var summaries =
+        IntStream.range(0, writerCount)
+            .mapToObj(i -> EventTable.createRows((long) i * rowCount, rowCount))
+            .map(rows -> Futures.supplyAsync(() -> cluster.writeRows(target, rows)))
+            .toList();
+    return WriteSummary.mergeAll(target, Futures.awaitAll(summaries));
+  }
+
+  private static TableLayout createSingleColumnLayout(DataType type) {
+    return TableLayout.of(
+        List.of(new ColumnLayout("value", type, false)), Distribution.RANDOM, List.of());
+  }
+
+  private static List<Integer> getChecksums(SealedSections sealed) {
+    return sealed.sections().stream().map(SectionSummary::checksum).toList();
+  }
+}

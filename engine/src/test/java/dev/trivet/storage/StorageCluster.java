@@ -1,0 +1,198 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.encoding.RandomColumns;
+import dev.trivet.io.Disk;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Request;
+import dev.trivet.io.Transport;
+import dev.trivet.io.TransportConfig;
+import dev.trivet.storage.StorageMessages.Inventory;
+import dev.trivet.storage.StorageMessages.ListInventory;
+import dev.trivet.storage.StorageMessages.SealLoad;
+import dev.trivet.storage.StorageMessages.SealedSections;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Three storage nodes with two disks each, and the coordinator's part of a load. */
+final class StorageCluster implements AutoCloseable {
+  static final int BUCKET_COUNT = 4;
+  static final List<String> NODE_IDS = List.of("a", "b", "c");
+
+  /** Nodes a and b store every bucket, and c stores none. */
+  static final ReplicaMap REPLICAS =
+      ReplicaMap.of(1, Stream.generate(() -> List.of("a", "b")).limit(BUCKET_COUNT).toList());
+
+  private static final String SECRET = "secret";
+  private static final long MEMORY_BYTES = 2 << 20;
+
+  record Node(Transport transport, List<Disk> disks, Storage storage, AtomicLong reservedBytes) {}
+
+  final Transport client = new Transport(TransportConfig.forLoopback("client", SECRET));
+  private final Path directory;
+  private final Map<String, Node> nodes = new HashMap<>();
+  private long lastLoadId;
+
+  StorageCluster(Path directory) {
+    this.directory = directory;
+    NODE_IDS.forEach(this::startNode);
+  }
+
+  static List<List<Object>> toRows(Batch batch) {
+    return IntStream.range(0, batch.rowCount())
+        .mapToObj(
+            row ->
+                Arrays.stream(batch.columns())
+                    .map(column -> RandomColumns.getValue(column, row))
+                    .toList())
+        .toList();
+  }
+
+  /** Returns the count of each row, for comparisons that ignore order. */
+  static Map<List<Object>, Integer> countRows(List<List<Object>> rows) {
+    Map<List<Object>, Integer> counts = new HashMap<>();
+    rows.forEach(row -> counts.merge(row, 1, Integer::sum));
+    return counts;
+  }
+
+  static ScanRequest createFullScan(TableVersion table) {
+    int[] columns = IntStream.range(0, table.types().size()).toArray();
+    return createScan(table, columns, List.of(), Batch.DEFAULT_ROW_COUNT, false);
+  }
+
+  /** Returns a scan of all buckets, in which filters and outputs refer to table columns. */
+  static ScanRequest createScan(
+      TableVersion table, int[] outputs, List<ScanFilter> filters, int batchRows, boolean cached) {
+    int[] buckets = IntStream.range(0, BUCKET_COUNT).toArray();
+    int[] columns = IntStream.range(0, table.types().size()).toArray();
+    return new ScanRequest(
+        table, buckets, columns, filters, outputs, batchRows, cached, new IoAccount());
+  }
+
+  static TableVersion createVersion(TableLayout layout, StoredLoad... loads) {
+    return new TableVersion(1, "events", layout.getTypes(), List.of(loads), List.of(REPLICAS));
+  }
+
+  Node getNode(String nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  void startNode(String nodeId) {
+    List<Disk> disks =
+        Stream.of("0", "1").map(name -> new Disk(directory.resolve(nodeId + name))).toList();
+    Transport transport = new Transport(TransportConfig.forLoopback(nodeId, SECRET));
+    AtomicLong reservedBytes = new AtomicLong();
+    try {
+      Storage storage =
+          new Storage(
+              transport,
+              disks,
+              MEMORY_BYTES,
+              bytes -> {
+                reservedBytes.set(bytes);
+                return bytes <= MEMORY_BYTES;
+              });
+      nodes.put(nodeId, new Node(transport, disks, storage, reservedBytes));
+    } catch (RuntimeException e) {
+      transport.close();
+      throw e;
+    }
+    client.setAddress(nodeId, transport.getAddress());
+    nodes.forEach(
+        (otherId, other) -> {
+          other.transport.setAddress(nodeId, transport.getAddress());
+          transport.setAddress(otherId, other.transport.getAddress());
+        });
+  }
+
+  /** Stops a node as a crash would, without cleaning up its staged rows. */
+  void stopNode(String nodeId) {
+    nodes.remove(nodeId).transport.close();
+    client.disconnect(nodeId, "it was stopped");
+    nodes.values().forEach(node -> node.transport.disconnect(nodeId, "it was stopped"));
+  }
+
+  void restartNode(String nodeId) {
+    stopNode(nodeId);
+    startNode(nodeId);
+  }
+
+  <R> R call(String nodeId, Request<R> request) {
+    return Futures.await(client.call(nodeId, request));
+  }
+
+  LoadTarget createTarget(TableLayout layout) {
+    return new LoadTarget(++lastLoadId, 1, "events", layout, REPLICAS);
+  }
+
+  WriteSummary writeRows(LoadTarget target, Batch rows) {
+    LoadWriter writer = new LoadWriter(client, target, 1 << 20);
+    writer.accept(rows);
+    writer.finish();
+    return writer.getSummary();
+  }
+
+  SealedSections sealLoad(String nodeId, LoadTarget target, WriteSummary summary) {
+    int[] buckets = summary.getBuckets().stream().toArray();
+    long[] rowCounts = Arrays.stream(summary.bucketRowCounts()).filter(n -> n > 0).toArray();
+    return call(nodeId, new SealLoad(target.loadId(), target.layout(), buckets, rowCounts));
+  }
+
+  StoredLoad loadRows(TableLayout layout, Batch rows) {
+    LoadTarget target = createTarget(layout);
+    WriteSummary summary = writeRows(target, rows);
+    sealLoad("a", target, summary);
+    sealLoad("b", target, summary);
+    return describeLoad(target, summary);
+  }
+
+  static StoredLoad describeLoad(LoadTarget target, WriteSummary summary) {
+    return new StoredLoad(
+        target.loadId(), summary.getRowCount(), summary.getBuckets(), REPLICAS.id(), 0);
+  }
+
+  List<List<Object>> scanRows(String nodeId, ScanRequest request) {
+    List<List<Object>> rows = new ArrayList<>();
+    try (BatchReader reader = getNode(nodeId).storage.openScan(request)) {
+      for (Batch batch = reader.read(); batch != null; batch = reader.read()) {
+        if (batch.rowCount() < 1 || batch.rowCount() > request.batchRowCount()) {
+          throw new AssertionError("a batch has " + batch.rowCount() + " rows");
+        }
+        rows.addAll(toRows(batch));
+      }
+    }
+    return rows;
+  }
+
+  Inventory listInventory(String nodeId) {
+    return call(nodeId, new ListInventory());
+  }
+
+  /** Returns a node's data and staging files, largest first. */
+  List<Path> listFiles(String nodeId) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths
+          .filter(path -> directory.relativize(path).toString().matches(nodeId + "\\d/.+/.+"))
+          .sorted((left, right) -> Long.compare(right.toFile().length(), left.toFile().length()))
+          .toList();
+    }
+  }
+
+  @Override
+  public void close() {
+    nodes.values().forEach(node -> node.storage.close());
+    nodes.values().forEach(node -> node.transport.close());
+    client.close();
+  }
+}
