@@ -1,40 +1,43 @@
 package dev.trivet.expression;
-import dev.trivet.plan.Expression.And;
-import java.util.ArrayList;
-import java.util.Arrays;
+
 import static dev.trivet.columnar.DataType.BIGINT;
 import static dev.trivet.columnar.DataType.BOOLEAN;
+import static dev.trivet.columnar.DataType.DATE;
+import static dev.trivet.columnar.DataType.INTEGER;
+import static dev.trivet.columnar.DataType.INTERVAL;
+import static dev.trivet.columnar.DataType.TEXT;
+import static dev.trivet.columnar.DataType.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Bytes;
-import dev.trivet.plan.Expression.Cast;
-import dev.trivet.plan.Column;
-import dev.trivet.plan.Expression.Constant;
-import static dev.trivet.columnar.DataType.DATE;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.DictionaryVector;
-import dev.trivet.plan.Expression;
-import dev.trivet.plan.Expressions;
-import java.util.HashMap;
-import static dev.trivet.columnar.DataType.INTEGER;
-import static dev.trivet.columnar.DataType.INTERVAL;
-import java.util.List;
-import java.util.stream.LongStream;
 import dev.trivet.columnar.LongVector;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import dev.trivet.plan.Expression.Or;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import java.util.stream.Stream;
-import static dev.trivet.columnar.DataType.TEXT;
-import org.junit.jupiter.api.Test;
-import static dev.trivet.columnar.DataType.UNKNOWN;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.And;
+import dev.trivet.plan.Expression.Cast;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expression.Or;
+import dev.trivet.plan.Expressions;
 import java.time.ZoneOffset;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 class ExpressionCompilerTest {
   private static final Column A = new Column(0, "a", INTEGER);
   private static final Column B = new Column(1, "b", BIGINT);
@@ -110,7 +113,8 @@ class ExpressionCompilerTest {
   void overflowIsAnErrorOnlyOnNonNullRows() {
     CompiledExpression square = ExpressionCompiler.compile(call("*", B, B), List.of(B));
     long[] values = {3, 3_037_000_500L};
-    Vector result = square.evaluate(new Batch(2, new LongVector(values, new boolean[] {false, true})));
+    Vector result =
+        square.evaluate(new Batch(2, new LongVector(values, new boolean[] {false, true})));
     assertThat(((LongVector) result).values()[0]).isEqualTo(9);
     assertThatThrownBy(() -> square.evaluate(new Batch(2, new LongVector(values, null))))
         .hasMessage("bigint out of range");
@@ -119,11 +123,13 @@ class ExpressionCompilerTest {
   @Test
   void unusedDictionaryEntryRaisesNothing() {
     CompiledExpression parser =
-        ExpressionCompiler.compile(Casts.castExplicitly(NAME, INTEGER, ZoneOffset.UTC), List.of(NAME));
+        ExpressionCompiler.compile(
+            Casts.castExplicitly(NAME, INTEGER, ZoneOffset.UTC), List.of(NAME));
     long[] codes = {1, 2, 2, 1, 1, 3};
     Vector result = parser.evaluate(new Batch(5, new DictionaryVector(codes, NAMES, null)));
     assertThat(((LongVector) result).values()).startsWith(1, 12, 12, 1, 1);
-    assertThatThrownBy(() -> parser.evaluate(new Batch(6, new DictionaryVector(codes, NAMES, null))))
+    assertThatThrownBy(
+            () -> parser.evaluate(new Batch(6, new DictionaryVector(codes, NAMES, null))))
         .hasMessage("invalid input syntax for type integer: \"abc\"");
   }
 
@@ -146,7 +152,8 @@ class ExpressionCompilerTest {
   @Test
   void foldingLeavesErrorsForRunTime() {
     Expression failing = call("/", number("1"), number("0"));
-    assertThat(ConstantFolder.fold(choose(Constant.FALSE, failing, number("2")))).isEqualTo(number("2"));
+    assertThat(ConstantFolder.fold(choose(Constant.FALSE, failing, number("2"))))
+        .isEqualTo(number("2"));
     assertThat(ExpressionProperties.canFail(ConstantFolder.fold(failing))).isTrue();
     assertThatThrownBy(() -> ConstantFolder.evaluate(failing)).hasMessage("division by zero");
   }
@@ -162,8 +169,11 @@ class ExpressionCompilerTest {
       for (long minimum = -5; minimum < 5; minimum++) {
         for (long maximum = minimum; maximum < 5; maximum++) {
           long[] page = LongStream.rangeClosed(minimum, maximum).toArray();
-          int count = filter.select(new Batch(page.length, new LongVector(page, null)), new int[page.length]);
-          assertThat(analyzer.mayMatch(new long[] {minimum}, new long[] {maximum})).isEqualTo(count > 0);
+          int count =
+              filter.select(
+                  new Batch(page.length, new LongVector(page, null)), new int[page.length]);
+          assertThat(analyzer.mayMatch(new long[] {minimum}, new long[] {maximum}))
+              .isEqualTo(count > 0);
         }
       }
     }
@@ -190,7 +200,9 @@ class ExpressionCompilerTest {
       }
       Vector flat = builder.build();
       vectors[column.id()] =
-          column.equals(NAME) && random.nextBoolean() ? new DictionaryVector(codes, NAMES, flat.nulls()) : flat;
+          column.equals(NAME) && random.nextBoolean()
+              ? new DictionaryVector(codes, NAMES, flat.nulls())
+              : flat;
     }
     return new Batch(rowCount, vectors);
   }

@@ -1,43 +1,60 @@
 package dev.trivet.expression;
+
 import static dev.trivet.columnar.DataType.BIGINT;
 import static dev.trivet.columnar.DataType.BOOLEAN;
-import java.util.Comparator;
-import dev.trivet.plan.Expression.Constant;
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.trivet.columnar.DataType.DATE;
-import dev.trivet.columnar.DataType;
-import java.util.HexFormat;
-import dev.trivet.columnar.DataType.Kind;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
 import static dev.trivet.columnar.DataType.SMALLINT;
-import dev.trivet.columnar.SqlState;
 import static dev.trivet.columnar.DataType.TEXT;
 import static dev.trivet.columnar.DataType.TIMESTAMP;
-import org.junit.jupiter.api.Test;
-import dev.trivet.columnar.TrivetException;
-import dev.trivet.columnar.VectorBuilder;
-import java.time.ZoneOffset;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.DataType.Kind;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.VectorBuilder;
+import dev.trivet.plan.Expression.Constant;
+import java.time.ZoneOffset;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class TextFormatTest {
   /** A leading space sends the text to the general parser. */
   @Test
   void asciiParsersAgreeWithGeneralParsers() {
     Map<DataType, String> samples =
         Map.of(
-            SMALLINT, "-32768", BIGINT, "922337203685477580", DataType.decimal(6, 2), "-1234.5",
-            DataType.decimal(30, 2), "1234567890123456.78", BOOLEAN, "false", DATE, "2024-02-29",
-            TIMESTAMP, "1969-12-31 23:59:59.25");
+            SMALLINT,
+            "-32768",
+            BIGINT,
+            "922337203685477580",
+            DataType.decimal(6, 2),
+            "-1234.5",
+            DataType.decimal(30, 2),
+            "1234567890123456.78",
+            BOOLEAN,
+            "false",
+            DATE,
+            "2024-02-29",
+            TIMESTAMP,
+            "1969-12-31 23:59:59.25");
     Random random = new Random(1);
-    for (DataType type : samples.keySet().stream().sorted(Comparator.comparing(DataType::toString)).toList()) {
+    for (DataType type :
+        samples.keySet().stream().sorted(Comparator.comparing(DataType::toString)).toList()) {
       for (int trial = 0; trial < 2000; trial++) {
         StringBuilder text = new StringBuilder(samples.get(type));
         int index = random.nextInt(text.length());
         String inserted = String.valueOf("0123456789.-:T".charAt(random.nextInt(14)));
         text.replace(index, index + random.nextInt(3), inserted.repeat(random.nextInt(2)));
-        assertThat(parseOrFail(type, text.toString())).as("%s '%s'", type, text).isEqualTo(parseOrFail(type, " " + text));
+        assertThat(parseOrFail(type, text.toString()))
+            .as("%s '%s'", type, text)
+            .isEqualTo(parseOrFail(type, " " + text));
       }
     }
   }
