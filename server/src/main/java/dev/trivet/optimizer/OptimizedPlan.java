@@ -1,6 +1,7 @@
-package dev.trivet.optimizer;
-
-import dev.trivet.plan.QueryPlan;
-
-/** A distributed plan, with what the cost model expects of it. */
-public record OptimizedPlan(QueryPlan plan, Prediction prediction) {}
+/**
+ * A distributed plan, with what the cost model expects of it.
+ *
+ * @param alternatives searches again under each other strategy. Only EXPLAIN pays for that.
+ */
+public record OptimizedPlan(
+    QueryPlan plan, Prediction prediction, PlannerSettings settings, double planningSeconds, Supplier<Map<Strategy, Prediction>> alternatives) {}

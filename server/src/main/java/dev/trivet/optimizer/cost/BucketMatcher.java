@@ -1,0 +1,90 @@
+/**
+ * Computes an optimal semi-matching of buckets to workers. Each new bucket goes, through a chain of
+ * buckets that move to their other replica, to the least loaded worker that such a chain reaches.
+ */
+final class BucketMatcher {
+  private static final int UNREACHED = -1;
+
+  private final double[] weights;
+  private final int[][] replicas;
+  private final int[] owners;
+  private final List<List<Integer>> ownedBuckets = new ArrayList<>();
+
+  /** For each worker that the current search reached, the bucket that would move to it. */
+  private final int[] incomingBuckets;
+
+  private final int[] queue;
+  private int queueLength;
+
+  /** Creates a matcher. {@code replicas} has each bucket's permitted workers, or none to permit all. */
+  BucketMatcher(List<Double> weights, int[][] replicas) {
+    this.weights = weights.stream().mapToDouble(Double::doubleValue).toArray();
+    this.replicas = replicas;
+    owners = new int[replicas.length];
+    incomingBuckets = new int[weights.size()];
+    queue = new int[weights.size()];
+    weights.forEach(_ -> ownedBuckets.add(new ArrayList<>()));
+  }
+
+  /** Returns each bucket's worker. */
+  int[] match() {
+    for (int bucket = 0; bucket < replicas.length; bucket++) {
+      if (replicas[bucket].length > 0) {
+        augment(bucket);
+      }
+    }
+    for (int bucket = 0; bucket < replicas.length; bucket++) {
+      if (replicas[bucket].length == 0) {
+        assign(bucket, findLeastLoadedWorker());
+      }
+    }
+    return owners;
+  }
+
+  private void augment(int newBucket) {
+    Arrays.fill(incomingBuckets, UNREACHED);
+    queueLength = 0;
+    reachReplicas(newBucket);
+    double lowestLoad = getNextLoad(findLeastLoadedWorker());
+    int best = queue[0];
+    for (int head = 0; head < queueLength && getNextLoad(best) > lowestLoad; head++) {
+      int worker = queue[head];
+      best = getNextLoad(worker) < getNextLoad(best) ? worker : best;
+      ownedBuckets.get(worker).forEach(this::reachReplicas);
+    }
+    while (incomingBuckets[best] != newBucket) {
+      int moved = incomingBuckets[best];
+      int previousOwner = owners[moved];
+      ownedBuckets.get(previousOwner).remove(Integer.valueOf(moved));
+      assign(moved, best);
+      best = previousOwner;
+    }
+    assign(newBucket, best);
+  }
+
+  private void reachReplicas(int bucket) {
+    for (int worker : replicas[bucket]) {
+      if (incomingBuckets[worker] == UNREACHED) {
+        incomingBuckets[worker] = bucket;
+        queue[queueLength++] = worker;
+      }
+    }
+  }
+
+  private int findLeastLoadedWorker() {
+    int best = 0;
+    for (int worker = 1; worker < weights.length; worker++) {
+      best = getNextLoad(worker) < getNextLoad(best) ? worker : best;
+    }
+    return best;
+  }
+
+  private double getNextLoad(int worker) {
+    return (ownedBuckets.get(worker).size() + 1) / weights[worker];
+  }
+
+  private void assign(int bucket, int worker) {
+    owners[bucket] = worker;
+    ownedBuckets.get(worker).add(bucket);
+  }
+}

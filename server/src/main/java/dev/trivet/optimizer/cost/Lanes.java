@@ -1,0 +1,27 @@
+/**
+ * The lanes that hold a relation's rows, and what work on those rows costs the busiest worker. Each
+ * factor is the maximum over workers of the worker's share of the rows divided by its rate, so
+ * pricing a plan takes constant time at any cluster size.
+ *
+ * @param cpuFactor busy seconds per CPU second
+ * @param memoryFactor the largest share of one worker
+ */
+public record Lanes(
+    Owners owners, int laneCount, double diskSecondsPerByte, double linkSecondsPerByte, double cpuFactor, double memoryFactor) {
+  public boolean isSingle() {
+    return laneCount == 1;
+  }
+
+  /** Returns whether equal keys go to the same lane under both. */
+  public boolean hasSameOwners(Lanes other) {
+    return laneCount == other.laneCount && (owners == other.owners || isSingle());
+  }
+
+  public Work getCpuWork(double nanos) {
+    return Work.ofCpu(nanos * 1e-9 * cpuFactor);
+  }
+
+  public Work getDiskWork(double bytes) {
+    return new Work(bytes * diskSecondsPerByte, 0, 0, 0);
+  }
+}

@@ -1,0 +1,60 @@
+/**
+ * How much work each worker should get, relative to the typical worker.
+ *
+ * @param scanWeights for scans and what follows them on the same lane
+ * @param hashWeights for repartitioned rows, which need no disk
+ */
+public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
+  /** Rates within this factor of the median differ by measurement noise. */
+  private static final double RATE_NOISE_FACTOR = 1.3;
+
+  /** A worker's CPU rate on a shared host varies much more than its disk and link rates. */
+  private static final double CPU_NOISE_FACTOR = 2;
+
+  private static final double STEPS_PER_DOUBLING = 4;
+
+  public static NodeWeights createUniform(ClusterResources resources) {
+    List<Double> weights = Collections.nCopies(resources.workers().size(), 1.0);
+    return new NodeWeights(weights, weights);
+  }
+
+  /**
+   * Weighs each worker by the inverse of the time that its slowest resource would need for an equal
+   * share. A slow resource that the query leaves idle therefore costs the worker no share.
+   *
+   * @param demand the busy seconds of a worker with the median rates
+   */
+  public static NodeWeights create(ClusterResources resources, Work demand) {
+    double[] disk = getRelativeRates(resources, Worker::diskBytesPerSecond, RATE_NOISE_FACTOR);
+    double[] link = getRelativeRates(resources, Worker::linkBytesPerSecond, RATE_NOISE_FACTOR);
+    double[] cpu = getRelativeRates(resources, Worker::cpuCores, CPU_NOISE_FACTOR);
+    double hashSeconds = Math.max(demand.getNetworkSeconds(), demand.cpuSeconds());
+    double scanSeconds = Math.max(demand.diskSeconds(), hashSeconds);
+    List<Double> scanWeights = new ArrayList<>();
+    List<Double> hashWeights = new ArrayList<>();
+    for (int index = 0; index < disk.length; index++) {
+      double seconds = Math.max(demand.getNetworkSeconds() / link[index], demand.cpuSeconds() / cpu[index]);
+      hashWeights.add(quantize(hashSeconds / seconds));
+      scanWeights.add(quantize(scanSeconds / Math.max(seconds, demand.diskSeconds() / disk[index])));
+    }
+    return new NodeWeights(scanWeights, hashWeights);
+  }
+
+  /** Returns the median of {@code rate} over the workers. */
+  static double findMedianRate(Collection<Worker> workers, ToDoubleFunction<Worker> rate) {
+    double[] sorted = workers.stream().mapToDouble(rate).sorted().toArray();
+    return sorted[sorted.length / 2];
+  }
+
+  private static double[] getRelativeRates(ClusterResources resources, ToDoubleFunction<Worker> rate, double noiseFactor) {
+    double median = findMedianRate(resources.workers(), rate);
+    return resources.workers().stream()
+        .mapToDouble(worker -> rate.applyAsDouble(worker) / median)
+        .map(ratio -> ratio < noiseFactor && ratio > 1 / noiseFactor ? 1 : ratio)
+        .toArray();
+  }
+
+  private static double quantize(double weight) {
+    return Math.pow(2, Math.rint(STEPS_PER_DOUBLING * Math.log(weight) / Math.log(2)) / STEPS_PER_DOUBLING);
+  }
+}

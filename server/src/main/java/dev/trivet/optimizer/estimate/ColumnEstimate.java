@@ -1,0 +1,61 @@
+/**
+ * What is expected of one column's values.
+ *
+ * @param distinctCount the distinct non-NULL values that remain, at least 1
+ * @param keySpaceSize the distinct values before filters on other columns. A join matches two
+ *     random rows with the inverse of this probability.
+ * @param range the expected bounds of an ordered long column, and otherwise null
+ * @param frequentValues by descending fraction
+ * @param origin the relation whose row determines the value, or null
+ */
+public record ColumnEstimate(
+    double distinctCount,
+    double keySpaceSize,
+    double nullFraction,
+    @Nullable Range range,
+    double averageLength,
+    List<FrequentValue> frequentValues,
+    @Nullable Origin origin) {
+  private static final double DEFAULT_LENGTH = 10;
+
+  /** Inclusive bounds. */
+  public record Range(double minimum, double maximum) {
+    /** Returns the part of this range that {@code other} covers. */
+    public double getOverlapFraction(Range other) {
+      double overlap = Math.min(maximum, other.maximum) - Math.max(minimum, other.minimum) + 1;
+      return Math.max(0, overlap) / (maximum - minimum + 1);
+    }
+  }
+
+  /** A value of a long column and the fraction of the rows that have it. */
+  public record FrequentValue(long value, double fraction) {}
+
+  /** Columns with the same origin have at most {@code rowCount} distinct combinations. */
+  public record Origin(int id, double rowCount) {}
+
+  /** Returns the estimate of a computed column. */
+  static ColumnEstimate ofDistinctCount(double distinctCount) {
+    double count = Math.max(1, distinctCount);
+    return new ColumnEstimate(count, count, 0, null, DEFAULT_LENGTH, List.of(), null);
+  }
+
+  /** Returns the fraction of the rows that the most frequent non-NULL value has. */
+  public double getLargestFraction() {
+    return Math.max(1 / distinctCount, frequentValues.isEmpty() ? 0 : frequentValues.getFirst().fraction());
+  }
+
+  ColumnEstimate limitDistinctCount(double limit) {
+    return limit >= distinctCount
+        ? this
+        : new ColumnEstimate(Math.max(1, limit), keySpaceSize, nullFraction, range, averageLength, frequentValues, origin);
+  }
+
+  ColumnEstimate withNullFraction(double fraction) {
+    return new ColumnEstimate(distinctCount, keySpaceSize, fraction, range, averageLength, frequentValues, origin);
+  }
+
+  /** Returns this column as a key of groups, each of which has one row. */
+  ColumnEstimate withoutFrequentValues() {
+    return new ColumnEstimate(distinctCount, keySpaceSize, nullFraction, range, averageLength, List.of(), origin);
+  }
+}

@@ -1,0 +1,143 @@
+/** Estimates the nodes of one logical plan, each once. */
+public final class Estimator {
+  /** Keeps the products of many cross joins finite. */
+  static final double MAX_ROW_COUNT = 1e30;
+
+  private final CatalogSnapshot snapshot;
+  private final Domains domains = new Domains();
+  private final Map<Long, Batch> samples = new HashMap<>();
+  private final IdentityHashMap<PlanNode, Estimate> estimates = new IdentityHashMap<>();
+  private final IdentityHashMap<Scan, ScanEstimator> scans = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanNode, JoinEstimator> joins = new IdentityHashMap<>();
+
+  public Estimator(CatalogSnapshot snapshot) {
+    this.snapshot = snapshot;
+  }
+
+  public Estimate estimate(PlanNode node) {
+    Estimate estimate = estimates.get(node);
+    if (estimate == null) {
+      estimate = addPackedBits(node, computeEstimate(node));
+      estimates.put(node, estimate);
+    }
+    return estimate;
+  }
+
+  /** Returns the estimated size of the output of {@code node}. */
+  public RowSize estimateSize(PlanNode node) {
+    return estimate(node).getSize(node.outputs());
+  }
+
+  public ScanEstimator getScanEstimator(Scan scan) {
+    Table table = snapshot.getTable(scan.tableId());
+    Batch sample = samples.computeIfAbsent(table.id(), _ -> table.statistics().decodeSample());
+    return scans.computeIfAbsent(scan, _ -> new ScanEstimator(scan, table, sample));
+  }
+
+  /** Returns the estimator of the join graph at {@code root}, for which {@link JoinGraph#isRoot} holds. */
+  public JoinEstimator getJoinEstimator(PlanNode root) {
+    JoinEstimator estimator = joins.get(root);
+    if (estimator == null) {
+      JoinGraph graph = new JoinGraphBuilder().build(root);
+      estimator = new JoinEstimator(graph, graph.inputs().stream().map(input -> estimate(input.node())).toList());
+      joins.put(root, estimator);
+    }
+    return estimator;
+  }
+
+  private Estimate computeEstimate(PlanNode node) {
+    if (JoinGraph.isRoot(node)) {
+      JoinEstimator estimator = getJoinEstimator(node);
+      JoinGraph graph = estimator.getGraph();
+      return project(estimator.estimateResult(), node.outputs(), List.of(graph.outputExpressions()));
+    }
+    return switch (node) {
+      case Scan scan -> getScanEstimator(scan).estimate();
+      case Filter filter -> estimateFilter(filter);
+      case Project project -> project(estimate(project.input()), project.outputs(), List.of(project.expressions()));
+      case Expand expand -> project(estimate(expand.input()), expand.outputs(), expand.projections());
+      case Aggregate aggregate -> estimateAggregate(aggregate);
+      case Union union -> estimateUnion(union);
+      case Sort sort -> {
+        Estimate input = estimate(sort.input());
+        yield new Estimate(Math.min(input.rowCount(), (double) sort.limit()), input.unfilteredRowCount(), input.columns());
+      }
+      case Unary unary -> estimate(unary.input());
+      case Values values -> new Estimate(values.rows().size(), values.rows().size(), Map.of());
+      default -> throw new IllegalArgumentException("not a logical node: " + node.getClass().getSimpleName());
+    };
+  }
+
+  private Estimate addPackedBits(PlanNode node, Estimate estimate) {
+    List<Column> outputs = node.outputs();
+    List<Field> fields = domains.deriveFields(node);
+    Map<Column, Integer> packedBits = new HashMap<>();
+    Map<Column, ColumnEstimate> columns = new HashMap<>();
+    for (int index = 0; index < outputs.size(); index++) {
+      Column column = outputs.get(index);
+      ColumnEstimate columnEstimate = estimate.getColumn(column);
+      if (RowLayout.isPacked(fields.get(index))) {
+        int bits = RowLayout.getFieldBits(fields.get(index));
+        packedBits.put(column, bits);
+        columnEstimate = columnEstimate.limitDistinctCount(Math.scalb(1.0, bits));
+      }
+      columns.put(column, columnEstimate);
+    }
+    return new Estimate(estimate.rowCount(), estimate.unfilteredRowCount(), columns, packedBits);
+  }
+
+  private Estimate estimateFilter(Filter filter) {
+    Estimate input = estimate(filter.input());
+    double selectivity = new Selectivity(input::getColumn).estimate(filter.predicate());
+    return new Estimate(input.rowCount() * selectivity, input.unfilteredRowCount(), input.columns());
+  }
+
+  /** Estimates the rows that each of {@code projections} makes of every input row. */
+  private static Estimate project(Estimate input, List<Column> outputs, List<List<Expression>> projections) {
+    Selectivity selectivity = new Selectivity(input::getColumn);
+    Map<Column, ColumnEstimate> columns = new HashMap<>();
+    for (int index = 0; index < outputs.size(); index++) {
+      int outputIndex = index;
+      List<ColumnEstimate> alternatives =
+          projections.stream().map(projection -> projection.get(outputIndex)).distinct().map(selectivity::describe).toList();
+      columns.put(outputs.get(index), mergeAlternatives(alternatives));
+    }
+    return new Estimate(input.rowCount() * projections.size(), input.unfilteredRowCount() * projections.size(), columns);
+  }
+
+  private Estimate estimateAggregate(Aggregate aggregate) {
+    Estimate input = estimate(aggregate.input());
+    double groupCount = Math.min(input.rowCount(), input.countKeyCombinations(aggregate.keys()));
+    double keySpaceSize = 1;
+    Map<Column, ColumnEstimate> columns = new HashMap<>();
+    for (Column key : aggregate.keys()) {
+      columns.put(key, input.getColumn(key).withoutFrequentValues());
+      keySpaceSize *= input.getColumn(key).keySpaceSize();
+    }
+    return new Estimate(groupCount, Math.max(groupCount, Math.min(keySpaceSize, input.unfilteredRowCount())), columns);
+  }
+
+  private Estimate estimateUnion(Union union) {
+    Map<Column, ColumnEstimate> columns = new HashMap<>();
+    for (int index = 0; index < union.outputs().size(); index++) {
+      int outputIndex = index;
+      columns.put(
+          union.outputs().get(index),
+          mergeAlternatives(union.children().stream().map(child -> estimate(child).getColumn(child.outputs().get(outputIndex))).toList()));
+    }
+    List<Estimate> inputs = union.children().stream().map(this::estimate).toList();
+    return new Estimate(
+        inputs.stream().mapToDouble(Estimate::rowCount).sum(), inputs.stream().mapToDouble(Estimate::unfilteredRowCount).sum(), columns);
+  }
+
+  /** Assumes that the alternatives draw from the same values, unless they are all constants. */
+  private static ColumnEstimate mergeAlternatives(List<ColumnEstimate> alternatives) {
+    if (alternatives.size() == 1) {
+      return alternatives.getFirst();
+    }
+    ColumnEstimate largest = Collections.max(alternatives, Comparator.comparingDouble(ColumnEstimate::distinctCount));
+    double distinctCount = Math.max(largest.distinctCount(), alternatives.size());
+    return new ColumnEstimate(
+        distinctCount, Math.max(distinctCount, largest.keySpaceSize()), largest.nullFraction(), null, largest.averageLength(), List.of(), null);
+  }
+}

@@ -1,0 +1,219 @@
+/**
+ * Estimates the join of any set of a graph's inputs. The row count is a product of one factor per
+ * input, key class and condition, so it does not depend on the join order.
+ */
+public final class JoinEstimator {
+  private static final double MIN_ANTI_JOIN_FRACTION = 0.1;
+
+  /** Distinct counts are sketches; a key space is larger than another only beyond this ratio. */
+  private static final double KEY_SPACE_TOLERANCE = 1.1;
+
+  private final JoinGraph graph;
+  private final List<Estimate> inputs;
+  private final Estimate allColumns;
+  private final Selectivity selectivity;
+  private final double[] inputFactors;
+  private final double[] conditionFactors;
+
+  /** For two inputs that share several keys, how much more often they match than independent keys would. */
+  private final double[][] compositeKeyFactors;
+
+  JoinEstimator(JoinGraph graph, List<Estimate> inputs) {
+    this.graph = graph;
+    this.inputs = inputs;
+    Map<Column, ColumnEstimate> columns = new HashMap<>();
+    Map<Column, Integer> packedBits = new HashMap<>();
+    for (int index = 0; index < inputs.size(); index++) {
+      columns.putAll(inputs.get(index).columns());
+      packedBits.putAll(inputs.get(index).packedBits());
+      JoinGraph.DependentJoin join = graph.inputs().get(index).dependentJoin();
+      if (join != null && join.mark() != null) {
+        columns.put(join.mark(), ColumnEstimate.ofDistinctCount(2));
+        packedBits.put(join.mark(), 1);
+      }
+    }
+    allColumns = new Estimate(Estimator.MAX_ROW_COUNT, Estimator.MAX_ROW_COUNT, columns, packedBits);
+    selectivity = new Selectivity(allColumns::getColumn);
+    inputFactors = IntStream.range(0, inputs.size()).mapToDouble(this::computeInputFactor).toArray();
+    compositeKeyFactors = new double[inputs.size()][];
+    Arrays.setAll(compositeKeyFactors, index -> IntStream.range(0, index).mapToDouble(other -> computeCompositeKeyFactor(index, other)).toArray());
+    markUnmatchedRows(columns);
+    conditionFactors = graph.conditions().stream().mapToDouble(condition -> selectivity.estimate(condition.predicate())).toArray();
+  }
+
+  public JoinGraph getGraph() {
+    return graph;
+  }
+
+  /** Returns the estimate of the values of {@code expression} in the inputs, before any join. */
+  public ColumnEstimate describe(Expression expression) {
+    return selectivity.describe(expression);
+  }
+
+  public RowSize estimateSize(long mask, List<Column> columns) {
+    return allColumns.getSize(columns).withRowCount(estimateRowCount(mask));
+  }
+
+  public double estimateRowCount(long mask) {
+    if (Long.bitCount(mask) == 1) {
+      return inputs.get(Long.numberOfTrailingZeros(mask)).rowCount();
+    }
+    // Logarithms, because the product of 64 row counts overflows before the keys divide it.
+    double logRowCount = 0;
+    for (long rest = mask; rest != 0; rest &= rest - 1) {
+      int index = Long.numberOfTrailingZeros(rest);
+      logRowCount += Math.log(inputFactors[index] * getCompositeKeyFactor(index, mask));
+    }
+    for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
+      if (Long.bitCount(keyClass.mask() & mask) > 1) {
+        logRowCount += getLogSelectivity(keyClass, mask);
+      }
+    }
+    for (int index = 0; index < conditionFactors.length; index++) {
+      logRowCount += graph.isEvaluated(graph.conditions().get(index), mask) ? Math.log(conditionFactors[index]) : 0;
+    }
+    return Math.clamp(Math.exp(logRowCount), 1, Estimator.MAX_ROW_COUNT);
+  }
+
+  /** Returns the distinct values of a key class that are left in the join of the inputs in {@code mask}. */
+  public double countDistinctKeys(JoinGraph.KeyClass keyClass, long mask) {
+    double count = Double.POSITIVE_INFINITY;
+    for (Column member : keyClass.members()) {
+      if ((graph.getMask(member) & mask) != 0) {
+        count = Math.min(count, describe(member).distinctCount());
+      }
+    }
+    return count;
+  }
+
+  /** Returns the estimate of the join of all inputs, with all of their columns. */
+  Estimate estimateResult() {
+    Map<Column, ColumnEstimate> columns = new HashMap<>(allColumns.columns());
+    for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
+      double distinctCount = countDistinctKeys(keyClass, graph.getFullMask());
+      keyClass.members().forEach(member -> columns.put(member, describe(member).limitDistinctCount(distinctCount).withNullFraction(0)));
+    }
+    double rowCount = estimateRowCount(graph.getFullMask());
+    double largestInput = inputs.stream().mapToDouble(Estimate::unfilteredRowCount).max().orElseThrow();
+    return new Estimate(rowCount, Math.max(rowCount, largestInput), columns);
+  }
+
+  /** The smallest key space is contained in the others, so each of those divides the row count. */
+  private double getLogSelectivity(JoinGraph.KeyClass keyClass, long mask) {
+    double logSelectivity = 0;
+    double smallestKeySpace = Double.POSITIVE_INFINITY;
+    for (Column member : keyClass.members()) {
+      if ((graph.getMask(member) & mask) != 0) {
+        ColumnEstimate column = describe(member);
+        logSelectivity += Math.log((1 - column.nullFraction()) / column.keySpaceSize());
+        smallestKeySpace = Math.min(smallestKeySpace, column.keySpaceSize());
+      }
+    }
+    return logSelectivity + Math.log(smallestKeySpace);
+  }
+
+  private double getCompositeKeyFactor(int index, long mask) {
+    double factor = 1;
+    for (int other = 0; other < index; other++) {
+      factor = (mask & (1L << other)) == 0 ? factor : Math.max(factor, compositeKeyFactors[index][other]);
+    }
+    return factor;
+  }
+
+  private double computeCompositeKeyFactor(int first, int second) {
+    List<Predicates.Equality> keys = new ArrayList<>();
+    for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
+      if (JoinGraph.contains(keyClass.mask(), (1L << first) | (1L << second))) {
+        keys.add(new Predicates.Equality(findMember(keyClass, first), findMember(keyClass, second), false));
+      }
+    }
+    return computeCompositeKeyFactor(keys, inputs.get(first).unfilteredRowCount(), inputs.get(second).unfilteredRowCount());
+  }
+
+  /**
+   * A composite key has no more values than the table that it references has rows. That table is
+   * the one with the larger key space or, if the two are equal, the smaller one.
+   */
+  private double computeCompositeKeyFactor(List<Predicates.Equality> keys, double leftRowCount, double rightRowCount) {
+    if (keys.size() < 2) {
+      return 1;
+    }
+    double leftKeySpace = 1;
+    double rightKeySpace = 1;
+    double independentKeySpace = 1;
+    double largestKey = 1;
+    for (Predicates.Equality key : keys) {
+      double left = describe(key.left()).keySpaceSize();
+      double right = describe(key.right()).keySpaceSize();
+      leftKeySpace *= left;
+      rightKeySpace *= right;
+      independentKeySpace *= Math.max(left, right);
+      largestKey = Math.max(largestKey, Math.max(left, right));
+    }
+    double referencedRowCount = Math.min(leftRowCount, rightRowCount);
+    if (Math.max(leftKeySpace, rightKeySpace) > KEY_SPACE_TOLERANCE * Math.min(leftKeySpace, rightKeySpace)) {
+      referencedRowCount = leftKeySpace > rightKeySpace ? leftRowCount : rightRowCount;
+    }
+    return Math.max(1, independentKeySpace / Math.max(referencedRowCount, largestKey));
+  }
+
+  private Column findMember(JoinGraph.KeyClass keyClass, int index) {
+    return keyClass.members().stream().filter(member -> graph.getMask(member) == 1L << index).findFirst().orElseThrow();
+  }
+
+  /** Returns what joining an input multiplies the row count by, before keys and conditions. */
+  private double computeInputFactor(int index) {
+    JoinGraph.DependentJoin join = graph.inputs().get(index).dependentJoin();
+    if (join == null) {
+      return inputs.get(index).rowCount();
+    }
+    Matches matches = estimateMatches(index, join);
+    return switch (join.type()) {
+      case SEMI -> matches.matchedFraction();
+      case ANTI -> Math.max(MIN_ANTI_JOIN_FRACTION, 1 - matches.matchedFraction());
+      case LEFT -> matches.countPerRow() + 1 - matches.matchedFraction();
+      case FULL -> Math.max(matches.countPerRow(), 1 + inputs.get(index).rowCount() / inputs.getFirst().rowCount());
+      default -> 1;
+    };
+  }
+
+  /** How many rows of a dependent input match a left row, and how many left rows have a match. */
+  private record Matches(double countPerRow, double matchedFraction) {}
+
+  private Matches estimateMatches(int index, JoinGraph.DependentJoin join) {
+    Estimate input = inputs.get(index);
+    List<Predicates.Equality> keys = new ArrayList<>();
+    double countPerRow = input.rowCount();
+    double coveredFraction = 1;
+    for (JoinGraph.Condition condition : join.conditions()) {
+      countPerRow *= selectivity.estimate(condition.predicate());
+      Predicates.Equality key = condition.operands() == null ? null : condition.operands().orient(join.requiredMask(), 1L << index);
+      if (key != null) {
+        keys.add(key);
+        ColumnEstimate left = describe(key.left());
+        ColumnEstimate right = describe(key.right());
+        countPerRow *= 1 - left.nullFraction();
+        coveredFraction *= (1 - left.nullFraction()) * right.distinctCount() / Math.max(left.keySpaceSize(), right.keySpaceSize());
+      }
+    }
+    double leftRowCount =
+        IntStream.range(0, index)
+            .filter(other -> JoinGraph.contains(join.requiredMask(), 1L << other))
+            .mapToDouble(other -> inputs.get(other).unfilteredRowCount())
+            .max()
+            .orElse(1);
+    countPerRow *= computeCompositeKeyFactor(keys, leftRowCount, input.unfilteredRowCount());
+    return new Matches(countPerRow, Math.min(coveredFraction, countPerRow));
+  }
+
+  private void markUnmatchedRows(Map<Column, ColumnEstimate> columns) {
+    for (int index = 0; index < inputs.size(); index++) {
+      JoinGraph.DependentJoin join = graph.inputs().get(index).dependentJoin();
+      if (join != null) {
+        double matchedFraction = estimateMatches(index, join).matchedFraction();
+        inputs.get(index).columns().forEach((column, estimate) ->
+            columns.put(column, estimate.withNullFraction(1 - matchedFraction * (1 - estimate.nullFraction()))));
+      }
+    }
+  }
+}

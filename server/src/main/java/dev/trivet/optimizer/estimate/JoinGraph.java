@@ -1,0 +1,72 @@
+/**
+ * Adjacent joins as inputs and conditions, free of their written order. A set of inputs is a bit
+ * mask of their indexes.
+ *
+ * <p>The right side of an outer, semi, anti, mark or single join is a <em>dependent</em> input. It
+ * is joined by its own join, alone, to any set that has the inputs which that join's condition
+ * reads. Inner joins commute with such a join on its left side, so every order built this way is
+ * equivalent. A FULL join commutes with nothing and is a graph of two inputs.
+ *
+ * @param keyClasses the sets of columns of independent inputs that {@code =} makes equal
+ * @param conditions every other conjunct of an inner join or a filter
+ * @param outputExpressions the root's outputs, over the inputs' columns
+ */
+public record JoinGraph(
+    List<Input> inputs,
+    List<KeyClass> keyClasses,
+    List<Condition> conditions,
+    List<Expression> outputExpressions,
+    Map<Column, Integer> inputIndexes) {
+  /** One relation that is not itself reordered. */
+  public record Input(PlanNode node, @Nullable DependentJoin dependentJoin) {}
+
+  /** How a dependent input is joined, once the inputs in {@code requiredMask} are. */
+  public record DependentJoin(JoinType type, List<Condition> conditions, long requiredMask, @Nullable Column mark) {}
+
+  /** Equal columns, at most one from each of the inputs in {@code mask}. */
+  public record KeyClass(List<Column> members, long mask) {}
+
+  /** A conjunct that can be evaluated once the inputs in {@code mask} are joined. */
+  public record Condition(Expression predicate, long mask, @Nullable KeyOperands operands) {}
+
+  /** The operands of an equality, each with the inputs that it reads. */
+  public record KeyOperands(Predicates.Equality equality, long leftMask, long rightMask) {
+    /** Returns the equality with the operand over {@code mask} first, or null if it is no key there. */
+    public Predicates.@Nullable Equality orient(long mask, long otherMask) {
+      if (contains(mask, leftMask) && contains(otherMask, rightMask)) {
+        return equality;
+      }
+      return contains(mask, rightMask) && contains(otherMask, leftMask)
+          ? new Predicates.Equality(equality.right(), equality.left(), equality.nullSafe())
+          : null;
+    }
+  }
+
+  /** Returns whether {@code node} is a join, or a filter that can become part of a join's graph. */
+  public static boolean isRoot(PlanNode node) {
+    return node instanceof Join || (node instanceof Filter && JoinGraphBuilder.canFlatten(node));
+  }
+
+  public static boolean contains(long mask, long subset) {
+    return (mask & subset) == subset;
+  }
+
+  public long getFullMask() {
+    return -1L >>> (Long.SIZE - inputs.size());
+  }
+
+  /** Returns the set that holds only the input which defines {@code column}. */
+  public long getMask(Column column) {
+    return 1L << requireNonNull(inputIndexes.get(column), () -> "no join input defines " + column);
+  }
+
+  /** Returns the join of the dependent input that {@code mask} consists of, or else null. */
+  public @Nullable DependentJoin findDependentJoin(long mask) {
+    return Long.bitCount(mask) == 1 ? inputs.get(Long.numberOfTrailingZeros(mask)).dependentJoin() : null;
+  }
+
+  /** Returns whether the plan for the inputs in {@code mask} has evaluated {@code condition}. */
+  public boolean isEvaluated(Condition condition, long mask) {
+    return contains(mask, condition.mask()) && Long.bitCount(mask) > 1;
+  }
+}

@@ -1,0 +1,23 @@
+/**
+ * The estimated size of a set of packed rows.
+ *
+ * @param packedBits the bits of a row's packed words
+ * @param stringBytes the bytes of a row's unpacked strings, with their lengths
+ */
+public record RowSize(double rowCount, int columnCount, double packedBits, double stringBytes) {
+  private static final double TABLE_OVERHEAD_BYTES_PER_ROW = 7;
+
+  /** Returns the bytes of all rows in an exchange or a file. */
+  public double getEncodedBytes() {
+    return rowCount * (packedBits / Byte.SIZE + stringBytes);
+  }
+
+  /** Returns the bytes of a hash table of all rows. */
+  public double getTableBytes() {
+    return rowCount * (Math.ceil(packedBits / Long.SIZE) * Long.BYTES + stringBytes + TABLE_OVERHEAD_BYTES_PER_ROW);
+  }
+
+  public RowSize withRowCount(double newRowCount) {
+    return new RowSize(newRowCount, columnCount, packedBits, stringBytes);
+  }
+}

@@ -1,0 +1,180 @@
+package dev.trivet.optimizer.estimate;
+
+import java.util.LongSummaryStatistics;
+
+/** Estimates one scan by evaluating its filter on the table's row sample. */
+public final class ScanEstimator {
+  /** With fewer matching sample rows, the product of the conjuncts' selectivities is more precise. */
+  private static final int MIN_MATCH_COUNT = 8;
+
+  private final Scan scan;
+  private final Table table;
+  private final Batch sample;
+  private final List<Column> columns;
+  private final List<Expression> conjuncts;
+  private final Map<Column, ColumnEstimate> unfiltered = new HashMap<>();
+  private final Map<Expression, Double> selectivities = new HashMap<>();
+
+  ScanEstimator(Scan scan, Table table, Batch tableSample) {
+    this.scan = scan;
+    this.table = table;
+    sample = tableSample.selectColumns(scan.columns().stream().mapToInt(ScanColumn::storageIndex).toArray());
+    columns = scan.columns().stream().map(ScanColumn::column).toList();
+    conjuncts = Expressions.splitConjuncts(scan.filter());
+    scan.columns().forEach(column -> unfiltered.put(column.column(), describeStoredColumn(column)));
+  }
+
+  public Table getTable() {
+    return table;
+  }
+
+  /** Returns the stored bytes of the scan's columns in one replica. */
+  public double getStoredBytes() {
+    return scan.columns().stream().mapToDouble(column -> getStatistics(column).storedBytes()).sum();
+  }
+
+  /** Returns the plan column for a table column, or null if the scan does not read it. */
+  public @Nullable Column findColumn(int storageIndex) {
+    return scan.columns().stream().filter(column -> column.storageIndex() == storageIndex).map(ScanColumn::column).findFirst().orElse(null);
+  }
+
+  /** Returns the fraction of the pages that the filter's conjuncts on the sort column leave. */
+  public double getPageFraction() {
+    Column sortColumn = findColumn(table.layout().sortIndex());
+    return sortColumn == null ? 1 : multiplySelectivities(findConjunctsOn(sortColumn));
+  }
+
+  Estimate estimate() {
+    int[] matches = selectSampleRows(scan.filter());
+    boolean isReliable = matches != null && (matches.length >= MIN_MATCH_COUNT || isSampleComplete());
+    double selectivity = multiplySelectivities(conjuncts);
+    Batch matchingRows = null;
+    if (matches != null && isReliable && sample.rowCount() > 0) {
+      selectivity = (double) matches.length / sample.rowCount();
+      matchingRows = new BatchGatherer(columns.size()).filter(sample, matches, matches.length);
+    } else if (matches != null) {
+      selectivity = Math.min(selectivity, (double) MIN_MATCH_COUNT / Math.max(1, sample.rowCount()));
+    }
+    double rowCount = Math.max(1, getTableRowCount() * selectivity);
+    Map<Column, ColumnEstimate> estimates = new HashMap<>();
+    for (Column column : scan.outputs()) {
+      estimates.put(column, describeFilteredColumn(column, rowCount, matchingRows));
+    }
+    return new Estimate(rowCount, getTableRowCount(), estimates);
+  }
+
+  private ColumnEstimate describeStoredColumn(ScanColumn column) {
+    ColumnStatistics statistics = getStatistics(column);
+    double rowCount = getTableRowCount();
+    double distinctCount = Math.clamp(statistics.getDistinctCount(), 1, rowCount);
+    Domain domain = column.domain();
+    ColumnEstimate.Range range = null;
+    if (column.column().type().isOrderedLong()) {
+      range = new ColumnEstimate.Range((double) domain.minimum(), (double) domain.maximum());
+      distinctCount = Math.min(distinctCount, range.maximum() - range.minimum() + 1);
+    }
+    List<ColumnEstimate.FrequentValue> frequentValues =
+        statistics.frequentValues().stream()
+            .map(frequent -> new ColumnEstimate.FrequentValue(frequent.value(), frequent.rowCount() / rowCount))
+            .toList();
+    return new ColumnEstimate(
+        distinctCount, distinctCount, statistics.nullCount() / rowCount, range, statistics.valueBytes() / rowCount, frequentValues, null);
+  }
+
+  private ColumnEstimate describeFilteredColumn(Column column, double rowCount, @Nullable Batch matchingRows) {
+    ColumnEstimate stored = requireNonNull(unfiltered.get(column));
+    List<Expression> ownConjuncts = findConjunctsOn(column);
+    double ownSelectivity = multiplySelectivities(ownConjuncts);
+    double keySpaceSize = Math.max(1, Math.min(stored.distinctCount() * ownSelectivity, countListedValues(ownConjuncts)));
+    double keptFraction = Math.min(1, rowCount / (getTableRowCount() * ownSelectivity));
+    double rowsPerValue = Math.max(1, getTableRowCount() / stored.distinctCount());
+    double distinctCount = keySpaceSize * (1 - Math.pow(1 - keptFraction, rowsPerValue));
+    ColumnEstimate.Range range = stored.range();
+    if (matchingRows != null && matchingRows.rowCount() > 0 && !conjuncts.isEmpty()) {
+      int index = column.findIndex(columns);
+      range = range == null ? null : findRange(matchingRows, index);
+      distinctCount = isSampleComplete() ? countDistinctValues(matchingRows, index) : distinctCount;
+    }
+    return new ColumnEstimate(
+        Math.max(1, distinctCount),
+        keySpaceSize,
+        ownConjuncts.isEmpty() ? stored.nullFraction() : 0,
+        range,
+        stored.averageLength(),
+        ownConjuncts.isEmpty() ? stored.frequentValues() : List.of(),
+        new ColumnEstimate.Origin(columns.getFirst().id(), rowCount));
+  }
+
+  private static double countListedValues(List<Expression> ownConjuncts) {
+    double count = Double.POSITIVE_INFINITY;
+    for (Expression conjunct : ownConjuncts) {
+      if (conjunct instanceof InList(Column _, List<Constant> values)) {
+        count = Math.min(count, values.size());
+      } else if (conjunct instanceof Call call && call.function().equals("=") && call.arguments().stream().anyMatch(Column.class::isInstance)) {
+        count = 1;
+      }
+    }
+    return count;
+  }
+
+  private static ColumnEstimate.@Nullable Range findRange(Batch rows, int index) {
+    LongVector vector = (LongVector) rows.getColumn(index);
+    LongSummaryStatistics values =
+        IntStream.range(0, rows.rowCount()).filter(row -> !vector.isNull(row)).mapToLong(row -> vector.values()[row]).summaryStatistics();
+    return values.getCount() == 0 ? null : new ColumnEstimate.Range((double) values.getMin(), (double) values.getMax());
+  }
+
+  private double countDistinctValues(Batch rows, int index) {
+    long[] hashes = new KeyHasher(List.of(columns.get(index).type()), new int[] {index}).hash(rows);
+    return (double) Arrays.stream(hashes, 0, rows.rowCount()).distinct().count();
+  }
+
+  private double estimateConjunct(Expression conjunct) {
+    int[] matches = selectSampleRows(conjunct);
+    if (matches != null && matches.length > 0) {
+      return (double) matches.length / sample.rowCount();
+    }
+    double guess = new Selectivity(column -> requireNonNull(unfiltered.get(column))).estimate(conjunct);
+    double limit = matches == null ? 1 : 0.5 / Math.max(1, sample.rowCount());
+    return Math.max(Math.min(guess, limit), 0.5 / getTableRowCount());
+  }
+
+  /** Returns null if {@code predicate} fails on the sample, as a term that another guards can. */
+  private int @Nullable [] selectSampleRows(Expression predicate) {
+    int[] selection = IntStream.range(0, sample.rowCount()).toArray();
+    if (predicate.equals(Constant.TRUE) || selection.length == 0) {
+      return selection;
+    }
+    try {
+      return Arrays.copyOf(selection, ExpressionCompiler.compileFilter(predicate, columns).select(sample, selection));
+    } catch (TrivetException _) {
+      return null;
+    }
+  }
+
+  /** Conjuncts on one column are correlated, like the two bounds of a range, so they are tested together. */
+  private double multiplySelectivities(List<Expression> terms) {
+    Map<Set<Column>, List<Expression>> groups = terms.stream().collect(Collectors.groupingBy(Expressions::findColumns));
+    double product = 1;
+    for (List<Expression> group : groups.values()) {
+      product *= selectivities.computeIfAbsent(Expressions.combineConjuncts(group), this::estimateConjunct);
+    }
+    return product;
+  }
+
+  private List<Expression> findConjunctsOn(Column column) {
+    return conjuncts.stream().filter(conjunct -> Expressions.findColumns(conjunct).equals(Set.of(column))).toList();
+  }
+
+  private boolean isSampleComplete() {
+    return sample.rowCount() >= table.statistics().rowCount();
+  }
+
+  private double getTableRowCount() {
+    return (double) Math.max(1, table.statistics().rowCount());
+  }
+
+  private ColumnStatistics getStatistics(ScanColumn column) {
+    return table.statistics().columns().get(column.storageIndex());
+  }
+}

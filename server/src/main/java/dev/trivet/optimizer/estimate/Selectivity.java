@@ -1,0 +1,62 @@
+/** Estimates the fraction of rows that satisfy a predicate, where there is no sample to test. */
+final class Selectivity {
+  private static final double RANGE_SELECTIVITY = 1.0 / 3;
+  private static final double PATTERN_SELECTIVITY = 0.1;
+  private static final double UNKNOWN_SELECTIVITY = 0.5;
+
+  private final Function<Column, ColumnEstimate> columns;
+
+  Selectivity(Function<Column, ColumnEstimate> columns) {
+    this.columns = columns;
+  }
+
+  double estimate(Expression predicate) {
+    return switch (predicate) {
+      case Constant constant -> constant.equals(Constant.TRUE) ? 1 : 0;
+      case And and -> and.arguments().stream().mapToDouble(this::estimate).reduce(1, (first, second) -> first * second);
+      case Or or -> or.arguments().stream().mapToDouble(this::estimate).reduce(0, (first, second) -> first + second - first * second);
+      case InList in -> Math.min(1, in.values().size() / describe(in.argument()).distinctCount());
+      case Call call -> estimateCall(call);
+      default -> UNKNOWN_SELECTIVITY;
+    };
+  }
+
+  /** Returns the estimate of the values of {@code expression}. */
+  ColumnEstimate describe(Expression expression) {
+    return switch (expression) {
+      case Column column -> columns.apply(column);
+      case Cast cast -> ColumnEstimate.ofDistinctCount(describe(cast.argument()).distinctCount());
+      case Case choice ->
+          ColumnEstimate.ofDistinctCount(
+              describe(choice.otherwise()).distinctCount()
+                  + choice.results().stream().mapToDouble(result -> describe(result).distinctCount()).sum());
+      default ->
+          ColumnEstimate.ofDistinctCount(
+              expression.type().equals(DataType.BOOLEAN) ? 2 : countInputCombinations(expression));
+    };
+  }
+
+  private double countInputCombinations(Expression expression) {
+    double count = 1;
+    for (Column column : Expressions.findColumns(expression)) {
+      count *= columns.apply(column).distinctCount();
+    }
+    return Math.min(count, Estimator.MAX_ROW_COUNT);
+  }
+
+  private double estimateCall(Call call) {
+    return switch (call.function()) {
+      case "=", "is_not_distinct_from" -> estimateEquality(call);
+      case "<>" -> Math.max(UNKNOWN_SELECTIVITY, 1 - estimateEquality(call));
+      case "<", "<=", ">", ">=" -> RANGE_SELECTIVITY;
+      case "not" -> Math.max(PATTERN_SELECTIVITY, 1 - estimate(call.arguments().getFirst()));
+      case "is_null" -> describe(call.arguments().getFirst()).nullFraction();
+      case "like", "ilike" -> PATTERN_SELECTIVITY;
+      default -> UNKNOWN_SELECTIVITY;
+    };
+  }
+
+  private double estimateEquality(Call call) {
+    return 1 / Math.max(describe(call.arguments().getFirst()).keySpaceSize(), describe(call.arguments().getLast()).keySpaceSize());
+  }
+}

@@ -1,0 +1,14 @@
+/** The output of EXPLAIN, and of EXPLAIN ANALYZE if there are statistics. */
+public final class Explain {
+  private Explain() {}
+
+  /** Returns the lines of the text format. */
+  public static List<String> toText(OptimizedPlan plan, @Nullable QueryStatistics statistics) {
+    return new TextExplainer(plan, new Measurements(statistics)).explain();
+  }
+
+  /** Returns one JSON object. */
+  public static String toJson(OptimizedPlan plan, @Nullable QueryStatistics statistics) {
+    return new JsonExplainer(plan, new Measurements(statistics)).explain();
+  }
+}

@@ -1,0 +1,169 @@
+/** Prints a segment's operators in the order in which rows pass them, one line each. */
+final class PipelinePrinter {
+  private static final int MAX_EXPRESSION_LENGTH = 90;
+
+  private final OptimizedPlan plan;
+  private final Measurements measurements;
+  private final Map<Integer, Join> joins = new HashMap<>();
+  private final Map<Integer, Join> filterSources = new HashMap<>();
+
+  PipelinePrinter(OptimizedPlan plan, Measurements measurements) {
+    this.plan = plan;
+    this.measurements = measurements;
+    for (Fragment fragment : plan.plan().fragments()) {
+      for (PlanNode node : PlanNodes.listNodes(fragment.root())) {
+        if (node instanceof Join join) {
+          joins.put(join.id(), join);
+          join.runtimeFilters().forEach(filter -> filterSources.put(filter.id(), join));
+        }
+      }
+    }
+  }
+
+  List<String> print(Segment segment) {
+    return print(
+        segment.consumerJoinId() == Segment.NO_JOIN
+            ? plan.plan().fragments().get(segment.fragmentId()).root()
+            : skipExchange(requireNonNull(joins.get(segment.consumerJoinId())).right()),
+        false);
+  }
+
+  private List<String> print(PlanNode node, boolean perBucket) {
+    List<String> lines = new ArrayList<>();
+    switch (node) {
+      case Union union -> {
+        for (PlanNode child : union.children()) {
+          lines.add(lines.isEmpty() ? "Union of:" : "and:");
+          print(child, perBucket).forEach(line -> lines.add("  " + line));
+        }
+      }
+      case Join join -> {
+        lines.addAll(print(join.left(), perBucket));
+        lines.addAll(printJoin(join, perBucket));
+      }
+      case Project project -> lines.addAll(print(project.input(), perBucket));
+      case PerBucket loop -> lines.addAll(print(loop.input(), true));
+      case Unary unary -> {
+        lines.addAll(print(unary.input(), perBucket && !(unary instanceof Exchange)));
+        lines.add(describeOperator(unary, perBucket));
+      }
+      case Scan scan -> lines.add("Scan " + describeScan(scan));
+      case Values values -> lines.add("Values, " + Formats.formatCounted(values.rows().size(), "row"));
+      case ReadOutput read -> lines.add("Read " + nameSegment(read.fragmentId(), Segment.NO_JOIN));
+    }
+    return lines;
+  }
+
+  private List<String> printJoin(Join join, boolean perBucket) {
+    List<String> conditions = new ArrayList<>();
+    join.keys().forEach(key -> conditions.add(describeKey(key)));
+    if (!join.residual().equals(Constant.TRUE)) {
+      conditions.add(describeExpression(join.residual()));
+    }
+    String kind = join.type() == JoinType.INNER ? "" : " (" + Formats.formatName(join.type()).replace('_', ' ') + ")";
+    String suffix =
+        ", %s, on %s%s".formatted(describeDistribution(join, perBucket), conditions.isEmpty() ? "true" : String.join(", ", conditions), describeRows(join.id()));
+    String prefix = "Join #" + join.id() + kind + " build ";
+    String segment = findBuildSegment(join);
+    if (segment != null) {
+      return List.of(prefix + segment + suffix);
+    }
+    List<String> build = print(skipExchange(join.right()), perBucket && !join.isReplicated());
+    if (build.size() == 1) {
+      return List.of(prefix + build.getFirst().substring(build.getFirst().indexOf(' ') + 1) + suffix);
+    }
+    List<String> lines = new ArrayList<>(List.of(prefix + "below" + suffix));
+    build.forEach(line -> lines.add("    " + line));
+    return lines;
+  }
+
+  private static PlanNode skipExchange(PlanNode node) {
+    return node instanceof Exchange exchange ? exchange.input() : node;
+  }
+
+  private static String describeDistribution(Join join, boolean perBucket) {
+    if (join.right() instanceof Exchange exchange) {
+      return join.isReplicated() ? "replicated" : exchange.routing() instanceof Routing.Gather ? "gathered" : "repartitioned";
+    }
+    return perBucket ? "local per bucket" : "local";
+  }
+
+  private String describeOperator(Unary node, boolean perBucket) {
+    return switch (node) {
+      case Filter filter -> "Filter " + describeExpression(filter.predicate());
+      case Expand expand -> "Expand each row to " + expand.projections().size();
+      case Aggregate aggregate ->
+          (aggregate.partial() ? "Partial aggregate" : "Aggregate") + (perBucket ? " per bucket" : "") + describeKeys(aggregate.keys());
+      case Window window -> "Window" + describeKeys(window.partitionKeys());
+      case Sort sort ->
+          (sort.keys().isEmpty() ? "Take rows" : "Sort" + describeKeys(PlanNodes.getSortColumns(sort.keys())))
+              + (sort.offset() == 0 ? "" : ", offset " + sort.offset())
+              + (sort.limit() == Sort.NO_LIMIT ? "" : ", limit " + sort.limit());
+      case Exchange exchange -> describeRouting(exchange.routing()) + describeRows(exchange.id());
+      case Project _, PerBucket _, Shared _ -> node.getClass().getSimpleName();
+    };
+  }
+
+  private static String describeRouting(Routing routing) {
+    if (!(routing instanceof Routing.Hash hash)) {
+      return routing instanceof Routing.Gather ? "Gather" : "Broadcast";
+    }
+    String owners =
+        switch (hash.owners()) {
+          case SCAN_LANES -> " to the table's buckets";
+          case HASH_LANES -> "";
+          case FIRST_LANES -> " to " + hash.laneCount() + " lanes";
+        };
+    int hotKeyCount = hash.hotKeyHashes().size();
+    return "Repartition" + describeKeys(hash.keys()) + owners + (hotKeyCount == 0 ? "" : ", except " + Formats.formatCounted(hotKeyCount, "hot key"));
+  }
+
+  private String describeScan(Scan scan) {
+    String filter = scan.filter().equals(Constant.TRUE) ? "" : " where " + describeExpression(scan.filter());
+    List<String> sources =
+        scan.runtimeFilters().stream().map(target -> "#" + requireNonNull(filterSources.get(target.id())).id()).distinct().toList();
+    return scan.tableName() + filter + (sources.isEmpty() ? "" : " filtered by " + String.join(" ", sources));
+  }
+
+  private String describeRows(int nodeId) {
+    Long measured = measurements.findRowCount(nodeId);
+    Double finishSeconds = measurements.findFinishSeconds(nodeId);
+    return "  [%s rows%s%s]"
+        .formatted(
+            Formats.formatCount(plan.prediction().rowCounts().getOrDefault(nodeId, 0.0)),
+            measured == null ? "" : "; actual " + Formats.formatCount(measured.doubleValue()),
+            finishSeconds == null ? "" : " at " + Formats.formatSeconds(finishSeconds));
+  }
+
+  private @Nullable String findBuildSegment(Join join) {
+    return plan.prediction().segments().stream()
+        .filter(segment -> segment.consumerJoinId() == join.id())
+        .map(segment -> nameSegment(segment.fragmentId(), join.id()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private String nameSegment(int fragmentId, int consumerJoinId) {
+    List<Segment> segments = plan.prediction().segments();
+    int index = 0;
+    while (segments.get(index).fragmentId() != fragmentId || segments.get(index).consumerJoinId() != consumerJoinId) {
+      index++;
+    }
+    return "segment " + (index + 1);
+  }
+
+  private static String describeKey(JoinKey key) {
+    String left = key.left().name();
+    String right = key.right().name();
+    return left.equals(right) && !key.nullSafe() ? left : left + (key.nullSafe() ? " is not distinct from " : " = ") + right;
+  }
+
+  private static String describeKeys(List<Column> keys) {
+    return keys.isEmpty() ? "" : " by " + keys.stream().map(Column::name).collect(Collectors.joining(", "));
+  }
+
+  private static String describeExpression(Expression expression) {
+    String text = ExpressionPrinter.print(expression);
+    return text.length() <= MAX_EXPRESSION_LENGTH ? text : text.substring(0, MAX_EXPRESSION_LENGTH) + "...";
+  }
+}

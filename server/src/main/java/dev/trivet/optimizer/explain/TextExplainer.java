@@ -1,0 +1,114 @@
+/** The text format: a summary, each segment's pipeline, and why the other shapes lost. */
+final class TextExplainer {
+  /** Predictions that differ by less are the same to the cost model. */
+  private static final double SAME_TIME_FRACTION = 0.01;
+
+  private final OptimizedPlan plan;
+  private final Prediction prediction;
+  private final Measurements measurements;
+  private final List<String> lines = new ArrayList<>();
+
+  TextExplainer(OptimizedPlan plan, Measurements measurements) {
+    this.plan = plan;
+    this.measurements = measurements;
+    prediction = plan.prediction();
+  }
+
+  List<String> explain() {
+    addSummary();
+    PipelinePrinter printer = new PipelinePrinter(plan, measurements);
+    for (int index = 0; index < prediction.segments().size(); index++) {
+      Segment segment = prediction.segments().get(index);
+      addSegmentHeader(index + 1, segment);
+      printer.print(segment).forEach(line -> lines.add("  " + line));
+    }
+    if (prediction.segments().stream().anyMatch(segment -> segment.joinCount() > 0)) {
+      lines.add("Other shapes:");
+      plan.alternatives().get().entrySet().stream()
+          .sorted(Comparator.comparingDouble(entry -> entry.getValue().seconds()))
+          .forEach(entry -> lines.add("  " + Formats.formatName(entry.getKey()) + ": " + describeAlternative(prediction, entry.getValue())));
+    }
+    return lines;
+  }
+
+  /** Returns the time of {@code other}, and the largest reason why it differs from {@code chosen}. */
+  static String describeAlternative(Prediction chosen, Prediction other) {
+    String summary = Formats.formatSeconds(other.seconds()) + " in " + Formats.formatCounted(other.segments().size(), "segment");
+    double extraSeconds = other.seconds() - chosen.seconds();
+    if (extraSeconds <= SAME_TIME_FRACTION * chosen.seconds()) {
+      return summary + (extraSeconds < -SAME_TIME_FRACTION * chosen.seconds() ? ", faster than the chosen shape" : ", no faster");
+    }
+    Work extra = other.getTotalWork().add(chosen.getTotalWork().multiply(-1));
+    double extraWorkSeconds = Math.max(extra.diskSeconds(), Math.max(extra.getNetworkSeconds(), extra.cpuSeconds()));
+    return extraWorkSeconds < extraSeconds / 3
+        ? summary + ", because its phases overlap less"
+        : "%s, because of %s more %s time".formatted(summary, Formats.formatSeconds(extraWorkSeconds), Formats.formatName(extra.getBottleneck()));
+  }
+
+  private void addSummary() {
+    QueryPlan queryPlan = plan.plan();
+    lines.add(
+        "Strategy %s on %s: predicted %s, %s of memory per worker"
+            .formatted(
+                Formats.formatName(plan.settings().strategy()),
+                Formats.formatCounted(Set.copyOf(queryPlan.layout().laneNodeIds()).size(), "worker"),
+                Formats.formatSeconds(prediction.seconds()),
+                Formats.formatBytes((double) queryPlan.memoryBytes())));
+    QueryStatistics statistics = measurements.statistics();
+    if (statistics != null) {
+      lines.add(
+          "Actual: %s for %s rows, of which planning %s and queueing %s"
+              .formatted(
+                  Formats.formatSeconds(statistics.elapsedSeconds()),
+                  Formats.formatCount((double) statistics.resultRowCount()),
+                  Formats.formatSeconds(statistics.planningSeconds()),
+                  Formats.formatSeconds(statistics.queuedSeconds())));
+    }
+  }
+
+  private void addSegmentHeader(int number, Segment segment) {
+    lines.add(
+        "Segment %d: %s, output %s (%s rows, %s)"
+            .formatted(
+                number,
+                Formats.formatCounted(segment.joinCount(), "join"),
+                describeBoundary(segment),
+                Formats.formatCount(segment.rowCount()),
+                Formats.formatBytes(segment.outputBytes())));
+    lines.add("  Predicted: %s; bottleneck %s".formatted(Formats.formatWork(segment.work()), Formats.formatName(segment.work().getBottleneck())));
+    FragmentRun run = measurements.findRun(segment.fragmentId());
+    if (run != null && segment.consumerJoinId() == Segment.NO_JOIN) {
+      long segmentCount = prediction.segments().stream().filter(other -> other.fragmentId() == segment.fragmentId()).count();
+      addMeasuredRun(run, segmentCount > 1 ? "Actual, with the segments that it builds on" : "Actual");
+    }
+  }
+
+  private String describeBoundary(Segment segment) {
+    if (segment.consumerJoinId() != Segment.NO_JOIN) {
+      return "memory, as the build side of join #" + segment.consumerJoinId();
+    }
+    Fragment fragment = plan.plan().fragments().get(segment.fragmentId());
+    String residentShare = segment.boundary() == Boundary.HYBRID ? ", " + Math.round(100 * fragment.residentFraction()) + "% in memory" : "";
+    return Formats.formatName(segment.boundary()) + residentShare + (fragment.mirrored() ? ", mirrored" : "");
+  }
+
+  private void addMeasuredRun(FragmentRun run, String label) {
+    lines.add(
+        "  %s: %s in %s; busiest worker: disk %s, sent %s, cpu %s, memory %s"
+            .formatted(
+                label,
+                Formats.formatSeconds(run.elapsedSeconds()),
+                Formats.formatCounted(run.attemptCount(), "attempt"),
+                Formats.formatSeconds(Measurements.findMaximum(run, FragmentStatistics::diskBusySeconds)),
+                Formats.formatBytes(Measurements.findMaximum(run, FragmentStatistics::networkSentBytes)),
+                Formats.formatSeconds(Measurements.findMaximum(run, FragmentStatistics::cpuSeconds)),
+                Formats.formatBytes(Measurements.findMaximum(run, FragmentStatistics::peakMemoryBytes))));
+    lines.add(
+        "  All workers: disk %s (spilled %s), sent %s, cpu %s"
+            .formatted(
+                Formats.formatBytes(Measurements.sum(run, FragmentStatistics::diskBytes)),
+                Formats.formatBytes(Measurements.sum(run, FragmentStatistics::spilledBytes)),
+                Formats.formatBytes(Measurements.sum(run, FragmentStatistics::networkSentBytes)),
+                Formats.formatSeconds(Measurements.sum(run, FragmentStatistics::cpuSeconds))));
+  }
+}

@@ -1,0 +1,153 @@
+/**
+ * Carries wide DECIMAL values through the plan as longs where they fit, and widens them as late as
+ * possible. A wide value is a byte string, which kernels, exchanges and hash tables handle slowly.
+ */
+final class DecimalNarrowing {
+  /**
+   * Statistics cannot bound a join's output below the product of its inputs, so sums are sized for
+   * at most this many rows, or {@link #MAX_ROWS_PER_SCANNED_ROW} if that is more. A sum that exceeds
+   * its type all the same raises an error.
+   */
+  private static final double MAX_JOIN_ROW_COUNT = 1e12;
+
+  private static final double MAX_ROWS_PER_SCANNED_ROW = 100;
+  private static final double LONG_DECIMAL_LIMIT = 9.9e17;
+  private static final Set<String> NARROW_ARGUMENT_FUNCTIONS = Set.of("count", "sum", "avg");
+
+  private final ColumnAllocator allocator;
+  private final ToLongFunction<Scan> tableRowCounts;
+  private final Domains domains = new Domains();
+
+  /** The narrow column that the plan now emits in place of each wide one. */
+  private final Map<Column, Column> narrowColumns = new HashMap<>();
+
+  DecimalNarrowing(ColumnAllocator allocator, ToLongFunction<Scan> tableRowCounts) {
+    this.allocator = allocator;
+    this.tableRowCounts = tableRowCounts;
+  }
+
+  /** Returns an equivalent plan with the same outputs. */
+  PlanNode narrowPlan(PlanNode node) {
+    PlanNode narrow = narrowNode(node);
+    Map<Column, Expression> widenings = getWidenings();
+    PlanNode restored = PlanNodes.defineColumns(narrow, node.outputs(), widenings);
+    node.outputs().forEach(narrowColumns::remove);
+    return restored;
+  }
+
+  private PlanNode narrowNode(PlanNode node) {
+    return switch (node) {
+      case Scan scan -> {
+        Map<Column, Domain> scanDomains = new HashMap<>();
+        scan.columns().forEach(column -> scanDomains.put(column.column(), column.domain()));
+        yield PlanNodes.replaceFilter(scan, new ExpressionNarrowing(scanDomains).narrowSubexpressions(scan.filter()));
+      }
+      case Filter filter -> {
+        PlanNode input = narrowNode(filter.input());
+        yield new Filter(input, narrowPredicate(filter.predicate(), List.of(input)));
+      }
+      case Sort sort -> {
+        PlanNode input = narrowNode(sort.input());
+        yield new Sort(input, DistinctAggregates.renameKeys(sort.keys(), narrowColumns), sort.offset(), sort.limit());
+      }
+      case Join join -> {
+        PlanNode left = narrowNode(join.left());
+        PlanNode right = narrowNode(join.right());
+        Expression condition = narrowPredicate(join.residual(), List.of(left, right));
+        yield PlanNodes.createJoin(join.type(), left, right, condition, renameAll(join.outputs()), join.mark());
+      }
+      case Project project -> narrowProject(project);
+      case Aggregate aggregate -> narrowAggregate(aggregate);
+      default -> PlanNodes.mapChildren(node, this::narrowPlan);
+    };
+  }
+
+  private Expression narrowPredicate(Expression predicate, List<PlanNode> inputs) {
+    return createNarrowing(inputs).narrowSubexpressions(Expressions.substitute(predicate, getWidenings()));
+  }
+
+  private PlanNode narrowProject(Project project) {
+    PlanNode input = narrowNode(project.input());
+    ExpressionNarrowing narrowing = createNarrowing(List.of(input));
+    Map<Column, Expression> widenings = getWidenings();
+    List<Expression> expressions = new ArrayList<>();
+    for (int index = 0; index < project.outputs().size(); index++) {
+      Expression expression = Expressions.substitute(project.expressions().get(index), widenings);
+      Expression narrow = narrowing.findNarrowForm(expression);
+      if (narrow != null) {
+        narrowColumns.computeIfAbsent(project.outputs().get(index), this::allocateNarrowColumn);
+      }
+      expressions.add(narrow == null ? narrowing.narrowSubexpressions(expression) : narrow);
+    }
+    return new Project(input, renameAll(project.outputs()), expressions);
+  }
+
+  private PlanNode narrowAggregate(Aggregate aggregate) {
+    boolean acceptsNarrowInput =
+        aggregate.calls().stream()
+            .allMatch(call ->
+                NARROW_ARGUMENT_FUNCTIONS.contains(call.function())
+                    || Column.getTypes(call.arguments()).stream().noneMatch(ExpressionNarrowing::isWide));
+    PlanNode input = acceptsNarrowInput ? narrowNode(aggregate.input()) : narrowPlan(aggregate.input());
+    List<AggregateCall> calls = new ArrayList<>();
+    for (AggregateCall original : aggregate.calls()) {
+      AggregateCall call = DistinctAggregates.bindCall(original, narrowColumns, original.filter());
+      Column output = call.output();
+      if (call.function().equals("sum") && ExpressionNarrowing.isWide(output.type()) && fitsLong(call.arguments().getFirst(), input)) {
+        output = narrowColumns.computeIfAbsent(output, this::allocateNarrowColumn);
+      }
+      calls.add(new AggregateCall(output, call.function(), call.arguments(), false, call.filter(), call.order()));
+    }
+    return new Aggregate(input, renameAll(aggregate.keys()), calls, false);
+  }
+
+  /** Returns whether the sum of {@code argument} over all rows of {@code input} fits 18 digits. */
+  private boolean fitsLong(Column argument, PlanNode input) {
+    if (!argument.type().isLong()) {
+      return false;
+    }
+    Domain domain = createNarrowing(List.of(input)).inferDomain(argument);
+    double magnitude = Math.max(Math.abs((double) domain.minimum()), Math.abs((double) domain.maximum()));
+    double scannedRowCount =
+        PlanNodes.listNodes(input).stream().mapToDouble(node -> node instanceof Scan scan ? tableRowCounts.applyAsLong(scan) : 0).sum();
+    double joinRowLimit = Math.max(MAX_JOIN_ROW_COUNT, MAX_ROWS_PER_SCANNED_ROW * scannedRowCount);
+    return magnitude * getMaxRowCount(input, joinRowLimit) < LONG_DECIMAL_LIMIT;
+  }
+
+  private double getMaxRowCount(PlanNode node, double joinRowLimit) {
+    double[] inputs = node.children().stream().mapToDouble(child -> getMaxRowCount(child, joinRowLimit)).toArray();
+    return switch (node) {
+      case Scan scan -> tableRowCounts.applyAsLong(scan) + 1.0;
+      case Values values -> values.rows().size() + 1.0;
+      case Expand expand -> inputs[0] * expand.projections().size();
+      case Join _ -> Math.min(inputs[0] * inputs[1], joinRowLimit);
+      default -> Arrays.stream(inputs).sum();
+    };
+  }
+
+  private Column allocateNarrowColumn(Column wide) {
+    return allocator.allocate(wide.name(), ExpressionNarrowing.getNarrowType(wide.type()));
+  }
+
+  private ExpressionNarrowing createNarrowing(List<PlanNode> inputs) {
+    Map<Column, Domain> columnDomains = new HashMap<>();
+    for (PlanNode input : inputs) {
+      List<Column> columns = input.outputs();
+      List<Field> fields = domains.deriveFields(input);
+      for (int index = 0; index < columns.size(); index++) {
+        columnDomains.put(columns.get(index), fields.get(index).domain());
+      }
+    }
+    return new ExpressionNarrowing(columnDomains);
+  }
+
+  private Map<Column, Expression> getWidenings() {
+    Map<Column, Expression> widenings = new HashMap<>();
+    narrowColumns.forEach((wide, narrow) -> widenings.put(wide, new Cast(narrow, wide.type())));
+    return widenings;
+  }
+
+  private List<Column> renameAll(List<Column> columns) {
+    return columns.stream().map(column -> narrowColumns.getOrDefault(column, column)).toList();
+  }
+}

@@ -1,0 +1,146 @@
+/**
+ * Rewrites DISTINCT calls as two levels of grouping. The inner level also groups by the distinct
+ * arguments, so it is partitioned by them and no lane has to hold one group's whole value set.
+ */
+final class DistinctAggregates {
+  private static final Set<String> DUPLICATE_INSENSITIVE = Set.of("min", "max", "any_value", "bool_and", "bool_or");
+
+  private final ColumnAllocator allocator;
+
+  /** What makes a row count once: the arguments and the filter of a DISTINCT call. */
+  private record DistinctInput(List<Column> arguments, @Nullable Column filter) {
+    static DistinctInput of(AggregateCall call) {
+      return new DistinctInput(call.arguments(), call.filter());
+    }
+
+    Expression getCondition() {
+      return filter == null ? Constant.TRUE : filter;
+    }
+  }
+
+  DistinctAggregates(ColumnAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  PlanNode rewrite(PlanNode node) {
+    if (!(node instanceof Aggregate aggregate) || aggregate.calls().stream().noneMatch(AggregateCall::distinct)) {
+      return node;
+    }
+    List<AggregateCall> distinctCalls = new ArrayList<>();
+    List<AggregateCall> plainCalls = new ArrayList<>();
+    for (AggregateCall call : aggregate.calls()) {
+      boolean isDistinct = call.distinct() && !DUPLICATE_INSENSITIVE.contains(call.function());
+      (isDistinct ? distinctCalls : plainCalls).add(bindCall(call, Map.of(), call.filter()));
+    }
+    List<DistinctInput> inputs = distinctCalls.stream().map(DistinctInput::of).distinct().toList();
+    PlanNode result;
+    if (inputs.isEmpty() || SplitAggregates.split(plainCalls, allocator) == null) {
+      result = markFirstRows(aggregate, inputs, distinctCalls, plainCalls);
+    } else if (inputs.size() == 1) {
+      result = groupTwice(aggregate.input(), aggregate.keys(), distinctCalls, plainCalls);
+    } else {
+      result = expandAndGroupTwice(aggregate, inputs, distinctCalls, plainCalls);
+    }
+    return PlanNodes.selectColumns(result, aggregate.outputs());
+  }
+
+  private PlanNode groupTwice(PlanNode input, List<Column> keys, List<AggregateCall> distinctCalls, List<AggregateCall> plainCalls) {
+    SplitAggregates split = requireNonNull(SplitAggregates.split(plainCalls, allocator));
+    Aggregate inner = new Aggregate(input, PlanNodes.findInputColumns(keys, distinctCalls), split.partialCalls(), false);
+    Aggregate outer = new Aggregate(inner, keys, PlanNodes.concat(distinctCalls, split.finalCalls()), false);
+    List<Column> outputs = new ArrayList<>(keys);
+    PlanNodes.concat(distinctCalls, plainCalls).forEach(call -> outputs.add(call.output()));
+    return PlanNodes.defineColumns(outer, outputs, split.results());
+  }
+
+  /** Emits each row once per distinct input, with the other inputs' arguments NULL. */
+  private PlanNode expandAndGroupTwice(
+      Aggregate aggregate, List<DistinctInput> inputs, List<AggregateCall> distinctCalls, List<AggregateCall> plainCalls) {
+    ExpandBuilder expand = new ExpandBuilder(inputs.size());
+    PlanNodes.findInputColumns(aggregate.keys(), plainCalls).forEach(expand::addToAll);
+    List<AggregateCall> boundDistinctCalls = new ArrayList<>();
+    for (int copy = 0; copy < inputs.size(); copy++) {
+      DistinctInput input = inputs.get(copy);
+      Map<Column, Column> arguments = new HashMap<>();
+      for (Column argument : input.arguments()) {
+        arguments.put(argument, expand.addToOne(copy, argument.name(), argument));
+      }
+      Column filter = expand.addToOne(copy, "is_counted", input.getCondition());
+      distinctCalls.stream()
+          .filter(call -> DistinctInput.of(call).equals(input))
+          .forEach(call -> boundDistinctCalls.add(bindCall(call, arguments, filter)));
+    }
+    List<AggregateCall> boundPlainCalls = new ArrayList<>();
+    for (AggregateCall call : plainCalls) {
+      boundPlainCalls.add(bindCall(call, Map.of(), expand.addToOne(0, "is_counted", DistinctInput.of(call).getCondition())));
+    }
+    return groupTwice(expand.build(aggregate.input()), aggregate.keys(), boundDistinctCalls, boundPlainCalls);
+  }
+
+  /** Beside a call that needs all rows of its group: numbers the duplicates and counts the first. */
+  private PlanNode markFirstRows(
+      Aggregate aggregate, List<DistinctInput> inputs, List<AggregateCall> distinctCalls, List<AggregateCall> plainCalls) {
+    PlanNode plan = aggregate.input();
+    List<AggregateCall> calls = new ArrayList<>(plainCalls);
+    for (DistinctInput input : inputs) {
+      List<AggregateCall> users = distinctCalls.stream().filter(call -> DistinctInput.of(call).equals(input)).toList();
+      Column rowNumber = allocator.allocate("row_number", DataType.BIGINT);
+      WindowCall.Frame frame =
+          new WindowCall.Frame(
+              WindowCall.FrameUnit.ROWS,
+              new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, null),
+              new WindowCall.Bound(WindowCall.BoundKind.CURRENT_ROW, null));
+      WindowCall numbering = new WindowCall(rowNumber, "row_number", List.of(), null, frame);
+      plan = new Window(plan, PlanNodes.findInputColumns(aggregate.keys(), users), List.of(), List.of(numbering));
+      Column isFirst = allocator.allocate("is_first", DataType.BOOLEAN);
+      Expression condition =
+          new And(List.of(Predicates.createEquality(rowNumber, Constant.ofLong(DataType.BIGINT, 1)), input.getCondition()));
+      plan = PlanNodes.defineColumns(plan, PlanNodes.concat(plan.outputs(), List.of(isFirst)), Map.of(isFirst, condition));
+      users.forEach(call -> calls.add(bindCall(call, Map.of(), isFirst)));
+    }
+    return new Aggregate(plan, aggregate.keys(), calls, false);
+  }
+
+  /** Returns {@code call} without DISTINCT, over renamed columns and with another filter. */
+  static AggregateCall bindCall(AggregateCall call, Map<Column, Column> renames, @Nullable Column filter) {
+    List<Column> arguments = call.arguments().stream().map(column -> renames.getOrDefault(column, column)).toList();
+    return new AggregateCall(call.output(), call.function(), arguments, false, filter, renameKeys(call.order(), renames));
+  }
+
+  static List<SortKey> renameKeys(List<SortKey> keys, Map<Column, Column> renames) {
+    return keys.stream()
+        .map(key -> new SortKey(renames.getOrDefault(key.column(), key.column()), key.descending(), key.nullsFirst()))
+        .toList();
+  }
+
+  /** Collects the outputs and projections of an {@link Expand}. */
+  private final class ExpandBuilder {
+    private final List<Column> outputs = new ArrayList<>();
+    private final List<List<Expression>> projections = new ArrayList<>();
+
+    ExpandBuilder(int copyCount) {
+      for (int copy = 0; copy < copyCount; copy++) {
+        projections.add(new ArrayList<>());
+      }
+    }
+
+    void addToAll(Column column) {
+      outputs.add(column);
+      projections.forEach(projection -> projection.add(column));
+    }
+
+    /** Returns a new column that is {@code value} in one copy and NULL in the others. */
+    Column addToOne(int owner, String name, Expression value) {
+      Column output = allocator.allocate(name, value.type());
+      outputs.add(output);
+      for (int copy = 0; copy < projections.size(); copy++) {
+        projections.get(copy).add(copy == owner ? value : Constant.ofNull(value.type()));
+      }
+      return output;
+    }
+
+    Expand build(PlanNode input) {
+      return new Expand(input, outputs, projections);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+/** Divides the predicates above and in one join between its inputs, its condition and a filter. */
+final class JoinPushdown {
+  private final Join join;
+  private final Set<Column> leftColumns;
+  private final Set<Column> rightColumns;
+  private final List<Expression> above;
+  private final List<Expression> condition;
+  private final List<Expression> toLeft = new ArrayList<>();
+  private final List<Expression> toRight = new ArrayList<>();
+
+  private JoinPushdown(Join join, List<Expression> conjuncts) {
+    this.join = join;
+    leftColumns = Set.copyOf(join.left().outputs());
+    rightColumns = Set.copyOf(join.right().outputs());
+    above = new ArrayList<>(conjuncts);
+    condition = Predicates.normalize(List.of(join.residual()));
+  }
+
+  /** Returns a plan for the rows of {@code join} that satisfy the normalized {@code conjuncts}. */
+  static PlanNode push(Join join, List<Expression> conjuncts) {
+    Column mark = join.mark();
+    if (mark != null) {
+      Expression negation = new Call("not", List.of(mark), DataType.BOOLEAN);
+      if (conjuncts.contains(mark) || conjuncts.contains(negation)) {
+        return PredicatePushdown.push(replaceMark(join, mark, conjuncts.contains(mark)), conjuncts);
+      }
+    }
+    return new JoinPushdown(strengthenOuterJoin(join, conjuncts), conjuncts).distribute();
+  }
+
+  /** A mark that is known to be true is a semi join, and one known to be false an anti join. */
+  private static PlanNode replaceMark(Join join, Column mark, boolean value) {
+    List<Column> outputs = join.outputs().stream().filter(column -> !column.equals(mark)).toList();
+    Join replacement =
+        PlanNodes.createJoin(value ? JoinType.SEMI : JoinType.ANTI, join.left(), join.right(), join.residual(), outputs, null);
+    return PlanNodes.defineColumns(replacement, join.outputs(), Map.of(mark, value ? Constant.TRUE : Constant.FALSE));
+  }
+
+  /** Stops emitting the NULL-extended rows that {@code conjuncts} would drop. */
+  private static Join strengthenOuterJoin(Join join, List<Expression> conjuncts) {
+    if (join.type() != JoinType.LEFT && join.type() != JoinType.FULL) {
+      return join;
+    }
+    Expression predicate = Expressions.combineConjuncts(conjuncts);
+    boolean keepsLeft = !Predicates.rejectsNulls(predicate, Set.copyOf(join.right().outputs()));
+    boolean keepsRight =
+        join.type() == JoinType.FULL && !Predicates.rejectsNulls(predicate, Set.copyOf(join.left().outputs()));
+    if (keepsRight) {
+      return keepsLeft
+          ? join
+          : PlanNodes.createJoin(JoinType.LEFT, join.right(), join.left(), join.residual(), join.outputs(), null);
+    }
+    JoinType type = keepsLeft ? JoinType.LEFT : JoinType.INNER;
+    return PlanNodes.createJoin(type, join.left(), join.right(), join.residual(), join.outputs(), null);
+  }
+
+  private PlanNode distribute() {
+    JoinType type = join.type();
+    if (type == JoinType.INNER) {
+      condition.addAll(PredicatePushdown.extractMovable(above, Set.copyOf(join.outputs())));
+    }
+    if (type != JoinType.FULL) {
+      toLeft.addAll(PredicatePushdown.extractMovable(above, leftColumns));
+      List<Expression> facts = collectFacts();
+      if (!type.keepsUnmatchedLeft()) {
+        moveCondition(facts, leftColumns, toLeft);
+      }
+      moveCondition(facts, rightColumns, toRight);
+    }
+    PlanNode left = PredicatePushdown.push(join.left(), toLeft);
+    PlanNode right = PredicatePushdown.push(join.right(), toRight);
+    Expression residual = Expressions.combineConjuncts(condition.stream().distinct().toList());
+    return PlanNodes.createFilter(PlanNodes.createJoin(type, left, right, residual, join.outputs(), join.mark()), above);
+  }
+
+  /** Returns what holds for every pair of rows that match. */
+  private List<Expression> collectFacts() {
+    List<Expression> facts = PlanNodes.concat(condition, toLeft);
+    facts.addAll(PredicateInference.collectFacts(join.left()));
+    facts.addAll(PredicateInference.collectFacts(join.right()));
+    return facts;
+  }
+
+  /** Gives an input whose unmatched rows are not emitted everything that a match requires of it. */
+  private void moveCondition(List<Expression> facts, Set<Column> columns, List<Expression> target) {
+    target.addAll(PredicatePushdown.extractMovable(condition, columns));
+    target.addAll(PredicateInference.inferComparisons(facts, columns));
+    for (Expression conjunct : condition) {
+      if (conjunct instanceof Or disjunction) {
+        target.add(Predicates.projectDisjunction(disjunction, columns));
+      }
+    }
+  }
+}

@@ -1,0 +1,135 @@
+/** Traversal and construction of plan nodes. */
+public final class PlanNodes {
+  private PlanNodes() {}
+
+  /** Returns {@code node} with {@code mapper} applied to each direct child. */
+  public static PlanNode mapChildren(PlanNode node, UnaryOperator<PlanNode> mapper) {
+    return switch (node) {
+      case Leaf leaf -> leaf;
+      case Unary unary -> replaceInput(unary, mapper.apply(unary.input()));
+      case Union union -> new Union(union.children().stream().map(mapper).toList(), union.outputs());
+      case Join join ->
+          new Join(
+              join.id(), join.type(), mapper.apply(join.left()), mapper.apply(join.right()),
+              join.keys(), join.residual(), join.outputs(), join.mark(), join.runtimeFilters());
+    };
+  }
+
+  public static PlanNode replaceInput(Unary node, PlanNode input) {
+    return switch (node) {
+      case Filter filter -> new Filter(input, filter.predicate());
+      case Project project -> new Project(input, project.outputs(), project.expressions());
+      case Expand expand -> new Expand(input, expand.outputs(), expand.projections());
+      case Aggregate aggregate -> new Aggregate(input, aggregate.keys(), aggregate.calls(), aggregate.partial());
+      case Window window -> new Window(input, window.partitionKeys(), window.order(), window.calls());
+      case Sort sort -> new Sort(input, sort.keys(), sort.offset(), sort.limit());
+      case Shared shared -> new Shared(shared.id(), input);
+      case PerBucket _ -> new PerBucket(input);
+      case Exchange exchange -> new Exchange(exchange.id(), input, exchange.routing());
+    };
+  }
+
+  public static PlanNode transformBottomUp(PlanNode node, UnaryOperator<PlanNode> mapper) {
+    return mapper.apply(mapChildren(node, child -> transformBottomUp(child, mapper)));
+  }
+
+  /** Returns {@code root} and its descendants, parents first. */
+  public static List<PlanNode> listNodes(PlanNode root) {
+    List<PlanNode> nodes = new ArrayList<>(List.of(root));
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.addAll(nodes.get(index).children());
+    }
+    return nodes;
+  }
+
+  /** Returns a node that emits exactly {@code columns} of {@code input}, in that order. */
+  public static PlanNode selectColumns(PlanNode input, List<Column> columns) {
+    return createProject(input, columns, List.copyOf(columns));
+  }
+
+  /** Returns a projection, or {@code input} if the projection would change nothing. */
+  public static PlanNode createProject(PlanNode input, List<Column> outputs, List<Expression> expressions) {
+    boolean isIdentity = outputs.equals(input.outputs()) && outputs.equals(expressions);
+    return isIdentity ? input : new Project(input, outputs, expressions);
+  }
+
+  /** Returns a projection of {@code outputs}; those without a definition pass through. */
+  public static PlanNode defineColumns(PlanNode input, List<Column> outputs, Map<Column, ? extends Expression> definitions) {
+    return createProject(
+        input, outputs, outputs.stream().map(output -> Expressions.substitute(output, definitions)).toList());
+  }
+
+  public static PlanNode createFilter(PlanNode input, List<Expression> conjuncts) {
+    return conjuncts.isEmpty() ? input : new Filter(input, Expressions.combineConjuncts(conjuncts));
+  }
+
+  /** Maps each of {@code columns} to the expression at the same index. */
+  public static Map<Column, Expression> mapByIndex(List<Column> columns, List<? extends Expression> expressions) {
+    Map<Column, Expression> definitions = new HashMap<>();
+    for (int index = 0; index < columns.size(); index++) {
+      definitions.put(columns.get(index), expressions.get(index));
+    }
+    return definitions;
+  }
+
+  /** Returns the columns that {@code expressions} read, in order of first use. */
+  public static Set<Column> findColumns(Collection<? extends Expression> expressions) {
+    Set<Column> columns = new LinkedHashSet<>();
+    expressions.forEach(expression -> columns.addAll(Expressions.findColumns(expression)));
+    return columns;
+  }
+
+  /** Returns the distinct columns that an aggregate of {@code keys} and {@code calls} reads. */
+  public static List<Column> findInputColumns(List<Column> keys, List<AggregateCall> calls) {
+    Set<Column> columns = new LinkedHashSet<>(keys);
+    for (AggregateCall call : calls) {
+      columns.addAll(call.arguments());
+      columns.addAll(getSortColumns(call.order()));
+      if (call.filter() != null) {
+        columns.add(call.filter());
+      }
+    }
+    return List.copyOf(columns);
+  }
+
+  public static List<Column> getSortColumns(List<SortKey> keys) {
+    return keys.stream().map(SortKey::column).toList();
+  }
+
+  public static <T> List<T> concat(Collection<? extends T> first, Collection<? extends T> second) {
+    List<T> all = new ArrayList<>(first);
+    all.addAll(second);
+    return all;
+  }
+
+  public static boolean dropsRows(Sort sort) {
+    return sort.offset() > 0 || sort.limit() != Sort.NO_LIMIT;
+  }
+
+  public static boolean isVolatile(Project project) {
+    return project.expressions().stream().anyMatch(ExpressionProperties::isVolatile);
+  }
+
+  /** Returns the type that gives the same rows with the inputs swapped, or null if there is none. */
+  public static @Nullable JoinType findSwappedType(JoinType type) {
+    return switch (type) {
+      case INNER, FULL -> type;
+      case LEFT -> JoinType.RIGHT;
+      case RIGHT -> JoinType.LEFT;
+      case SEMI -> JoinType.RIGHT_SEMI;
+      case RIGHT_SEMI -> JoinType.SEMI;
+      case ANTI -> JoinType.RIGHT_ANTI;
+      case RIGHT_ANTI -> JoinType.ANTI;
+      case MARK, SINGLE -> null;
+    };
+  }
+
+  /** Returns a logical join, which has its whole condition in the residual. */
+  static Join createJoin(JoinType type, PlanNode left, PlanNode right, Expression condition, List<Column> outputs, @Nullable Column mark) {
+    return new Join(0, type, left, right, List.of(), condition, outputs, mark, List.of());
+  }
+
+  static Scan replaceFilter(Scan scan, Expression filter) {
+    return new Scan(scan.tableId(), scan.tableName(), scan.columns(), filter, scan.runtimeFilters(), scan.outputs());
+  }
+}

@@ -1,0 +1,140 @@
+/** Analysis and normalization of predicates. */
+public final class Predicates {
+  private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
+
+  private Predicates() {}
+
+  /** An equality whose operands can be hashed alike. If {@code nullSafe}, NULL equals NULL. */
+  public record Equality(Expression left, Expression right, boolean nullSafe) {}
+
+  /** Returns the equality that {@code predicate} states, or null if it cannot be a join key. */
+  public static @Nullable Equality findEquality(Expression predicate) {
+    if (predicate instanceof Call(String function, List<Expression> arguments, DataType _)
+        && (function.equals("=") || function.equals("is_not_distinct_from"))
+        && arguments.getFirst().type().isKeyCompatible(arguments.getLast().type())
+        && !ExpressionProperties.isVolatile(predicate)) {
+      return new Equality(arguments.getFirst(), arguments.getLast(), !function.equals("="));
+    }
+    return null;
+  }
+
+  /** Returns the two columns of {@code column = column}, or else an empty list. */
+  public static List<Column> findEqualColumns(Expression predicate) {
+    return findEquality(predicate) instanceof Equality(Column left, Column right, boolean nullSafe)
+            && !nullSafe
+            && !left.equals(right)
+        ? List.of(left, right)
+        : List.of();
+  }
+
+  public static Expression createEquality(Expression left, Expression right) {
+    return new Call("=", List.of(left, right), DataType.BOOLEAN);
+  }
+
+  /** Returns the column that {@code predicate} compares with constants and nothing else, or null. */
+  static @Nullable Column findComparedColumn(Expression predicate) {
+    if (predicate instanceof InList(Column column, List<Constant> _)) {
+      return column;
+    }
+    if (predicate instanceof Call call && COMPARISONS.contains(call.function())) {
+      Expression left = call.arguments().getFirst();
+      Expression right = call.arguments().getLast();
+      Expression operand = left instanceof Constant ? right : right instanceof Constant ? left : null;
+      return operand instanceof Column column ? column : null;
+    }
+    return null;
+  }
+
+  /** Returns the distinct folded conjuncts, with those common to all arms of an OR moved out of it. */
+  static List<Expression> normalize(List<Expression> predicates) {
+    List<Expression> conjuncts = new ArrayList<>();
+    Set<Expression> seen = new HashSet<>();
+    for (Expression predicate : predicates) {
+      for (Expression conjunct : Expressions.splitConjuncts(ConstantFolder.fold(predicate))) {
+        for (Expression term : conjunct instanceof Or or ? factorDisjunction(or) : List.of(conjunct)) {
+          if (seen.add(term) || ExpressionProperties.isVolatile(term)) {
+            conjuncts.add(term);
+          }
+        }
+      }
+    }
+    return conjuncts;
+  }
+
+  static boolean isNeverTrue(Expression predicate) {
+    return predicate instanceof Constant && !predicate.equals(Constant.TRUE);
+  }
+
+  static boolean readsOnly(Expression expression, Set<Column> columns) {
+    return columns.containsAll(Expressions.findColumns(expression));
+  }
+
+  /** Returns whether {@code predicate} may be evaluated on any rows that have {@code columns}. */
+  static boolean canMoveTo(Expression predicate, Set<Column> columns) {
+    return readsOnly(predicate, columns) && !ExpressionProperties.isVolatile(predicate);
+  }
+
+  /** Returns a predicate over {@code columns} that {@code disjunction} implies, or TRUE. */
+  static Expression projectDisjunction(Or disjunction, Set<Column> columns) {
+    List<Expression> arms = new ArrayList<>();
+    for (Expression arm : disjunction.arguments()) {
+      List<Expression> terms =
+          Expressions.splitConjuncts(arm).stream()
+              .map(term -> term instanceof Or inner ? projectDisjunction(inner, columns) : term)
+              .filter(term -> !term.equals(Constant.TRUE) && canEvaluateEarly(term) && readsOnly(term, columns))
+              .toList();
+      if (terms.isEmpty()) {
+        return Constant.TRUE;
+      }
+      arms.add(Expressions.combineConjuncts(terms));
+    }
+    return new Or(arms);
+  }
+
+  /** Returns whether {@code predicate} cannot be true when all of {@code columns} are NULL. */
+  static boolean rejectsNulls(Expression predicate, Set<Column> columns) {
+    return switch (predicate) {
+      case And and -> and.arguments().stream().anyMatch(term -> rejectsNulls(term, columns));
+      case Or or -> or.arguments().stream().allMatch(term -> rejectsNulls(term, columns));
+      case Call not when not.function().equals("not")
+              && not.arguments().getFirst() instanceof Call test
+              && test.function().equals("is_null") ->
+          propagatesNull(test.arguments().getFirst(), columns);
+      default -> propagatesNull(predicate, columns);
+    };
+  }
+
+  private static boolean propagatesNull(Expression expression, Set<Column> columns) {
+    return switch (expression) {
+      case Column column -> columns.contains(column);
+      case Constant constant -> constant.isNull();
+      case Cast cast -> propagatesNull(cast.argument(), columns);
+      case InList in -> !in.values().isEmpty() && propagatesNull(in.argument(), columns);
+      case Call call ->
+          ExpressionProperties.isStrict(call)
+              && call.arguments().stream().anyMatch(argument -> propagatesNull(argument, columns));
+      default -> false;
+    };
+  }
+
+  /** A term of an OR is guarded by the terms before it, so it may move only if it cannot fail. */
+  private static boolean canEvaluateEarly(Expression term) {
+    return !ExpressionProperties.canFail(term) && !ExpressionProperties.isVolatile(term);
+  }
+
+  private static List<Expression> factorDisjunction(Or disjunction) {
+    List<List<Expression>> arms = disjunction.arguments().stream().map(Expressions::splitConjuncts).toList();
+    List<Expression> common =
+        arms.getFirst().stream()
+            .filter(term -> arms.stream().allMatch(arm -> arm.contains(term)) && canEvaluateEarly(term))
+            .toList();
+    if (common.isEmpty()) {
+      return List.of(disjunction);
+    }
+    List<Expression> remainders =
+        arms.stream()
+            .map(arm -> Expressions.combineConjuncts(arm.stream().filter(term -> !common.contains(term)).toList()))
+            .toList();
+    return remainders.contains(Constant.TRUE) ? common : PlanNodes.concat(common, List.of(new Or(remainders)));
+  }
+}

@@ -1,0 +1,18 @@
+/** Applies every logical rewrite. */
+public final class Rewriter {
+  private Rewriter() {}
+
+  /**
+   * Returns an equivalent plan that emits at least {@code resultColumns}. It has no RIGHT, RIGHT_SEMI
+   * or RIGHT_ANTI join and no DISTINCT call, and each remaining {@link Shared} is computed once.
+   */
+  public static PlanNode rewrite(PlanNode root, List<Column> resultColumns, ColumnAllocator allocator, ToLongFunction<Scan> tableRowCounts) {
+    PlanNode plan = SharedInputs.inlineCheapInputs(root);
+    plan = PlanNodes.transformBottomUp(plan, Simplifier::simplify);
+    plan = PredicatePushdown.push(plan, List.of());
+    plan = ColumnPruner.prune(plan, resultColumns);
+    plan = PlanNodes.transformBottomUp(plan, new DistinctAggregates(allocator)::rewrite);
+    plan = new DecimalNarrowing(allocator, tableRowCounts).narrowPlan(plan);
+    return ColumnPruner.prune(plan, resultColumns);
+  }
+}

@@ -1,0 +1,43 @@
+/** Decides which common table expressions are computed once, and which once for each use. */
+final class SharedInputs {
+  private SharedInputs() {}
+
+  /**
+   * Inlines each input that has one use, or that only scans and filters: predicates then reach its
+   * scans, and a second scan costs less than storing the rows.
+   */
+  static PlanNode inlineCheapInputs(PlanNode root) {
+    Map<Integer, Integer> useCounts = new HashMap<>();
+    countUses(root, useCounts);
+    return PlanNodes.transformBottomUp(
+        root,
+        node ->
+            node instanceof Shared shared
+                    && (useCounts.getOrDefault(shared.id(), 0) < 2 || isCheapAndDeterministic(shared.input()))
+                ? shared.input()
+                : node);
+  }
+
+  private static void countUses(PlanNode node, Map<Integer, Integer> useCounts) {
+    // The uses inside an input that is computed once count once.
+    if (node instanceof Shared shared
+        && useCounts.merge(shared.id(), 1, Integer::sum) > 1
+        && !isCheapAndDeterministic(shared.input())) {
+      return;
+    }
+    node.children().forEach(child -> countUses(child, useCounts));
+  }
+
+  private static boolean isCheapAndDeterministic(PlanNode node) {
+    boolean isCheap =
+        switch (node) {
+          case Shared _ -> true;
+          case Scan scan -> !ExpressionProperties.isVolatile(scan.filter());
+          case Values values -> values.rows().stream().flatMap(List::stream).noneMatch(ExpressionProperties::isVolatile);
+          case Filter filter -> !ExpressionProperties.isVolatile(filter.predicate());
+          case Project project -> !PlanNodes.isVolatile(project);
+          default -> node instanceof Union;
+        };
+    return isCheap && (node instanceof Shared || node.children().stream().allMatch(SharedInputs::isCheapAndDeterministic));
+  }
+}

@@ -1,0 +1,62 @@
+/** Local simplifications of one node whose children are already simplified. */
+final class Simplifier {
+  private Simplifier() {}
+
+  static PlanNode simplify(PlanNode node) {
+    return switch (node) {
+      case Project project ->
+          new Project(project.input(), project.outputs(), project.expressions().stream().map(ConstantFolder::fold).toList());
+      case Join join -> simplifyJoin(join);
+      case Sort sort -> simplifySort(sort);
+      default -> node;
+    };
+  }
+
+  private static PlanNode simplifyJoin(Join join) {
+    JoinType type = join.type();
+    if (type.tracksRightMatches() && type != JoinType.FULL) {
+      JoinType swapped = requireNonNull(PlanNodes.findSwappedType(type));
+      return PlanNodes.createJoin(swapped, join.right(), join.left(), join.residual(), join.outputs(), null);
+    }
+    if ((type == JoinType.SINGLE || type == JoinType.LEFT) && hasExactlyOneRow(join.right())) {
+      JoinType simpler = join.residual().equals(Constant.TRUE) ? JoinType.INNER : JoinType.LEFT;
+      return PlanNodes.createJoin(simpler, join.left(), join.right(), join.residual(), join.outputs(), null);
+    }
+    return join;
+  }
+
+  private static boolean hasExactlyOneRow(PlanNode node) {
+    return switch (node) {
+      case Project project -> hasExactlyOneRow(project.input());
+      case Aggregate aggregate -> aggregate.keys().isEmpty();
+      case Values values -> values.rows().size() == 1;
+      default -> false;
+    };
+  }
+
+  /** Moves a LIMIT without an order into the ordered subquery that it reads, as users expect. */
+  private static PlanNode simplifySort(Sort sort) {
+    if (sort.limit() == 0) {
+      return new Values(sort.outputs(), List.of());
+    }
+    if (!sort.keys().isEmpty()) {
+      return sort;
+    }
+    if (!PlanNodes.dropsRows(sort)) {
+      return sort.input();
+    }
+    return switch (sort.input()) {
+      case Project project ->
+          PlanNodes.replaceInput(project, simplifySort(new Sort(project.input(), List.of(), sort.offset(), sort.limit())));
+      case Sort inner when inner.offset() == 0 ->
+          new Sort(inner.input(), inner.keys(), sort.offset(), combineLimits(inner, sort));
+      default -> sort;
+    };
+  }
+
+  private static long combineLimits(Sort inner, Sort outer) {
+    return inner.limit() == Sort.NO_LIMIT
+        ? outer.limit()
+        : Math.min(outer.limit(), Math.max(0, inner.limit() - outer.offset()));
+  }
+}

@@ -1,0 +1,114 @@
+/** Plans one aggregate: locally, or after an exchange with or without a partial step before it. */
+final class AggregatePlanner {
+  /** A partial aggregate that keeps more of its rows costs more CPU than it saves. */
+  private static final double MAX_PARTIAL_OUTPUT_FRACTION = 0.6;
+
+  private final SearchContext context;
+  private final CostModel model;
+  private final Aggregate aggregate;
+  private final Estimate input;
+  private final RowSize outputSize;
+  private final @Nullable SplitAggregates split;
+  private final Frontier results;
+
+  AggregatePlanner(SearchContext context, Aggregate aggregate) {
+    this.context = context;
+    this.aggregate = aggregate;
+    model = context.model();
+    input = context.estimator().estimate(aggregate.input());
+    outputSize = context.estimator().estimateSize(aggregate);
+    split = SplitAggregates.split(aggregate.calls(), context.allocator());
+    results = new Frontier(context);
+  }
+
+  /** Plans the aggregate. Partitioned by one of {@code colocatingKeys}, its output would join a table locally. */
+  Frontier plan(Frontier inputs, List<List<Column>> colocatingKeys) {
+    for (Candidate candidate : inputs.getCandidates()) {
+      if (candidate.distribution().keepsGroupsTogether(aggregate.keys())) {
+        results.add(addFinalStep(candidate, aggregate.calls()));
+      }
+    }
+    for (Candidate candidate : inputs.getExchangeSources()) {
+      if (candidate.distribution().isSingle()) {
+        continue;
+      }
+      List<Column> read = PlanNodes.findInputColumns(aggregate.keys(), aggregate.calls());
+      Candidate narrowed = candidate.addOperator(node -> PlanNodes.selectColumns(node, read), input.getSize(read), candidate.distribution(), 0);
+      Candidate partial = addPartialStep(narrowed);
+      if (partial != null && split != null) {
+        addExchanged(partial, split.finalCalls(), colocatingKeys);
+      } else {
+        addExchanged(narrowed, aggregate.calls(), colocatingKeys);
+      }
+    }
+    return results.trim();
+  }
+
+  private void addExchanged(Candidate candidate, List<AggregateCall> calls, List<List<Column>> colocatingKeys) {
+    List<Column> keys = aggregate.keys();
+    RowSize rows = candidate.size();
+    Lanes lanes = keys.isEmpty() ? model.getSingleLane() : model.chooseReceivers(rows.getEncodedBytes(), rows.rowCount());
+    results.add(addFinalStep(repartition(candidate, keys, lanes), calls));
+    for (List<Column> colocating : colocatingKeys) {
+      if (keys.containsAll(colocating)) {
+        results.add(addFinalStep(repartition(candidate, colocating, model.getScanLanes()), calls));
+      }
+    }
+  }
+
+  private Candidate repartition(Candidate candidate, List<Column> keys, Lanes lanes) {
+    double largestFraction = 1 / Math.min(outputSize.rowCount(), input.countKeyCombinations(keys));
+    return candidate.repartition(keys, model.addSkew(lanes, largestFraction), model);
+  }
+
+  /** Returns null if a partial step is impossible or would not reduce the rows. */
+  private @Nullable Candidate addPartialStep(Candidate candidate) {
+    if (split == null) {
+      return null;
+    }
+    int laneCount = candidate.getLanes().laneCount();
+    double laneRowCount = candidate.size().rowCount() / laneCount;
+    double laneGroupCount = Estimate.countDistinctDraws(input.countKeyCombinations(aggregate.keys()), laneRowCount);
+    if (!aggregate.keys().isEmpty() && laneGroupCount > MAX_PARTIAL_OUTPUT_FRACTION * laneRowCount) {
+      return null;
+    }
+    List<AggregateCall> calls = split.partialCalls();
+    List<Column> outputs = PlanNodes.concat(aggregate.keys(), calls.stream().map(AggregateCall::output).toList());
+    RowSize partialSize = input.getSize(outputs).withRowCount(laneGroupCount * laneCount);
+    double workerBytes = partialSize.getTableBytes() * candidate.getLanes().memoryFactor();
+    double residentFraction = model.getResidentFraction(candidate.cost().heldBytes(), workerBytes);
+    // A table that does not fit is flushed whenever it is full, and then reduces less.
+    partialSize = partialSize.withRowCount(Math.min(candidate.size().rowCount(), partialSize.rowCount() / Math.max(0.01, residentFraction)));
+    Work work = candidate.getLanes().getCpuWork(getAggregationNanos(candidate.size(), partialSize, laneCount, calls));
+    return new Candidate(
+        new Step.Operator(candidate, node -> new Aggregate(node, aggregate.keys(), calls, true), false),
+        partialSize,
+        Distribution.ofLanes(candidate.getLanes()),
+        candidate.cost().addStage(work, workerBytes * residentFraction),
+        new BitSet());
+  }
+
+  private Candidate addFinalStep(Candidate candidate, List<AggregateCall> calls) {
+    Map<Column, Expression> definitions = split == null || calls.equals(aggregate.calls()) ? Map.of() : split.results();
+    UnaryOperator<PlanNode> factory =
+        node -> PlanNodes.defineColumns(new Aggregate(node, aggregate.keys(), calls, false), aggregate.outputs(), definitions);
+    Distribution distribution = candidate.distribution();
+    Lanes lanes = distribution.lanes();
+    if (distribution.bucketLocal()) {
+      double cpuNanos = getAggregationNanos(candidate.size(), outputSize, model.getBucketCount(), calls);
+      double workerBytes = outputSize.getTableBytes() / model.getBucketCount() * lanes.laneCount() * lanes.memoryFactor();
+      Cost cost = candidate.cost().addStage(lanes.getCpuWork(cpuNanos), workerBytes);
+      return new Candidate(new Step.Operator(candidate, factory, true), outputSize, distribution, cost, candidate.sourceIds());
+    }
+    double cpuNanos = getAggregationNanos(candidate.size(), outputSize, lanes.laneCount(), calls);
+    double stateBytes = split == null ? candidate.size().getTableBytes() : outputSize.getTableBytes();
+    return candidate.addBlockingOperator(factory, outputSize, distribution, cpuNanos, stateBytes, model);
+  }
+
+  private double getAggregationNanos(RowSize rows, RowSize groups, int tableCount, List<AggregateCall> calls) {
+    double tableBytes = groups.getTableBytes() / tableCount;
+    return CpuCosts.getLookupNanos(rows.rowCount(), aggregate.keys().size(), tableBytes)
+        + CpuCosts.getExpressionNanos(rows.rowCount(), calls.size())
+        + CpuCosts.getBuildNanos(groups, tableBytes);
+  }
+}

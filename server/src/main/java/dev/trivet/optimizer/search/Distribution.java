@@ -1,0 +1,64 @@
+/**
+ * Where a relation's rows are.
+ *
+ * @param keys for each column that the rows are hash-partitioned by, in hash order, the ids of the
+ *     columns that equal it. Empty if the rows have no usable partitioning.
+ * @param nullsScattered whether rows with a NULL key can be on any lane
+ * @param bucketLocal whether each bucket's rows can be computed from that bucket alone
+ */
+record Distribution(Lanes lanes, List<BitSet> keys, boolean nullsScattered, boolean bucketLocal) {
+  static Distribution ofLanes(Lanes lanes) {
+    return new Distribution(lanes, List.of(), false, false);
+  }
+
+  static BitSet getIds(Collection<Column> columns) {
+    BitSet ids = new BitSet();
+    columns.forEach(column -> ids.set(column.id()));
+    return ids;
+  }
+
+  static List<BitSet> createKeys(List<Column> columns) {
+    return columns.stream().map(column -> getIds(List.of(column))).toList();
+  }
+
+  boolean isSingle() {
+    return lanes.isSingle();
+  }
+
+  /** Returns whether rows that agree on {@code columns}, NULLs included, are on the same lane. */
+  boolean keepsGroupsTogether(List<Column> columns) {
+    BitSet ids = getIds(columns);
+    return isSingle() || (!keys.isEmpty() && !nullsScattered && keys.stream().allMatch(ids::intersects));
+  }
+
+  /** Returns this distribution with each key's ids replaced; a key without ids ends the partitioning. */
+  Distribution mapKeys(UnaryOperator<BitSet> mapper) {
+    List<BitSet> mapped = keys.stream().map(mapper).toList();
+    return mapped.stream().anyMatch(BitSet::isEmpty) ? ofLanes(lanes) : new Distribution(lanes, mapped, nullsScattered, bucketLocal);
+  }
+
+  /** Forgets the partitioning unless each key has a column among {@code usefulIds}. */
+  Distribution retainIfUseful(BitSet usefulIds) {
+    for (BitSet key : keys) {
+      if (!key.intersects(usefulIds)) {
+        return ofLanes(lanes);
+      }
+    }
+    return this;
+  }
+
+  Distribution endBucketLocality() {
+    return bucketLocal ? new Distribution(lanes, keys, nullsScattered, false) : this;
+  }
+
+  /** Returns whether every later operator can do with this distribution what it can with {@code other}. */
+  boolean subsumes(Distribution other) {
+    if (other.keys.isEmpty() && !other.isSingle()) {
+      return lanes.laneCount() >= other.lanes.laneCount() && lanes.cpuFactor() <= other.lanes.cpuFactor() * 1.25;
+    }
+    return lanes.hasSameOwners(other.lanes)
+        && (isSingle() || keys.equals(other.keys))
+        && (!nullsScattered || other.nullsScattered)
+        && (bucketLocal || !other.bucketLocal);
+  }
+}

@@ -1,0 +1,114 @@
+/** The cost and output distribution of one hash join whose inputs are already in place. */
+final class JoinCosts {
+  /** Workers abandon a global runtime filter that has more keys. */
+  private static final double MAX_GLOBAL_FILTER_KEY_COUNT = 1_500_000;
+
+  private static final double MAX_GLOBAL_FILTER_MATCH_FRACTION = 0.6;
+
+  /** Which rows one hash table holds. */
+  enum Locality {
+    REPLICATED,
+    PER_LANE,
+    PER_BUCKET
+  }
+
+  private JoinCosts() {}
+
+  /** Returns the join, with a global runtime filter if that is faster. */
+  static Candidate createJoin(SearchContext context, JoinTask task, Candidate probe, Candidate build, Locality locality) {
+    CostModel model = context.model();
+    Lanes lanes = probe.getLanes();
+    double totalBytes = build.size().getTableBytes();
+    double tableBytes =
+        switch (locality) {
+          case REPLICATED -> totalBytes;
+          case PER_LANE -> totalBytes / lanes.laneCount();
+          case PER_BUCKET -> totalBytes / model.getBucketCount();
+        };
+    double workerBytes = build.getLanes().memoryFactor() * (locality == Locality.PER_BUCKET ? tableBytes * lanes.laneCount() : totalBytes);
+    double residentFraction = model.getResidentFraction(probe.cost().peakBytes() + build.cost().heldBytes(), workerBytes);
+    Work buildWork = build.getLanes().getCpuWork(CpuCosts.getBuildNanos(build.size(), tableBytes));
+    Work probeWork = lanes.getCpuWork(getProbeNanos(task, probe.size(), build.size(), tableBytes));
+    Cost buildCost =
+        locality == Locality.PER_BUCKET
+            ? build.cost().addStage(buildWork, workerBytes * residentFraction)
+            : build.cost().closePipeline(buildWork, workerBytes * residentFraction);
+    Cost cost = probe.cost().combine(buildCost).addStage(probeWork, 0);
+    boolean globalFilter = false;
+    if (locality == Locality.PER_LANE && canUseGlobalFilter(context, task, probe, build)) {
+      Cost filtered = applyGlobalFilter(model, task, probe, build.size(), buildCost).addStage(probeWork.multiply(task.matchFraction()), 0);
+      globalFilter = filtered.getSeconds() < cost.getSeconds();
+      cost = globalFilter ? filtered : cost;
+    }
+    if (residentFraction < 1) {
+      // The textbook strategy cuts the pipeline where memory fills, and spills only if it cannot.
+      boolean prefersCut = context.settings().strategy() == Strategy.SEGMENTED_BY_MEMORY;
+      cost = addSpill(cost, probe, build, prefersCut ? 1 : 1 - residentFraction);
+    }
+    return new Candidate(
+        new Step.HashJoin(task, probe, build, locality == Locality.PER_BUCKET, globalFilter),
+        task.outputSize(),
+        getDistribution(task.type(), probe.distribution(), build.distribution(), locality),
+        cost,
+        probe.sourceIds());
+  }
+
+  private static double getProbeNanos(JoinTask task, RowSize probe, RowSize build, double tableBytes) {
+    double pairCount = task.keys().isEmpty() ? probe.rowCount() * build.rowCount() : Math.max(task.outputSize().rowCount(), probe.rowCount() * task.matchFraction());
+    // A join that keeps each probe row once passes the probe columns on without copying them.
+    boolean keepsProbeRows = Math.abs(task.outputSize().rowCount() - probe.rowCount()) < 0.01 * probe.rowCount();
+    RowSize copied = keepsProbeRows ? build.withRowCount(probe.rowCount()) : task.outputSize();
+    return CpuCosts.getLookupNanos(probe.rowCount(), task.keys().size(), tableBytes)
+        + CpuCosts.getExpressionNanos(pairCount, 1 + 3L * task.residual().size())
+        + CpuCosts.getCopyNanos(copied);
+  }
+
+  /** Spilled partitions of both inputs are written during the join and read back after it. */
+  private static Cost addSpill(Cost cost, Candidate probe, Candidate build, double spilledFraction) {
+    Work fileWork =
+        CostModel.getFileWork(probe.size(), probe.getLanes()).add(CostModel.getFileWork(build.size(), build.getLanes())).multiply(spilledFraction);
+    return cost.addStage(fileWork, 0).addSerialWork(fileWork);
+  }
+
+  private static boolean canUseGlobalFilter(SearchContext context, JoinTask task, Candidate probe, Candidate build) {
+    if (!context.usesRuntimeFilters()
+        || task.matchFraction() > MAX_GLOBAL_FILTER_MATCH_FRACTION
+        || task.type().keepsUnmatchedLeft()
+        || build.size().rowCount() > MAX_GLOBAL_FILTER_KEY_COUNT
+        || probe.cost().streamWork().sendSeconds() == 0) {
+      return false;
+    }
+    for (JoinTask.Key key : task.keys()) {
+      if (key.nullSafe() || !key.probe().equalIds().intersects(probe.sourceIds())) {
+        return false;
+      }
+    }
+    return !task.keys().isEmpty();
+  }
+
+  /** Every worker receives the build keys and tests its scan's rows against them. */
+  private static Cost applyGlobalFilter(CostModel model, JoinTask task, Candidate probe, RowSize build, Cost buildCost) {
+    double keyBits = 0;
+    for (JoinTask.Key key : task.keys()) {
+      keyBits += Math.log(key.build().estimate().keySpaceSize()) / Math.log(2) + 1;
+    }
+    RowSize keys = new RowSize(build.rowCount(), task.keys().size(), keyBits, 0);
+    double filterBytes = 2 * keys.rowCount();
+    Work spreadWork = model.getBroadcastWork(keys).add(model.getEveryWorker().getCpuWork(CpuCosts.getFilterTestNanos(keys.rowCount(), filterBytes)));
+    Work testWork = model.getScanLanes().getCpuWork(CpuCosts.getFilterTestNanos(probe.size().rowCount(), filterBytes));
+    return probe.cost().filterSource(testWork, task.matchFraction()).combine(buildCost.closePipeline(spreadWork, buildCost.heldBytes() + filterBytes));
+  }
+
+  /** The rows stay where the side that the join preserves is. The other side's keys can become NULL. */
+  private static Distribution getDistribution(JoinType type, Distribution probe, Distribution build, Locality locality) {
+    if (locality == Locality.REPLICATED) {
+      return probe;
+    }
+    if (type == JoinType.FULL) {
+      return Distribution.ofLanes(probe.lanes());
+    }
+    Distribution preserved = type.tracksRightMatches() ? build : probe;
+    boolean keepsUnmatchedRows = type.keepsUnmatchedLeft() || type.keepsUnmatchedRight();
+    return new Distribution(probe.lanes(), preserved.keys(), preserved.nullsScattered() && keepsUnmatchedRows, locality == Locality.PER_BUCKET);
+  }
+}

@@ -1,0 +1,141 @@
+/** Offers every way in which the candidates for a join's two inputs can meet. */
+final class JoinMethods {
+  /** Repartitioning by one key of several is even enough with this many values for each lane. */
+  private static final double MIN_KEY_VALUES_PER_LANE = 100;
+
+  private final SearchContext context;
+  private final CostModel model;
+  private final JoinExchanges exchanges;
+  private final JoinTask task;
+  private final Frontier probes;
+  private final Frontier builds;
+  private final Consumer<Candidate> results;
+
+  JoinMethods(SearchContext context, JoinTask task, Frontier probes, Frontier builds, Consumer<Candidate> results) {
+    this.context = context;
+    this.task = task;
+    this.probes = probes;
+    this.builds = builds;
+    this.results = results;
+    model = context.model();
+    exchanges = new JoinExchanges(model);
+  }
+
+  void offerAll() {
+    boolean hasKeys = !task.keys().isEmpty();
+    if (model.getHashLanes().isSingle() || (!hasKeys && task.type().tracksRightMatches())) {
+      offerRepartitioned(task.keys(), model.getSingleLane());
+      return;
+    }
+    if (hasKeys && context.settings().joinDistribution() == JoinDistribution.REPARTITION) {
+      offerRepartitioned(task.keys(), model.getHashLanes());
+      return;
+    }
+    offerReplicated();
+    offerInProbePartitioning();
+    if (hasKeys) {
+      offerInBuildPartitioning();
+      offerRepartitioningBoth();
+    }
+  }
+
+  private void offerReplicated() {
+    boolean fits = builds.getFastest().size().getTableBytes() < model.getMemoryLimitBytes();
+    if (task.type().tracksRightMatches() || (!fits && !task.keys().isEmpty())) {
+      return;
+    }
+    for (Candidate source : builds.getExchangeSources()) {
+      Candidate build = exchanges.broadcast(source);
+      for (Candidate probe : probes.getCandidates()) {
+        offer(probe, build, JoinCosts.Locality.REPLICATED);
+      }
+    }
+  }
+
+  /** The probe rows stay, and the build rows are either already beside them or sent there. */
+  private void offerInProbePartitioning() {
+    for (Candidate probe : probes.getCandidates()) {
+      List<JoinTask.Key> keys = task.findPartitioningKeys(probe.distribution(), JoinTask.Side.PROBE);
+      if (keys.isEmpty() && !probe.distribution().isSingle()) {
+        continue;
+      }
+      for (Candidate build : builds.getCandidates()) {
+        if (isColocated(probe.distribution(), keys, build.distribution())) {
+          boolean perBucket = probe.distribution().bucketLocal() && build.distribution().bucketLocal();
+          offer(probe, build, perBucket ? JoinCosts.Locality.PER_BUCKET : JoinCosts.Locality.PER_LANE);
+        }
+      }
+      for (Candidate build : builds.getExchangeSources()) {
+        offer(probe, exchanges.repartition(build, JoinTask.Side.BUILD, keys, probe.getLanes()), JoinCosts.Locality.PER_LANE);
+      }
+    }
+  }
+
+  private boolean isColocated(Distribution probe, List<JoinTask.Key> probeKeys, Distribution build) {
+    if (!probe.lanes().hasSameOwners(build.lanes()) || probe.isSingle()) {
+      return probe.isSingle() && build.isSingle();
+    }
+    if (build.keys().size() != probeKeys.size()) {
+      return false;
+    }
+    for (int index = 0; index < probeKeys.size(); index++) {
+      JoinTask.Key key = probeKeys.get(index);
+      if (!build.keys().get(index).get(key.build().column().id()) || (key.nullSafe() && build.nullsScattered())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void offerInBuildPartitioning() {
+    for (Candidate build : builds.getCandidates()) {
+      List<JoinTask.Key> keys = task.findPartitioningKeys(build.distribution(), JoinTask.Side.BUILD);
+      if (!keys.isEmpty() || build.distribution().isSingle()) {
+        for (Candidate probe : probes.getExchangeSources()) {
+          offer(exchanges.repartition(probe, JoinTask.Side.PROBE, keys, build.getLanes()), build, JoinCosts.Locality.PER_LANE);
+        }
+      }
+    }
+  }
+
+  private void offerRepartitioningBoth() {
+    RowSize probe = probes.getFastest().size();
+    RowSize build = builds.getFastest().size();
+    Lanes lanes =
+        model.chooseReceivers(
+            probe.getEncodedBytes() + build.getTableBytes(), probe.rowCount() + build.rowCount() + task.outputSize().rowCount());
+    offerRepartitioned(task.keys(), lanes);
+    for (JoinTask.Key key : task.keys()) {
+      // A later join or aggregate may need only this key, and then needs no exchange.
+      if (task.keys().size() > 1 && key.probe().estimate().distinctCount() > MIN_KEY_VALUES_PER_LANE * lanes.laneCount() * lanes.laneCount()) {
+        offerRepartitioned(List.of(key), lanes);
+      }
+    }
+    if (task.keys().size() == 1 && !task.type().tracksRightMatches() && !lanes.isSingle()) {
+      offerAroundHotKeys(task.keys().getFirst(), lanes);
+    }
+  }
+
+  private void offerRepartitioned(List<JoinTask.Key> keys, Lanes lanes) {
+    for (Candidate source : builds.getExchangeSources()) {
+      Candidate build = exchanges.repartition(source, JoinTask.Side.BUILD, keys, lanes);
+      for (Candidate probe : probes.getExchangeSources()) {
+        offer(exchanges.repartition(probe, JoinTask.Side.PROBE, keys, lanes), build, JoinCosts.Locality.PER_LANE);
+      }
+    }
+  }
+
+  private void offerAroundHotKeys(JoinTask.Key key, Lanes lanes) {
+    List<Long> hotValues = JoinExchanges.findHotValues(key, lanes);
+    if (!hotValues.isEmpty()) {
+      offer(
+          exchanges.repartitionAroundHotKeys(probes.getFastest(), JoinTask.Side.PROBE, key, hotValues, lanes),
+          exchanges.repartitionAroundHotKeys(builds.getFastest(), JoinTask.Side.BUILD, key, hotValues, lanes),
+          JoinCosts.Locality.PER_LANE);
+    }
+  }
+
+  private void offer(Candidate probe, Candidate build, JoinCosts.Locality locality) {
+    results.accept(JoinCosts.createJoin(context, task, probe, build, locality));
+  }
+}

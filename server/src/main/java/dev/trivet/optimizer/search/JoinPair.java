@@ -1,0 +1,156 @@
+/** The join of two disjoint sets of inputs. If one is a dependent input, it is the right one. */
+final class JoinPair {
+  private final SearchContext context;
+  private final JoinEstimator estimator;
+  private final JoinColumns columns;
+  private final JoinSet left;
+  private final JoinSet right;
+  private final JoinSet result;
+  private final JoinGraph.@Nullable DependentJoin dependentJoin;
+  private final List<KeyPair> keys = new ArrayList<>();
+  private final List<Expression> residual = new ArrayList<>();
+
+  /** Conditions that read a dependent input. They apply to the output of its join. */
+  private final List<Expression> filters = new ArrayList<>();
+
+  private final Map<Column, Expression> computedLeftKeys = new LinkedHashMap<>();
+  private final Map<Column, Expression> computedRightKeys = new LinkedHashMap<>();
+
+  /** One key, with the distinct values that each side has left. */
+  private record KeyPair(JoinTask.Operand left, JoinTask.Operand right, boolean nullSafe, double leftCount, double rightCount) {
+    JoinTask.Key orient(boolean swapped) {
+      double keySpaceSize = Math.max(left.estimate().keySpaceSize(), right.estimate().keySpaceSize());
+      JoinTask.Operand probe = swapped ? right : left;
+      double matchFraction = Math.min(1, (swapped ? leftCount : rightCount) / keySpaceSize) * (1 - probe.estimate().nullFraction());
+      return new JoinTask.Key(probe, swapped ? left : right, nullSafe, matchFraction);
+    }
+  }
+
+  JoinPair(SearchContext context, JoinEstimator estimator, JoinColumns columns, JoinSet left, JoinSet right, JoinSet result) {
+    this.context = context;
+    this.estimator = estimator;
+    this.columns = columns;
+    this.left = left;
+    this.right = right;
+    this.result = result;
+    JoinGraph graph = estimator.getGraph();
+    dependentJoin = graph.findDependentJoin(right.mask());
+    addClassKeys(graph);
+    if (dependentJoin != null) {
+      dependentJoin.conditions().forEach(this::addCondition);
+    }
+    for (JoinGraph.Condition condition : graph.conditions()) {
+      if (graph.isEvaluated(condition, result.mask()) && !graph.isEvaluated(condition, left.mask()) && !graph.isEvaluated(condition, right.mask())) {
+        if (dependentJoin == null) {
+          addCondition(condition);
+        } else {
+          filters.add(condition.predicate());
+        }
+      }
+    }
+  }
+
+  /** Returns whether the left set can be the build side. */
+  boolean canSwap() {
+    return dependentJoin == null || (!keys.isEmpty() && PlanNodes.findSwappedType(dependentJoin.type()) != null);
+  }
+
+  /** Adds the candidates that build on the right set, or on the left one if {@code swapped}, to the result. */
+  void offerCandidates(boolean swapped) {
+    Frontier leftFrontier = addComputedKeys(left, computedLeftKeys);
+    Frontier rightFrontier = addComputedKeys(right, computedRightKeys);
+    JoinTask task = createTask(swapped);
+    new JoinMethods(context, task, swapped ? rightFrontier : leftFrontier, swapped ? leftFrontier : rightFrontier, this::addResult).offerAll();
+  }
+
+  private void addResult(Candidate joined) {
+    Candidate candidate = joined;
+    if (!filters.isEmpty()) {
+      candidate =
+          joined.addOperator(
+              input -> PlanNodes.selectColumns(PlanNodes.createFilter(input, filters), result.columns()),
+              result.size(),
+              joined.distribution(),
+              CpuCosts.getExpressionNanos(joined.size().rowCount(), filters.size()) + CpuCosts.getCopyNanos(result.size()));
+    }
+    result.frontier().add(candidate.withDistribution(candidate.distribution().retainIfUseful(result.columnIds())));
+  }
+
+  private JoinTask createTask(boolean swapped) {
+    JoinType type = dependentJoin == null ? JoinType.INNER : dependentJoin.type();
+    List<JoinTask.Key> orientedKeys = new ArrayList<>(keys.size());
+    double matchFraction = 1;
+    for (KeyPair key : keys) {
+      orientedKeys.add(key.orient(swapped));
+      matchFraction *= orientedKeys.getLast().matchFraction();
+    }
+    if (dependentJoin == null && residual.isEmpty()) {
+      matchFraction = Math.min(matchFraction, result.size().rowCount() / (swapped ? right : left).size().rowCount());
+    }
+    List<Column> outputs = result.columns();
+    RowSize outputSize = result.size();
+    if (!filters.isEmpty()) {
+      outputs = List.copyOf(PlanNodes.findColumns(PlanNodes.concat(outputs, filters)));
+      outputSize = outputSize.withRowCount(Math.max(outputSize.rowCount(), left.size().rowCount()));
+    }
+    return new JoinTask(
+        swapped ? requireNonNull(PlanNodes.findSwappedType(type)) : type,
+        orientedKeys,
+        residual,
+        outputs,
+        dependentJoin == null ? null : dependentJoin.mark(),
+        outputSize,
+        matchFraction);
+  }
+
+  private void addClassKeys(JoinGraph graph) {
+    for (int index = 0; index < graph.keyClasses().size(); index++) {
+      JoinGraph.KeyClass keyClass = graph.keyClasses().get(index);
+      if ((keyClass.mask() & left.mask()) != 0 && (keyClass.mask() & right.mask()) != 0) {
+        keys.add(
+            new KeyPair(
+                createOperand(columns.getMember(index, left.mask()), computedLeftKeys),
+                createOperand(columns.getMember(index, right.mask()), computedRightKeys),
+                false,
+                Math.min(left.size().rowCount(), estimator.countDistinctKeys(keyClass, left.mask())),
+                Math.min(right.size().rowCount(), estimator.countDistinctKeys(keyClass, right.mask()))));
+      }
+    }
+  }
+
+  private void addCondition(JoinGraph.Condition condition) {
+    Predicates.Equality equality = condition.operands() == null ? null : condition.operands().orient(left.mask(), right.mask());
+    if (equality == null) {
+      residual.add(condition.predicate());
+      return;
+    }
+    JoinTask.Operand leftOperand = createOperand(equality.left(), computedLeftKeys);
+    JoinTask.Operand rightOperand = createOperand(equality.right(), computedRightKeys);
+    keys.add(
+        new KeyPair(
+            leftOperand,
+            rightOperand,
+            equality.nullSafe(),
+            Math.min(left.size().rowCount(), leftOperand.estimate().distinctCount()),
+            Math.min(right.size().rowCount(), rightOperand.estimate().distinctCount())));
+  }
+
+  private JoinTask.Operand createOperand(Expression expression, Map<Column, Expression> computedKeys) {
+    if (expression instanceof Column column) {
+      return new JoinTask.Operand(column, columns.getEqualIds(column), estimator.describe(column));
+    }
+    Column key = context.allocator().allocate(ExpressionPrinter.print(expression), expression.type());
+    computedKeys.put(key, expression);
+    return new JoinTask.Operand(key, Distribution.getIds(List.of(key)), estimator.describe(expression));
+  }
+
+  private static Frontier addComputedKeys(JoinSet set, Map<Column, Expression> computedKeys) {
+    if (computedKeys.isEmpty()) {
+      return set.frontier();
+    }
+    List<Column> outputs = PlanNodes.concat(set.columns(), computedKeys.keySet());
+    double cpuNanos = CpuCosts.getExpressionNanos(set.size().rowCount(), computedKeys.size());
+    return set.frontier()
+        .map(candidate -> candidate.addOperator(input -> PlanNodes.defineColumns(input, outputs, computedKeys), set.size(), candidate.distribution(), cpuNanos));
+  }
+}

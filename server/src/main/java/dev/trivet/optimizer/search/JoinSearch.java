@@ -1,0 +1,138 @@
+/**
+ * Chooses the order, build sides, distribution and boundaries of one join graph together, by dynamic
+ * programming over the sets of its inputs. A strategy only restricts which pairs of sets are joined.
+ */
+final class JoinSearch {
+  private static final int MAX_EXHAUSTIVE_INPUT_COUNT = 12;
+
+  /** Keeps planning near 100 ms. A graph with more pairs of joinable sets is ordered greedily. */
+  private static final int MAX_PAIR_COUNT = 12_000;
+
+  /** An unrestricted search does not build on a side that is this much larger than the other. */
+  private static final double MAX_BUILD_TO_PROBE_RATIO = 4;
+
+  /** A boundary with less in memory is planned as a disk boundary. */
+  private static final double MIN_RESIDENT_FRACTION = 0.1;
+
+  private final SearchContext context;
+  private final Strategy strategy;
+  private final JoinEstimator estimator;
+  private final JoinGraph graph;
+  private final JoinColumns columns;
+  private final JoinConnectivity connectivity;
+
+  JoinSearch(SearchContext context, JoinEstimator estimator) {
+    this.context = context;
+    this.estimator = estimator;
+    strategy = context.settings().strategy();
+    graph = estimator.getGraph();
+    columns = new JoinColumns(estimator);
+    connectivity = new JoinConnectivity(graph);
+  }
+
+  /** Returns the join of all inputs, given each input's candidates. */
+  JoinSet search(List<Frontier> inputFrontiers) {
+    List<JoinSet> inputs = IntStream.range(0, inputFrontiers.size()).mapToObj(index -> createInputSet(index, inputFrontiers.get(index))).toList();
+    List<long[]> pairs = inputs.size() <= MAX_EXHAUSTIVE_INPUT_COUNT ? enumeratePairs() : List.of();
+    if (pairs.isEmpty() || pairs.size() > MAX_PAIR_COUNT) {
+      pairs = new GreedyJoinOrder(estimator, connectivity, allowsBushyShapes()).choosePairs();
+    }
+    Map<Long, JoinSet> sets = new HashMap<>();
+    inputs.forEach(input -> sets.put(input.mask(), input));
+    for (int start = 0; start < pairs.size(); ) {
+      JoinSet result = createSet(pairs.get(start)[0] | pairs.get(start)[1]);
+      for (; start < pairs.size() && (pairs.get(start)[0] | pairs.get(start)[1]) == result.mask(); start++) {
+        joinPair(requireNonNull(sets.get(pairs.get(start)[0])), requireNonNull(sets.get(pairs.get(start)[1])), result);
+      }
+      sets.put(result.mask(), addBoundaries(result));
+    }
+    return requireNonNull(sets.get(graph.getFullMask()));
+  }
+
+  /** Returns every joinable pair of masks, grouped by their union, and subsets before supersets. */
+  private List<long[]> enumeratePairs() {
+    List<long[]> pairs = new ArrayList<>();
+    boolean[] reachable = new boolean[1 << graph.inputs().size()];
+    for (int mask = 1; mask < reachable.length && pairs.size() <= MAX_PAIR_COUNT; mask++) {
+      reachable[mask] = Integer.bitCount(mask) == 1;
+      for (int left = (mask - 1) & mask; left > 0; left = (left - 1) & mask) {
+        int right = mask ^ left;
+        if (reachable[left]
+            && reachable[right]
+            && (left > right || graph.findDependentJoin(right) != null)
+            && (allowsBushyShapes() || Integer.bitCount(left) == 1 || Integer.bitCount(right) == 1)
+            && connectivity.canJoin(left, right)) {
+          pairs.add(new long[] {left, right});
+          reachable[mask] = true;
+        }
+      }
+    }
+    return reachable[reachable.length - 1] ? pairs : List.of();
+  }
+
+  private boolean allowsBushyShapes() {
+    return strategy == Strategy.BALANCED || strategy == Strategy.MATERIALIZE_ALL;
+  }
+
+  private void joinPair(JoinSet left, JoinSet right, JoinSet result) {
+    JoinPair pair = new JoinPair(context, estimator, columns, left, right, result);
+    boolean canBuildLeft = pair.canSwap() && permitsSides(right, left);
+    if (canBuildLeft) {
+      pair.offerCandidates(true);
+    }
+    if (!canBuildLeft || permitsSides(left, right) || (graph.findDependentJoin(right.mask()) != null && allowsBushyShapes())) {
+      pair.offerCandidates(false);
+    }
+  }
+
+  private boolean permitsSides(JoinSet probe, JoinSet build) {
+    return switch (strategy) {
+      case LEFT_DEEP -> probe.isSingleInput();
+      case RIGHT_DEEP, SEGMENTED_BY_MEMORY -> build.isSingleInput();
+      case BALANCED, MATERIALIZE_ALL -> build.size().getTableBytes() <= MAX_BUILD_TO_PROBE_RATIO * probe.size().getTableBytes();
+    };
+  }
+
+  /** Adds the candidates that end a fragment after this set's last join. */
+  private JoinSet addBoundaries(JoinSet set) {
+    Frontier frontier = set.frontier().trim();
+    if (set.mask() == graph.getFullMask() || strategy == Strategy.LEFT_DEEP || strategy == Strategy.RIGHT_DEEP) {
+      return set;
+    }
+    if (strategy == Strategy.MATERIALIZE_ALL) {
+      return set.withFrontier(frontier.map(candidate -> candidate.materialize(0)));
+    }
+    List<Candidate> boundaries = new ArrayList<>();
+    for (Candidate candidate : frontier.getCandidates()) {
+      if (candidate.cost().peakBytes() > context.getMemoryPressureBytes()) {
+        boundaries.add(candidate.materialize(0));
+        double residentFraction = candidate.findResidentFraction(context.model());
+        if (strategy == Strategy.BALANCED && residentFraction >= MIN_RESIDENT_FRACTION) {
+          boundaries.add(candidate.materialize(residentFraction));
+        }
+      }
+    }
+    if (!boundaries.isEmpty()) {
+      boundaries.forEach(frontier::add);
+      frontier.trim();
+    }
+    return set;
+  }
+
+  private JoinSet createInputSet(int index, Frontier frontier) {
+    JoinSet set = createSet(1L << index);
+    return set.withFrontier(
+        frontier.map(
+            candidate ->
+                candidate.addOperator(
+                    input -> PlanNodes.selectColumns(input, set.columns()),
+                    set.size(),
+                    candidate.distribution().mapKeys(columns::addEqualIds).retainIfUseful(set.columnIds()),
+                    0)));
+  }
+
+  private JoinSet createSet(long mask) {
+    List<Column> carried = columns.getCarriedColumns(mask);
+    return new JoinSet(mask, carried, Distribution.getIds(carried), estimator.estimateSize(mask, carried), new Frontier(context));
+  }
+}

@@ -1,0 +1,57 @@
+/**
+ * What one join must compute, with its probe and build sides decided.
+ *
+ * @param matchFraction the part of the probe rows whose keys have a match
+ */
+record JoinTask(
+    JoinType type,
+    List<Key> keys,
+    List<Expression> residual,
+    List<Column> outputs,
+    @Nullable Column mark,
+    RowSize outputSize,
+    double matchFraction) {
+  /** One equality between the sides. */
+  record Key(Operand probe, Operand build, boolean nullSafe, double matchFraction) {
+    Operand getOperand(Side side) {
+      return side == Side.PROBE ? probe : build;
+    }
+  }
+
+  /** One side of a key, with the ids of the columns that equal it. */
+  record Operand(Column column, BitSet equalIds, ColumnEstimate estimate) {}
+
+  /** An input of the join. */
+  enum Side {
+    PROBE,
+    BUILD
+  }
+
+  /**
+   * Returns the keys by which {@code side} is partitioned under {@code distribution}, in hash order.
+   * Returns an empty list if matching rows are not guaranteed to be where those keys say.
+   */
+  List<Key> findPartitioningKeys(Distribution distribution, Side side) {
+    if (distribution.keys().isEmpty()) {
+      return List.of();
+    }
+    List<Key> found = new ArrayList<>(distribution.keys().size());
+    for (BitSet ids : distribution.keys()) {
+      Key key = findKey(ids, side, distribution.nullsScattered());
+      if (key == null) {
+        return List.of();
+      }
+      found.add(key);
+    }
+    return found;
+  }
+
+  private @Nullable Key findKey(BitSet ids, Side side, boolean nullsScattered) {
+    for (Key key : keys) {
+      if (ids.get(key.getOperand(side).column().id()) && !(key.nullSafe() && nullsScattered)) {
+        return key;
+      }
+    }
+    return null;
+  }
+}

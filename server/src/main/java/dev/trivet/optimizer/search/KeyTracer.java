@@ -1,0 +1,53 @@
+/**
+ * Follows a join key down to the scan columns that it comes from or must equal. Dropping a scanned
+ * row whose value has no match at that join then changes nothing but the work.
+ */
+final class KeyTracer {
+  /** A scan column, and whether rows change lanes between the scan and the join. */
+  record Origin(Scan scan, Column column, boolean crossesExchange) {}
+
+  private final List<Origin> origins = new ArrayList<>();
+
+  private KeyTracer() {}
+
+  /** Returns the origins of {@code column}, an output of {@code node}. */
+  static List<Origin> findOrigins(PlanNode node, Column column) {
+    KeyTracer tracer = new KeyTracer();
+    tracer.trace(node, column, false);
+    return tracer.origins;
+  }
+
+  private void trace(PlanNode node, Column column, boolean crossesExchange) {
+    switch (node) {
+      case Scan scan -> origins.add(new Origin(scan, column, crossesExchange));
+      case Filter _, PerBucket _ -> trace(node.children().getFirst(), column, crossesExchange);
+      case Exchange exchange -> trace(exchange.input(), column, true);
+      case Aggregate aggregate when aggregate.keys().contains(column) -> trace(aggregate.input(), column, crossesExchange);
+      case Window window when window.partitionKeys().contains(column) -> trace(window.input(), column, crossesExchange);
+      case Project project when project.expressions().get(column.findIndex(project.outputs())) instanceof Column source ->
+          trace(project.input(), source, crossesExchange);
+      case Union union -> {
+        int index = column.findIndex(union.outputs());
+        union.children().forEach(child -> trace(child, child.outputs().get(index), crossesExchange));
+      }
+      case Join join when join.type() != JoinType.FULL -> traceJoin(join, column, crossesExchange);
+      default -> {}
+    }
+  }
+
+  /** A side whose columns can be NULL-extended is reached only through a key of the other side. */
+  private void traceJoin(Join join, Column column, boolean crossesExchange) {
+    boolean isLeft = join.left().outputs().contains(column);
+    boolean isRight = join.right().outputs().contains(column);
+    if (!(isLeft && !join.type().keepsUnmatchedRight()) && !(isRight && !join.type().keepsUnmatchedLeft())) {
+      return;
+    }
+    trace(isLeft ? join.left() : join.right(), column, crossesExchange);
+    for (JoinKey key : join.keys()) {
+      if (column.equals(isLeft ? key.left() : key.right())) {
+        trace(isLeft ? join.right() : join.left(), isLeft ? key.right() : key.left(), crossesExchange);
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,142 @@
+/** Turns chosen candidates into fragments, and records what is predicted for each segment. */
+final class PlanBuilder {
+  /** By default an output is mirrored if that costs at most this part of the time to recompute it. */
+  private static final double MAX_MIRROR_COST_FRACTION = 0.02;
+
+  private static final double MIN_MIRRORED_SECONDS = 5;
+
+  private final SearchContext context;
+  private final List<Fragment> fragments = new ArrayList<>();
+  private final List<Segment> segments = new ArrayList<>();
+  private final Map<Integer, Double> rowCounts = new HashMap<>();
+  private final Map<Integer, Step.HashJoin> joins = new HashMap<>();
+  private int nextNodeId = 1;
+  private double sharedSeconds;
+  private double sharedPeakBytes;
+  private double sharedResidentBytes;
+
+  /** What has been built of one segment. */
+  private static final class SegmentState {
+    private final List<Segment> fragmentSegments;
+    private int joinCount;
+    private Work nestedWork = Work.NONE;
+
+    SegmentState(List<Segment> fragmentSegments) {
+      this.fragmentSegments = fragmentSegments;
+    }
+  }
+
+  /**
+   * Where a step is built.
+   *
+   * @param passFraction the part of its rows that the runtime filters of later joins leave
+   */
+  private record Position(SegmentState segment, boolean insidePerBucket, double passFraction) {}
+
+  PlanBuilder(SearchContext context) {
+    this.context = context;
+  }
+
+  /** Adds the fragment that {@code materialized} reads, whose cost no other candidate includes. */
+  ReadOutput addSharedFragment(Candidate materialized) {
+    sharedSeconds += materialized.cost().earlierSeconds();
+    sharedPeakBytes = Math.max(sharedPeakBytes, materialized.cost().earlierPeakBytes());
+    sharedResidentBytes += materialized.cost().heldBytes();
+    return addStoredFragment((Step.Materialize) materialized.step());
+  }
+
+  /** Adds the last fragment, and returns all of them in order of execution. */
+  List<Fragment> finish(Candidate result) {
+    addFragment(result, Work.NONE, 1, false, Boundary.RESULT);
+    return List.copyOf(fragments);
+  }
+
+  Prediction createPrediction(Candidate result, double deliverySeconds) {
+    return new Prediction(sharedSeconds + result.cost().getSeconds() + deliverySeconds, List.copyOf(segments), Map.copyOf(rowCounts));
+  }
+
+  double getPeakBytes(Candidate result) {
+    return Math.max(sharedPeakBytes, result.cost().getQueryPeakBytes() + sharedResidentBytes);
+  }
+
+  private ReadOutput addStoredFragment(Step.Materialize step) {
+    double residentFraction = step.residentFraction();
+    Boundary boundary = residentFraction == 0 ? Boundary.DISK : residentFraction == 1 ? Boundary.MEMORY : Boundary.HYBRID;
+    Fragment fragment = addFragment(step.input(), step.writeWork(), residentFraction, shouldMirror(step.input()), boundary);
+    return new ReadOutput(fragment.id(), fragment.root().outputs(), Domains.getFields(fragment.root()).stream().map(Field::domain).toList());
+  }
+
+  private boolean shouldMirror(Candidate output) {
+    double seconds = output.cost().getSeconds();
+    double mirrorSeconds = CostModel.getFileWork(output.size(), output.getLanes()).getElapsedSeconds();
+    return !context.model().getEveryWorker().isSingle()
+        && switch (context.settings().mirrorOutputs()) {
+          case ON -> true;
+          case OFF -> false;
+          case AUTO -> seconds >= MIN_MIRRORED_SECONDS && mirrorSeconds <= MAX_MIRROR_COST_FRACTION * seconds;
+        };
+  }
+
+  private Fragment addFragment(Candidate output, Work writeWork, double residentFraction, boolean mirrored, Boundary boundary) {
+    SegmentState state = new SegmentState(new ArrayList<>());
+    PlanNode root = build(output, new Position(state, false, 1));
+    if (context.usesRuntimeFilters()) {
+      root = new RuntimeFilterPlacer(joins).placeFilters(root);
+    }
+    state.nestedWork = state.nestedWork.add(writeWork.multiply(-1));
+    addSegment(state, output, Segment.NO_JOIN, boundary);
+    // Fragments that this one reads were added while it was built, so its id is known only now.
+    Fragment fragment = new Fragment(fragments.size(), root, residentFraction, mirrored);
+    fragments.add(fragment);
+    state.fragmentSegments.forEach(segment -> segments.add(segment.withFragmentId(fragment.id())));
+    return fragment;
+  }
+
+  private static void addSegment(SegmentState state, Candidate output, int consumerJoinId, Boundary boundary) {
+    Work work = output.cost().getFragmentWork().add(state.nestedWork.multiply(-1));
+    RowSize size = output.size();
+    state.fragmentSegments.add(new Segment(0, consumerJoinId, state.joinCount, boundary, work, size.rowCount(), size.getEncodedBytes()));
+  }
+
+  private PlanNode build(Candidate candidate, Position position) {
+    boolean perBucket =
+        (candidate.step() instanceof Step.Operator operator && operator.perBucket())
+            || (candidate.step() instanceof Step.HashJoin join && join.perBucket());
+    if (perBucket && !position.insidePerBucket()) {
+      return new PerBucket(build(candidate, new Position(position.segment(), true, position.passFraction())));
+    }
+    return switch (candidate.step()) {
+      case Step.Source source -> source.node();
+      case Step.Operator operator -> operator.factory().apply(build(operator.input(), position));
+      case Step.Materialize materialize -> addStoredFragment(materialize);
+      case Step.HashJoin join -> buildJoin(candidate, join, position);
+      case Step.Concatenate union -> new Union(union.inputs().stream().map(input -> build(input, position)).toList(), union.outputs());
+      case Step.Transfer transfer -> {
+        PlanNode input = build(transfer.input(), new Position(position.segment(), false, position.passFraction()));
+        yield new Exchange(allocateNodeId(candidate, position), input, transfer.routing());
+      }
+    };
+  }
+
+  private PlanNode buildJoin(Candidate candidate, Step.HashJoin step, Position position) {
+    JoinTask task = step.task();
+    int id = allocateNodeId(candidate, position);
+    joins.put(id, step);
+    position.segment().joinCount++;
+    double passFraction = position.passFraction() * (step.globalFilter() ? task.matchFraction() : 1);
+    PlanNode probe = build(step.probe(), new Position(position.segment(), position.insidePerBucket(), passFraction));
+    SegmentState buildSegment = new SegmentState(position.segment().fragmentSegments);
+    PlanNode build = build(step.build(), new Position(buildSegment, position.insidePerBucket(), 1));
+    if (buildSegment.joinCount > 0) {
+      addSegment(buildSegment, step.build(), id, Boundary.MEMORY);
+      position.segment().nestedWork = position.segment().nestedWork.add(step.build().cost().getFragmentWork());
+    }
+    List<JoinKey> keys = task.keys().stream().map(key -> new JoinKey(key.probe().column(), key.build().column(), key.nullSafe())).toList();
+    return new Join(id, task.type(), probe, build, keys, Expressions.combineConjuncts(task.residual()), task.outputs(), task.mark(), List.of());
+  }
+
+  private int allocateNodeId(Candidate candidate, Position position) {
+    rowCounts.put(nextNodeId, candidate.size().rowCount() * position.passFraction());
+    return nextNodeId++;
+  }
+}

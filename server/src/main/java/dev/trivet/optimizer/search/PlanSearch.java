@@ -1,0 +1,62 @@
+/** Finds the fastest distributed plan for a rewritten logical plan. */
+public final class PlanSearch {
+  private final SearchContext context;
+  private final PlanBuilder builder;
+  private final RelationPlanner planner;
+
+  /** The chosen plan and its prediction. */
+  public record Result(QueryPlan plan, Prediction prediction) {}
+
+  public PlanSearch(SearchContext context) {
+    this.context = context;
+    builder = new PlanBuilder(context);
+    planner = new RelationPlanner(context, builder);
+  }
+
+  /** Plans {@code root}. A {@link Sort} that only projections follow gives the result's order. */
+  public Result search(PlanNode root, List<Column> resultColumns) {
+    Sort sort = findResultSort(root);
+    Candidate best;
+    if (sort == null) {
+      best = planner.plan(root).getFastest();
+    } else {
+      best = planner.plan(sort.input()).map(candidate -> planner.sortEachLane(candidate, sort)).getFastest();
+    }
+    List<SortKey> order = sort == null || best.distribution().isSingle() ? List.of() : sort.keys();
+    List<Column> orderColumns = PlanNodes.getSortColumns(order);
+    List<Column> outputs = PlanNodes.concat(resultColumns, orderColumns).stream().distinct().toList();
+    Candidate result =
+        best.addOperator(
+            node -> PlanNodes.selectColumns(sort == null ? node : addProjections(root, node, orderColumns), outputs),
+            best.size(),
+            best.distribution(),
+            CpuCosts.getTransferNanos(best.size()));
+    boolean isLimited = sort != null && !best.distribution().isSingle();
+    CostModel model = context.model();
+    QueryPlan plan =
+        new QueryPlan(
+            builder.finish(result),
+            model.getLayout(),
+            resultColumns,
+            order,
+            sort != null && isLimited ? sort.offset() : 0,
+            sort != null && isLimited ? sort.limit() : Sort.NO_LIMIT,
+            (long) builder.getPeakBytes(result));
+    return new Result(plan, builder.createPrediction(result, model.getDeliverySeconds(result.size())));
+  }
+
+  private static @Nullable Sort findResultSort(PlanNode node) {
+    return node instanceof Project project ? findResultSort(project.input()) : node instanceof Sort sort ? sort : null;
+  }
+
+  /** Applies the projections above the result's sort to {@code sorted}, and keeps {@code orderColumns}. */
+  private static PlanNode addProjections(PlanNode node, PlanNode sorted, List<Column> orderColumns) {
+    if (!(node instanceof Project project)) {
+      return sorted;
+    }
+    return PlanNodes.defineColumns(
+        addProjections(project.input(), sorted, orderColumns),
+        PlanNodes.concat(project.outputs(), orderColumns).stream().distinct().toList(),
+        PlanNodes.mapByIndex(project.outputs(), project.expressions()));
+  }
+}

@@ -1,0 +1,200 @@
+/** Finds the candidates for each node of a logical plan, bottom up. */
+final class RelationPlanner {
+  private final SearchContext context;
+  private final Estimator estimator;
+  private final CostModel model;
+  private final ScanPlanner scans;
+  private final PlanBuilder builder;
+
+  /** For each shared input that is already planned, its stored output. */
+  private final Map<Integer, StoredInput> storedInputs = new HashMap<>();
+
+  private record StoredInput(ReadOutput read, Candidate candidate) {}
+
+  RelationPlanner(SearchContext context, PlanBuilder builder) {
+    this.context = context;
+    this.builder = builder;
+    estimator = context.estimator();
+    model = context.model();
+    scans = new ScanPlanner(context);
+  }
+
+  Frontier plan(PlanNode node) {
+    return plan(node, List.of());
+  }
+
+  /** Adds {@code sort} on each lane, which keeps the rows that the offset and limit could need. */
+  Candidate sortEachLane(Candidate input, Sort sort) {
+    if (input.distribution().isSingle()) {
+      return addSort(input, sort.keys(), sort.offset(), sort.limit());
+    }
+    long limit = sort.limit() > Sort.NO_LIMIT - sort.offset() ? Sort.NO_LIMIT : sort.offset() + sort.limit();
+    return addSort(input, sort.keys(), 0, limit);
+  }
+
+  private Frontier plan(PlanNode node, List<List<Column>> colocatingKeys) {
+    if (JoinGraph.isRoot(node)) {
+      return planJoins(node);
+    }
+    return switch (node) {
+      case Scan scan -> createFrontier(scans.planScan(scan, 1));
+      case Values values -> createFrontier(createSource(values, estimator.estimateSize(values), model.getSingleLane(), Work.NONE));
+      case Filter filter -> planFilter(filter, plan(filter.input(), colocatingKeys));
+      case Project project ->
+          planProjections(project, List.of(project.expressions()), plan(project.input(), mapToInput(project, colocatingKeys)));
+      case Expand expand -> planProjections(expand, expand.projections(), plan(expand.input()));
+      case Aggregate aggregate -> new AggregatePlanner(context, aggregate).plan(plan(aggregate.input()), colocatingKeys);
+      case Window window -> plan(window.input()).map(candidate -> planWindow(window, candidate));
+      case Sort sort -> plan(sort.input()).map(candidate -> planInnerSort(sort, candidate));
+      case Union union -> createFrontier(planUnion(union));
+      case Shared shared -> createFrontier(planShared(shared));
+      default -> throw new IllegalArgumentException("not a logical node: " + node.getClass().getSimpleName());
+    };
+  }
+
+  private Frontier planJoins(PlanNode root) {
+    JoinEstimator joins = estimator.getJoinEstimator(root);
+    JoinGraph graph = joins.getGraph();
+    List<Frontier> inputs = new ArrayList<>();
+    for (int index = 0; index < graph.inputs().size(); index++) {
+      PlanNode input = graph.inputs().get(index).node();
+      inputs.add(
+          input instanceof Scan scan
+              ? createFrontier(scans.planScan(scan, scans.estimateJoinPageFraction(scan, joins)))
+              : plan(input, scans.findColocatingKeys(graph, index)));
+    }
+    JoinSet joined = new JoinSearch(context, joins).search(inputs);
+    return addProjections(
+        joined.frontier(), root, List.of(graph.outputExpressions()), node -> PlanNodes.createProject(node, root.outputs(), graph.outputExpressions()));
+  }
+
+  private Frontier planFilter(Filter filter, Frontier inputs) {
+    RowSize size = estimator.estimateSize(filter);
+    return inputs.map(
+        input ->
+            input.addOperator(
+                node -> PlanNodes.replaceInput(filter, node),
+                size,
+                input.distribution(),
+                CpuCosts.getExpressionNanos(input.size().rowCount(), countOperations(filter.predicate())) + CpuCosts.getCopyNanos(size)));
+  }
+
+  private Frontier planProjections(Unary node, List<List<Expression>> projections, Frontier inputs) {
+    return addProjections(inputs, node, projections, input -> PlanNodes.replaceInput(node, input));
+  }
+
+  /** Adds an operator that computes the outputs of {@code node} by each of {@code projections}. */
+  private Frontier addProjections(Frontier inputs, PlanNode node, List<List<Expression>> projections, UnaryOperator<PlanNode> factory) {
+    RowSize size = estimator.estimateSize(node);
+    long operationCount = projections.stream().flatMap(List::stream).mapToLong(RelationPlanner::countOperations).sum();
+    return inputs.map(
+        input ->
+            input.addOperator(
+                factory,
+                size,
+                input.distribution().mapKeys(ids -> findCopies(ids, node.outputs(), projections)),
+                CpuCosts.getExpressionNanos(input.size().rowCount(), operationCount)));
+  }
+
+  /** Returns the ids of the {@code outputs} that every projection copies from one of {@code inputIds}. */
+  private static BitSet findCopies(BitSet inputIds, List<Column> outputs, List<List<Expression>> projections) {
+    BitSet outputIds = new BitSet();
+    for (int index = 0; index < outputs.size(); index++) {
+      int outputIndex = index;
+      if (projections.stream().allMatch(projection -> projection.get(outputIndex) instanceof Column column && inputIds.get(column.id()))) {
+        outputIds.set(outputs.get(index).id());
+      }
+    }
+    return outputIds;
+  }
+
+  private static List<List<Column>> mapToInput(Project project, List<List<Column>> keyLists) {
+    Map<Column, Expression> definitions = PlanNodes.mapByIndex(project.outputs(), project.expressions());
+    return keyLists.stream()
+        .filter(keys -> keys.stream().allMatch(key -> definitions.get(key) instanceof Column))
+        .map(keys -> keys.stream().map(key -> (Column) Expressions.substitute(key, definitions)).toList())
+        .toList();
+  }
+
+  private static long countOperations(Expression expression) {
+    List<Expression> children = Expressions.getChildren(expression);
+    return (children.isEmpty() ? 0 : 1) + children.stream().mapToLong(RelationPlanner::countOperations).sum();
+  }
+
+  private Candidate planWindow(Window window, Candidate input) {
+    List<Column> keys = window.partitionKeys();
+    RowSize rows = input.size();
+    Candidate partitioned = input;
+    if (keys.isEmpty()) {
+      partitioned = input.gather(model);
+    } else if (!input.distribution().keepsGroupsTogether(keys)) {
+      Lanes lanes = model.chooseReceivers(rows.getEncodedBytes(), rows.rowCount());
+      partitioned = input.repartition(keys, model.addSkew(lanes, 1 / estimator.estimate(window.input()).countKeyCombinations(keys)), model);
+    }
+    return partitioned.addBlockingOperator(
+        node -> PlanNodes.replaceInput(window, node),
+        estimator.estimateSize(window),
+        partitioned.distribution(),
+        CpuCosts.getSortNanos(rows.rowCount(), rows.rowCount()),
+        rows.getTableBytes(),
+        model);
+  }
+
+  /** SQL guarantees no order for a subquery, so a sort that drops no rows is kept only where it is exact. */
+  private Candidate planInnerSort(Sort sort, Candidate input) {
+    if (input.distribution().isSingle()) {
+      return sortEachLane(input, sort);
+    }
+    if (!PlanNodes.dropsRows(sort)) {
+      return input;
+    }
+    Candidate reduced = sort.limit() == Sort.NO_LIMIT ? input : sortEachLane(input, sort);
+    return sortEachLane(reduced.gather(model), sort);
+  }
+
+  private Candidate addSort(Candidate input, List<SortKey> keys, long offset, long limit) {
+    double rowCount = input.size().rowCount();
+    RowSize kept = input.size().withRowCount(Math.min(rowCount, (double) limit * input.getLanes().laneCount()));
+    return input.addBlockingOperator(
+        node -> keys.isEmpty() && offset == 0 && limit == Sort.NO_LIMIT ? node : new Sort(node, keys, offset, limit),
+        kept,
+        input.distribution(),
+        keys.isEmpty() ? 0 : CpuCosts.getSortNanos(rowCount, kept.rowCount()),
+        keys.isEmpty() ? 0 : kept.getTableBytes(),
+        model);
+  }
+
+  private Candidate planUnion(Union union) {
+    List<Candidate> inputs = union.children().stream().map(child -> plan(child).getFastest()).toList();
+    // The widest input's lanes include lane 0, so the union is on one lane only if every input is.
+    Lanes lanes = inputs.stream().map(Candidate::getLanes).max(Comparator.comparingInt(Lanes::laneCount)).orElseThrow();
+    Cost cost = inputs.stream().map(Candidate::cost).reduce(Cost::combine).orElseThrow();
+    return new Candidate(new Step.Concatenate(inputs, union.outputs()), estimator.estimateSize(union), Distribution.ofLanes(lanes), cost, new BitSet());
+  }
+
+  /** The first use computes the input as a fragment. Every use reads that fragment's output. */
+  private Candidate planShared(Shared shared) {
+    StoredInput stored = storedInputs.get(shared.id());
+    if (stored == null) {
+      Candidate computed = plan(shared.input()).getFastest();
+      Candidate materialized = computed.materialize(computed.findResidentFraction(model));
+      stored = new StoredInput(builder.addSharedFragment(materialized), materialized);
+      storedInputs.put(shared.id(), stored);
+    }
+    Candidate candidate = stored.candidate();
+    ReadOutput read = new ReadOutput(stored.read().fragmentId(), shared.outputs(), stored.read().domains());
+    List<List<Expression>> renaming = List.of(List.copyOf(stored.read().outputs()));
+    return createSource(read, candidate.size(), candidate.getLanes(), candidate.cost().sourceWork())
+        .withDistribution(candidate.distribution().mapKeys(ids -> findCopies(ids, shared.outputs(), renaming)));
+  }
+
+  private static Candidate createSource(PlanNode leaf, RowSize size, Lanes lanes, Work work) {
+    return new Candidate(new Step.Source(leaf), size, Distribution.ofLanes(lanes), Cost.ofSource(work), new BitSet());
+  }
+
+  private Frontier createFrontier(Candidate candidate) {
+    Frontier frontier = new Frontier(context);
+    frontier.add(candidate);
+    return frontier.trim();
+  }
+}

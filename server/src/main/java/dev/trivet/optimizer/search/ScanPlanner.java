@@ -1,0 +1,95 @@
+/** Plans scans, and finds what their neighbors in a join graph let them skip or reuse. */
+final class ScanPlanner {
+  /** Pages at the ends of a range are read whole, in every bucket. */
+  private static final double PAGE_FRACTION_SLACK = 0.05;
+
+  private final SearchContext context;
+
+  ScanPlanner(SearchContext context) {
+    this.context = context;
+  }
+
+  /** Plans a scan of which runtime filters leave {@code joinPageFraction} of the pages. */
+  Candidate planScan(Scan scan, double joinPageFraction) {
+    ScanEstimator estimator = context.estimator().getScanEstimator(scan);
+    Lanes lanes = context.model().getScanLanes();
+    double pageFraction = Math.min(1, estimator.getPageFraction() * joinPageFraction + PAGE_FRACTION_SLACK);
+    double storedBytes = estimator.getStoredBytes() * pageFraction;
+    double readRowCount = estimator.getTable().statistics().rowCount() * pageFraction;
+    double cpuNanos =
+        CpuCosts.getScanNanos(readRowCount * scan.columns().size(), storedBytes)
+            + CpuCosts.getExpressionNanos(readRowCount, Expressions.splitConjuncts(scan.filter()).size());
+    List<Column> keys = findDistributionKeys(scan);
+    return new Candidate(
+        new Step.Source(scan),
+        context.estimator().estimateSize(scan),
+        new Distribution(lanes, Distribution.createKeys(keys), false, !keys.isEmpty() && !lanes.isSingle()),
+        Cost.ofSource(lanes.getDiskWork(storedBytes).add(lanes.getCpuWork(cpuNanos))),
+        Distribution.getIds(scan.outputs()));
+  }
+
+  /** Returns the outputs by which the table is hashed to buckets, or none unless the scan emits all of them. */
+  List<Column> findDistributionKeys(Scan scan) {
+    ScanEstimator estimator = context.estimator().getScanEstimator(scan);
+    List<Column> keys = new ArrayList<>();
+    for (int storageIndex : estimator.getTable().layout().keyIndexes()) {
+      Column key = estimator.findColumn(storageIndex);
+      if (key == null || !scan.outputs().contains(key)) {
+        return List.of();
+      }
+      keys.add(key);
+    }
+    return keys;
+  }
+
+  /** Returns the part of the sort column's range that a join with a smaller, filtered input leaves. */
+  double estimateJoinPageFraction(Scan scan, JoinEstimator joins) {
+    ScanEstimator estimator = context.estimator().getScanEstimator(scan);
+    Column sortColumn = estimator.findColumn(estimator.getTable().layout().sortIndex());
+    double fraction = 1;
+    if (sortColumn == null || !context.usesRuntimeFilters()) {
+      return fraction;
+    }
+    JoinGraph graph = joins.getGraph();
+    for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
+      for (Column member : keyClass.members().contains(sortColumn) ? keyClass.members() : List.<Column>of()) {
+        ColumnEstimate.Range range = joins.describe(sortColumn).range();
+        ColumnEstimate.Range memberRange = joins.describe(member).range();
+        if (range != null && memberRange != null && joins.estimateRowCount(graph.getMask(member)) < joins.estimateRowCount(graph.getMask(sortColumn))) {
+          fraction = Math.min(fraction, range.getOverlapFraction(memberRange));
+        }
+      }
+    }
+    return fraction;
+  }
+
+  /**
+   * Returns the lists of an input's columns that equal another input's distribution keys. An input
+   * that has to repartition anyway can choose one of them, and then joins that table locally.
+   */
+  List<List<Column>> findColocatingKeys(JoinGraph graph, int inputIndex) {
+    ColumnClasses classes = new ColumnClasses();
+    for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
+      keyClass.members().forEach(member -> classes.addEquality(keyClass.members().getFirst(), member));
+    }
+    graph.inputs().stream()
+        .map(JoinGraph.Input::dependentJoin)
+        .filter(Objects::nonNull)
+        .flatMap(join -> join.conditions().stream())
+        .map(condition -> Predicates.findEqualColumns(condition.predicate()))
+        .filter(columns -> !columns.isEmpty())
+        .forEach(columns -> classes.addEquality(columns.getFirst(), columns.getLast()));
+    Set<List<Column>> keyLists = new LinkedHashSet<>();
+    for (JoinGraph.Input other : graph.inputs()) {
+      List<Column> tableKeys = other.node() instanceof Scan scan ? findDistributionKeys(scan) : List.of();
+      List<Column> keys =
+          tableKeys.stream()
+              .flatMap(key -> classes.getEqualColumns(key).stream().filter(column -> graph.getMask(column) == 1L << inputIndex).limit(1))
+              .toList();
+      if (!keys.isEmpty() && keys.size() == tableKeys.size()) {
+        keyLists.add(keys);
+      }
+    }
+    return List.copyOf(keyLists);
+  }
+}
