@@ -1,6 +1,34 @@
+package dev.trivet.optimizer;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.optimizer.ClusterResources.Worker;
+import dev.trivet.optimizer.PlannerSettings.NodeShares;
+import dev.trivet.optimizer.PlannerSettings.Strategy;
+import dev.trivet.optimizer.cost.CostModel;
+import dev.trivet.optimizer.cost.LaneAssigner;
+import dev.trivet.optimizer.cost.NodeWeights;
+import dev.trivet.optimizer.cost.Work;
+import dev.trivet.optimizer.estimate.Estimator;
+import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.Rewriter;
+import dev.trivet.optimizer.search.PlanSearch;
+import dev.trivet.optimizer.search.SearchContext;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.ColumnAllocator;
+import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.QueryPlan;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
 /** The entry point: from the binder's logical plan to a distributed plan. */
 public final class Optimizer {
-  /** A typical query's ratio of disk, network and CPU time, for the layout that the search assumes. */
+  /**
+   * A typical query's ratio of disk, network and CPU time, for the layout that the search assumes.
+   */
   private static final Work TYPICAL_DEMAND = new Work(1, 0.5, 0.5, 0.5);
 
   private final PlanNode root;
@@ -10,16 +38,27 @@ public final class Optimizer {
   private final Estimator estimator;
   private final List<List<String>> replicas;
 
-  private Optimizer(PlanNode logicalRoot, List<Column> resultColumns, ColumnAllocator allocator, CatalogSnapshot snapshot, ClusterResources resources) {
+  private Optimizer(
+      PlanNode logicalRoot,
+      List<Column> resultColumns,
+      ColumnAllocator allocator,
+      CatalogSnapshot snapshot,
+      ClusterResources resources) {
     this.resultColumns = resultColumns;
     this.allocator = allocator;
     this.resources = resources;
-    root = Rewriter.rewrite(logicalRoot, resultColumns, allocator, scan -> snapshot.getTable(scan.tableId()).getRowCount());
+    root =
+        Rewriter.rewrite(
+            logicalRoot,
+            resultColumns,
+            allocator,
+            scan -> snapshot.getTable(scan.tableId()).getRowCount());
     estimator = new Estimator(snapshot);
     replicas =
         PlanNodes.listNodes(logicalRoot).stream().anyMatch(Scan.class::isInstance)
             ? snapshot.getPlacement().replicas()
-            : Collections.nCopies(resources.workers().stream().mapToInt(Worker::laneCount).sum(), List.of());
+            : Collections.nCopies(
+                resources.workers().stream().mapToInt(Worker::laneCount).sum(), List.of());
   }
 
   /**
@@ -27,30 +66,52 @@ public final class Optimizer {
    * without exchanges, unless a common table expression has several uses.
    */
   public static OptimizedPlan optimize(
-      PlanNode root, List<Column> resultColumns, ColumnAllocator allocator, CatalogSnapshot snapshot, ClusterResources resources, PlannerSettings settings) {
+      PlanNode root,
+      List<Column> resultColumns,
+      ColumnAllocator allocator,
+      CatalogSnapshot snapshot,
+      ClusterResources resources,
+      PlannerSettings settings) {
     long startNanos = System.nanoTime();
     Optimizer optimizer = new Optimizer(root, resultColumns, allocator, snapshot, resources);
     PlanSearch.Result result = optimizer.search(settings);
     QueryPlan plan = optimizer.fitLayout(result, settings);
     double planningSeconds = (System.nanoTime() - startNanos) / 1e9;
-    return new OptimizedPlan(plan, result.prediction(), settings, planningSeconds, () -> optimizer.predictAlternatives(settings));
+    return new OptimizedPlan(
+        plan,
+        result.prediction(),
+        settings,
+        planningSeconds,
+        () -> optimizer.predictAlternatives(settings));
   }
 
   private PlanSearch.Result search(PlannerSettings settings) {
     CostModel model = new CostModel(resources, assignLanes(settings, TYPICAL_DEMAND));
-    return new PlanSearch(new SearchContext(estimator, model, settings, allocator)).search(root, resultColumns);
+    return new PlanSearch(new SearchContext(estimator, model, settings, allocator))
+        .search(root, resultColumns);
   }
 
   /** Fragments name no lane, so the node shares can follow the chosen plan's own mix of work. */
   private QueryPlan fitLayout(PlanSearch.Result result, PlannerSettings settings) {
     QueryPlan plan = result.plan();
-    Work demand = new CostModel(resources, plan.layout()).getMedianWorkerDemand(result.prediction().getTotalWork());
+    Work demand =
+        new CostModel(resources, plan.layout())
+            .getMedianWorkerDemand(result.prediction().getTotalWork());
     return new QueryPlan(
-        plan.fragments(), assignLanes(settings, demand), plan.resultColumns(), plan.resultOrder(), plan.offset(), plan.limit(), plan.memoryBytes());
+        plan.fragments(),
+        assignLanes(settings, demand),
+        plan.resultColumns(),
+        plan.resultOrder(),
+        plan.offset(),
+        plan.limit(),
+        plan.memoryBytes());
   }
 
   private LaneLayout assignLanes(PlannerSettings settings, Work demand) {
-    NodeWeights weights = settings.nodeShares() == NodeShares.UNIFORM ? NodeWeights.createUniform(resources) : NodeWeights.create(resources, demand);
+    NodeWeights weights =
+        settings.nodeShares() == NodeShares.UNIFORM
+            ? NodeWeights.createUniform(resources)
+            : NodeWeights.create(resources, demand);
     return LaneAssigner.assignLanes(resources, weights, replicas);
   }
 

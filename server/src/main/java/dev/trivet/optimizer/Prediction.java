@@ -1,3 +1,9 @@
+package dev.trivet.optimizer;
+
+import dev.trivet.optimizer.cost.Work;
+import java.util.List;
+import java.util.Map;
+
 /**
  * What the cost model expects of a plan.
  *
@@ -16,9 +22,17 @@ public record Prediction(double seconds, List<Segment> segments, Map<Integer, Do
   /**
    * One right-deep pipeline, with the builds of those of its hash tables that need no join.
    *
-   * @param consumerJoinId the join that builds on the output, or {@link #NO_JOIN} if it is the fragment's
+   * @param consumerJoinId the join that builds on the output, or {@link #NO_JOIN} if it is the
+   *     fragment's
    */
-  public record Segment(int fragmentId, int consumerJoinId, int joinCount, Boundary boundary, Work work, double rowCount, double outputBytes) {
+  public record Segment(
+      int fragmentId,
+      int consumerJoinId,
+      int joinCount,
+      Boundary boundary,
+      Work work,
+      double rowCount,
+      double outputBytes) {
     public static final int NO_JOIN = 0;
 
     public Segment withFragmentId(int id) {

@@ -1,3 +1,9 @@
+package dev.trivet.optimizer.cost;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * Computes an optimal semi-matching of buckets to workers. Each new bucket goes, through a chain of
  * buckets that move to their other replica, to the least loaded worker that such a chain reaches.
@@ -16,7 +22,9 @@ final class BucketMatcher {
   private final int[] queue;
   private int queueLength;
 
-  /** Creates a matcher. {@code replicas} has each bucket's permitted workers, or none to permit all. */
+  /**
+   * Creates a matcher. {@code replicas} has each bucket's permitted workers, or none to permit all.
+   */
   BucketMatcher(List<Double> weights, int[][] replicas) {
     this.weights = weights.stream().mapToDouble(Double::doubleValue).toArray();
     this.replicas = replicas;

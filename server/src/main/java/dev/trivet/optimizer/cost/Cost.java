@@ -1,3 +1,5 @@
+package dev.trivet.optimizer.cost;
+
 /**
  * The time and memory of a partial plan whose last pipeline is still open, so that further stages
  * can overlap with it. Memory is that of the busiest worker.
@@ -49,17 +51,44 @@ public record Cost(
   /** Adds a stage to the open pipeline. */
   public Cost addStage(Work work, double memoryBytes) {
     double held = heldBytes + memoryBytes;
-    return new Cost(earlierSeconds, earlierPeakBytes, readySeconds, readyWork, sourceWork, streamWork.add(work), held, Math.max(peakBytes, held));
+    return new Cost(
+        earlierSeconds,
+        earlierPeakBytes,
+        readySeconds,
+        readyWork,
+        sourceWork,
+        streamWork.add(work),
+        held,
+        Math.max(peakBytes, held));
   }
 
   /** Adds work that overlaps with nothing, such as joining spilled partitions. */
   public Cost addSerialWork(Work work) {
-    return new Cost(earlierSeconds, earlierPeakBytes, readySeconds + work.getElapsedSeconds(), readyWork.add(work), sourceWork, streamWork, heldBytes, peakBytes);
+    return new Cost(
+        earlierSeconds,
+        earlierPeakBytes,
+        readySeconds + work.getElapsedSeconds(),
+        readyWork.add(work),
+        sourceWork,
+        streamWork,
+        heldBytes,
+        peakBytes);
   }
 
-  /** Applies a runtime filter at the source, which costs {@code work} and passes {@code fraction} of the rows. */
+  /**
+   * Applies a runtime filter at the source, which costs {@code work} and passes {@code fraction} of
+   * the rows.
+   */
   public Cost filterSource(Work work, double fraction) {
-    return new Cost(earlierSeconds, earlierPeakBytes, readySeconds, readyWork, sourceWork.add(work), streamWork.multiply(fraction), heldBytes, peakBytes);
+    return new Cost(
+        earlierSeconds,
+        earlierPeakBytes,
+        readySeconds,
+        readyWork,
+        sourceWork.add(work),
+        streamWork.multiply(fraction),
+        heldBytes,
+        peakBytes);
   }
 
   /** Ends the open pipeline in an operator that does {@code work} and keeps {@code stateBytes}. */
@@ -92,6 +121,14 @@ public record Cost(
 
   /** Ends the fragment, and opens a pipeline that does {@code readWork} on its output. */
   public Cost endFragment(Work readWork, double residentBytes) {
-    return new Cost(getSeconds() + FRAGMENT_LATENCY_SECONDS, getQueryPeakBytes(), 0, Work.NONE, readWork, Work.NONE, residentBytes, residentBytes);
+    return new Cost(
+        getSeconds() + FRAGMENT_LATENCY_SECONDS,
+        getQueryPeakBytes(),
+        0,
+        Work.NONE,
+        readWork,
+        Work.NONE,
+        residentBytes,
+        residentBytes);
   }
 }

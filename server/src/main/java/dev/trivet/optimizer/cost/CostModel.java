@@ -1,3 +1,17 @@
+package dev.trivet.optimizer.cost;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.optimizer.ClusterResources;
+import dev.trivet.optimizer.ClusterResources.Worker;
+import dev.trivet.optimizer.estimate.RowSize;
+import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.Routing.Owners;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
 /** Prices data movement on one cluster under one {@link LaneLayout}. */
 public final class CostModel {
   /** Leaves room for estimation errors and for the operators' small allocations. */
@@ -26,7 +40,9 @@ public final class CostModel {
     this.layout = layout;
     resources.workers().forEach(worker -> workers.put(worker.nodeId(), worker));
     totalCpuCores = resources.workers().stream().mapToDouble(Worker::cpuCores).sum();
-    memoryLimitBytes = USABLE_MEMORY_FRACTION * resources.workers().stream().mapToDouble(Worker::memoryBytes).min().orElseThrow();
+    memoryLimitBytes =
+        USABLE_MEMORY_FRACTION
+            * resources.workers().stream().mapToDouble(Worker::memoryBytes).min().orElseThrow();
     scanLanes = createLanes(Owners.SCAN_LANES, layout.getLaneCount(), layout.scanLanes());
     hashLanes = createLanes(Owners.HASH_LANES, layout.getLaneCount(), layout.hashLanes());
     everyWorker =
@@ -61,10 +77,18 @@ public final class CostModel {
 
   /** Converts the busiest workers' {@code work} to that of an equal share at the median rates. */
   public Work getMedianWorkerDemand(Work work) {
-    double diskSeconds = work.diskSeconds() / scanLanes.diskSecondsPerByte() / findMedianRate(Worker::diskBytesPerSecond);
-    double linkSeconds = work.getNetworkSeconds() / hashLanes.linkSecondsPerByte() / findMedianRate(Worker::linkBytesPerSecond);
-    double cpuSeconds = work.cpuSeconds() / hashLanes.cpuFactor() / findMedianRate(Worker::cpuCores);
-    return new Work(diskSeconds, linkSeconds, linkSeconds, cpuSeconds + QUERY_LATENCY_SECONDS).multiply(1.0 / workers.size());
+    double diskSeconds =
+        work.diskSeconds()
+            / scanLanes.diskSecondsPerByte()
+            / findMedianRate(Worker::diskBytesPerSecond);
+    double linkSeconds =
+        work.getNetworkSeconds()
+            / hashLanes.linkSecondsPerByte()
+            / findMedianRate(Worker::linkBytesPerSecond);
+    double cpuSeconds =
+        work.cpuSeconds() / hashLanes.cpuFactor() / findMedianRate(Worker::cpuCores);
+    return new Work(diskSeconds, linkSeconds, linkSeconds, cpuSeconds + QUERY_LATENCY_SECONDS)
+        .multiply(1.0 / workers.size());
   }
 
   public int getBucketCount() {
@@ -98,13 +122,21 @@ public final class CostModel {
       return hashLanes;
     }
     Lanes single = getSingleLane();
-    double workSeconds = bytes * single.linkSecondsPerByte() + single.getCpuWork(rowCount * RECEIVER_NANOS_PER_ROW).cpuSeconds();
-    double secondsPerReceiver = hashLanes.getCpuWork(workers.size() * CpuCosts.MESSAGE_NANOS).cpuSeconds();
+    double workSeconds =
+        bytes * single.linkSecondsPerByte()
+            + single.getCpuWork(rowCount * RECEIVER_NANOS_PER_ROW).cpuSeconds();
+    double secondsPerReceiver =
+        hashLanes.getCpuWork(workers.size() * CpuCosts.MESSAGE_NANOS).cpuSeconds();
     double laneCount = Math.sqrt(workSeconds / secondsPerReceiver);
-    return 4 * laneCount > workers.size() ? hashLanes : getFirstLanes(Integer.highestOneBit((int) Math.max(1, 1.5 * laneCount)));
+    return 4 * laneCount > workers.size()
+        ? hashLanes
+        : getFirstLanes(Integer.highestOneBit((int) Math.max(1, 1.5 * laneCount)));
   }
 
-  /** Returns {@code lanes} when one of them also has {@code fraction} of all rows, for one frequent key. */
+  /**
+   * Returns {@code lanes} when one of them also has {@code fraction} of all rows, for one frequent
+   * key.
+   */
   public Lanes addSkew(Lanes lanes, double fraction) {
     if (fraction * lanes.laneCount() < 0.05 || lanes.isSingle()) {
       return lanes;
@@ -122,30 +154,49 @@ public final class CostModel {
 
   public Work getRepartitionWork(RowSize rows, Lanes senders, Lanes receivers) {
     double remoteBytes = rows.getEncodedBytes() * (1 - 1.0 / workers.size());
-    double pairCount = (double) Math.min(senders.laneCount(), workers.size()) * Math.min(receivers.laneCount(), workers.size());
-    double messageNanos = (pairCount + remoteBytes / BYTES_PER_MESSAGE) * CpuCosts.MESSAGE_NANOS / 2;
+    double pairCount =
+        (double) Math.min(senders.laneCount(), workers.size())
+            * Math.min(receivers.laneCount(), workers.size());
+    double messageNanos =
+        (pairCount + remoteBytes / BYTES_PER_MESSAGE) * CpuCosts.MESSAGE_NANOS / 2;
     double cpuNanos =
         (CpuCosts.getSendNanos(rows) + messageNanos) * senders.cpuFactor()
             + (CpuCosts.getTransferNanos(rows) + messageNanos) * receivers.cpuFactor();
-    return new Work(0, remoteBytes * senders.linkSecondsPerByte(), remoteBytes * receivers.linkSecondsPerByte(), cpuNanos * 1e-9);
+    return new Work(
+        0,
+        remoteBytes * senders.linkSecondsPerByte(),
+        remoteBytes * receivers.linkSecondsPerByte(),
+        cpuNanos * 1e-9);
   }
 
-  /** Returns the work of an all-gather, in which every link carries all rows once in each direction. */
+  /**
+   * Returns the work of an all-gather, in which every link carries all rows once in each direction.
+   */
   public Work getBroadcastWork(RowSize rows) {
     double remoteBytes = rows.getEncodedBytes() * (1 - 1.0 / workers.size());
     double linkSeconds = remoteBytes * everyWorker.linkSecondsPerByte();
-    double messageCount = 2 + Math.min(workers.size(), remoteBytes / 1024) + remoteBytes / BYTES_PER_MESSAGE;
-    Work cpuWork = everyWorker.getCpuWork(CpuCosts.getTransferNanos(rows) + messageCount * CpuCosts.MESSAGE_NANOS);
+    double messageCount =
+        2 + Math.min(workers.size(), remoteBytes / 1024) + remoteBytes / BYTES_PER_MESSAGE;
+    Work cpuWork =
+        everyWorker.getCpuWork(
+            CpuCosts.getTransferNanos(rows) + messageCount * CpuCosts.MESSAGE_NANOS);
     return new Work(0, linkSeconds, linkSeconds, cpuWork.cpuSeconds());
   }
 
-  /** Returns the work of writing {@code rows} to the disks of {@code lanes}, or of reading them back. */
+  /**
+   * Returns the work of writing {@code rows} to the disks of {@code lanes}, or of reading them
+   * back.
+   */
   public static Work getFileWork(RowSize rows, Lanes lanes) {
-    return lanes.getDiskWork(rows.getEncodedBytes()).add(lanes.getCpuWork(CpuCosts.getTransferNanos(rows)));
+    return lanes
+        .getDiskWork(rows.getEncodedBytes())
+        .add(lanes.getCpuWork(CpuCosts.getTransferNanos(rows)));
   }
 
   private Lanes getFirstLanes(int laneCount) {
-    return firstLanes.computeIfAbsent(laneCount, _ -> createLanes(Owners.FIRST_LANES, laneCount, IntStream.range(0, laneCount).toArray()));
+    return firstLanes.computeIfAbsent(
+        laneCount,
+        _ -> createLanes(Owners.FIRST_LANES, laneCount, IntStream.range(0, laneCount).toArray()));
   }
 
   private Lanes createLanes(Owners owners, int laneCount, int[] bucketLanes) {
@@ -158,8 +209,12 @@ public final class CostModel {
     for (int lane = 0; lane < laneShares.length; lane++) {
       Worker worker = requireNonNull(workers.get(layout.laneNodeIds().get(lane)));
       workerShares.merge(worker.nodeId(), laneShares[lane], Double::sum);
-      // A lane is one thread. While few lanes run, they can use the cores that the others leave idle.
-      double laneCores = laneCount < laneShares.length ? totalCpuCores / laneCount : worker.cpuCores() / worker.laneCount();
+      // A lane is one thread. While few lanes run, they can use the cores that the others leave
+      // idle.
+      double laneCores =
+          laneCount < laneShares.length
+              ? totalCpuCores / laneCount
+              : worker.cpuCores() / worker.laneCount();
       cpuFactor = Math.max(cpuFactor, laneShares[lane] / Math.min(1, laneCores));
     }
     return new Lanes(
@@ -173,7 +228,8 @@ public final class CostModel {
 
   private double findHighestLoad(Map<String, Double> workerShares, ToDoubleFunction<Worker> rate) {
     return workers.values().stream()
-        .mapToDouble(worker -> workerShares.getOrDefault(worker.nodeId(), 0.0) / rate.applyAsDouble(worker))
+        .mapToDouble(
+            worker -> workerShares.getOrDefault(worker.nodeId(), 0.0) / rate.applyAsDouble(worker))
         .max()
         .orElseThrow();
   }

@@ -1,3 +1,7 @@
+package dev.trivet.optimizer.cost;
+
+import dev.trivet.optimizer.estimate.RowSize;
+
 /** The CPU nanoseconds of each operator, summed over all lanes. */
 public final class CpuCosts {
   /** One message, at the sender and the receiver together. */
@@ -29,7 +33,9 @@ public final class CpuCosts {
 
   /** Returns the time to gather, pack or unpack {@code rows} once. */
   public static double getCopyNanos(RowSize rows) {
-    return rows.rowCount() * (rows.columnCount() * COPY_NANOS_PER_VALUE + rows.stringBytes() * COPY_NANOS_PER_STRING_BYTE);
+    return rows.rowCount()
+        * (rows.columnCount() * COPY_NANOS_PER_VALUE
+            + rows.stringBytes() * COPY_NANOS_PER_STRING_BYTE);
   }
 
   /** Returns the time to encode {@code rows} and write them, or to read and decode them. */
@@ -46,18 +52,25 @@ public final class CpuCosts {
     return rows.rowCount() * (INSERT_NANOS + getCacheMissNanos(tableBytes)) + getCopyNanos(rows);
   }
 
-  /** Returns the time to look {@code rowCount} rows up in hash tables of {@code tableBytes} each. */
+  /**
+   * Returns the time to look {@code rowCount} rows up in hash tables of {@code tableBytes} each.
+   */
   public static double getLookupNanos(double rowCount, int keyCount, double tableBytes) {
-    return rowCount * (LOOKUP_NANOS + keyCount * COPY_NANOS_PER_VALUE + getCacheMissNanos(tableBytes));
+    return rowCount
+        * (LOOKUP_NANOS + keyCount * COPY_NANOS_PER_VALUE + getCacheMissNanos(tableBytes));
   }
 
   public static double getFilterTestNanos(double rowCount, double filterBytes) {
     return rowCount * (FILTER_TEST_NANOS + getCacheMissNanos(filterBytes));
   }
 
-  /** Returns the time to find the first {@code keptRowCount} of {@code rowCount} rows on each lane. */
+  /**
+   * Returns the time to find the first {@code keptRowCount} of {@code rowCount} rows on each lane.
+   */
   public static double getSortNanos(double rowCount, double keptRowCount) {
-    return rowCount * COMPARISON_NANOS * (1 + Math.min(1, keptRowCount / rowCount) * Math.log1p(keptRowCount));
+    return rowCount
+        * COMPARISON_NANOS
+        * (1 + Math.min(1, keptRowCount / rowCount) * Math.log1p(keptRowCount));
   }
 
   private static double getCacheMissNanos(double bytes) {

@@ -1,3 +1,17 @@
+package dev.trivet.optimizer.cost;
+
+import dev.trivet.optimizer.ClusterResources;
+import dev.trivet.optimizer.ClusterResources.Worker;
+import dev.trivet.plan.LaneLayout;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
 /** Gives each bucket to a lane so that the highest load, in buckets over weight, is least. */
 public final class LaneAssigner {
   private static final int MAX_CACHED_LAYOUT_COUNT = 32;
@@ -5,7 +19,11 @@ public final class LaneAssigner {
   /** The assignment takes milliseconds at hundreds of workers, and its inputs rarely change. */
   private static final Map<Problem, LaneLayout> LAYOUTS = new ConcurrentHashMap<>();
 
-  private record Problem(List<String> nodeIds, List<Integer> laneCounts, NodeWeights weights, List<List<String>> replicas) {}
+  private record Problem(
+      List<String> nodeIds,
+      List<Integer> laneCounts,
+      NodeWeights weights,
+      List<List<String>> replicas) {}
 
   private LaneAssigner() {}
 
@@ -15,20 +33,23 @@ public final class LaneAssigner {
    * @param replicas for each bucket, the workers that store it. Any worker may scan a bucket that
    *     has no replica among {@code resources}.
    */
-  public static LaneLayout assignLanes(ClusterResources resources, NodeWeights weights, List<List<String>> replicas) {
+  public static LaneLayout assignLanes(
+      ClusterResources resources, NodeWeights weights, List<List<String>> replicas) {
     List<String> nodeIds = resources.workers().stream().map(Worker::nodeId).toList();
     List<Integer> laneCounts = resources.workers().stream().map(Worker::laneCount).toList();
     if (LAYOUTS.size() > MAX_CACHED_LAYOUT_COUNT) {
       LAYOUTS.clear();
     }
-    return LAYOUTS.computeIfAbsent(new Problem(nodeIds, laneCounts, weights, replicas), LaneAssigner::solve);
+    return LAYOUTS.computeIfAbsent(
+        new Problem(nodeIds, laneCounts, weights, replicas), LaneAssigner::solve);
   }
 
   private static LaneLayout solve(Problem problem) {
     List<Integer> workerOrder =
         IntStream.range(0, problem.nodeIds().size())
             .boxed()
-            .sorted(Comparator.comparingDouble(worker -> -problem.weights().hashWeights().get(worker)))
+            .sorted(
+                Comparator.comparingDouble(worker -> -problem.weights().hashWeights().get(worker)))
             .toList();
     List<String> laneNodeIds = new ArrayList<>();
     int[][] workerLanes = problem.laneCounts().stream().map(int[]::new).toArray(int[][]::new);
@@ -43,15 +64,23 @@ public final class LaneAssigner {
     int[][] unrestricted = new int[problem.replicas().size()][0];
     return new LaneLayout(
         laneNodeIds,
-        dealToLanes(new BucketMatcher(problem.weights().scanWeights(), findUsableReplicas(problem)).match(), workerLanes),
-        dealToLanes(new BucketMatcher(problem.weights().hashWeights(), unrestricted).match(), workerLanes));
+        dealToLanes(
+            new BucketMatcher(problem.weights().scanWeights(), findUsableReplicas(problem)).match(),
+            workerLanes),
+        dealToLanes(
+            new BucketMatcher(problem.weights().hashWeights(), unrestricted).match(), workerLanes));
   }
 
   private static int[][] findUsableReplicas(Problem problem) {
     Map<String, Integer> indexes = new HashMap<>();
     problem.nodeIds().forEach(nodeId -> indexes.put(nodeId, indexes.size()));
     return problem.replicas().stream()
-        .map(nodeIds -> nodeIds.stream().mapToInt(nodeId -> indexes.getOrDefault(nodeId, -1)).filter(index -> index >= 0).toArray())
+        .map(
+            nodeIds ->
+                nodeIds.stream()
+                    .mapToInt(nodeId -> indexes.getOrDefault(nodeId, -1))
+                    .filter(index -> index >= 0)
+                    .toArray())
         .toArray(int[][]::new);
   }
 

@@ -1,3 +1,7 @@
+package dev.trivet.optimizer.cost;
+
+import dev.trivet.plan.Routing.Owners;
+
 /**
  * The lanes that hold a relation's rows, and what work on those rows costs the busiest worker. Each
  * factor is the maximum over workers of the worker's share of the rows divided by its rate, so
@@ -7,7 +11,12 @@
  * @param memoryFactor the largest share of one worker
  */
 public record Lanes(
-    Owners owners, int laneCount, double diskSecondsPerByte, double linkSecondsPerByte, double cpuFactor, double memoryFactor) {
+    Owners owners,
+    int laneCount,
+    double diskSecondsPerByte,
+    double linkSecondsPerByte,
+    double cpuFactor,
+    double memoryFactor) {
   public boolean isSingle() {
     return laneCount == 1;
   }

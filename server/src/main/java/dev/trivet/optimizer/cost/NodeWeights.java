@@ -1,3 +1,13 @@
+package dev.trivet.optimizer.cost;
+
+import dev.trivet.optimizer.ClusterResources;
+import dev.trivet.optimizer.ClusterResources.Worker;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
 /**
  * How much work each worker should get, relative to the typical worker.
  *
@@ -33,9 +43,11 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
     List<Double> scanWeights = new ArrayList<>();
     List<Double> hashWeights = new ArrayList<>();
     for (int index = 0; index < disk.length; index++) {
-      double seconds = Math.max(demand.getNetworkSeconds() / link[index], demand.cpuSeconds() / cpu[index]);
+      double seconds =
+          Math.max(demand.getNetworkSeconds() / link[index], demand.cpuSeconds() / cpu[index]);
       hashWeights.add(quantize(hashSeconds / seconds));
-      scanWeights.add(quantize(scanSeconds / Math.max(seconds, demand.diskSeconds() / disk[index])));
+      scanWeights.add(
+          quantize(scanSeconds / Math.max(seconds, demand.diskSeconds() / disk[index])));
     }
     return new NodeWeights(scanWeights, hashWeights);
   }
@@ -46,7 +58,8 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
     return sorted[sorted.length / 2];
   }
 
-  private static double[] getRelativeRates(ClusterResources resources, ToDoubleFunction<Worker> rate, double noiseFactor) {
+  private static double[] getRelativeRates(
+      ClusterResources resources, ToDoubleFunction<Worker> rate, double noiseFactor) {
     double median = findMedianRate(resources.workers(), rate);
     return resources.workers().stream()
         .mapToDouble(worker -> rate.applyAsDouble(worker) / median)
@@ -55,6 +68,7 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
   }
 
   private static double quantize(double weight) {
-    return Math.pow(2, Math.rint(STEPS_PER_DOUBLING * Math.log(weight) / Math.log(2)) / STEPS_PER_DOUBLING);
+    return Math.pow(
+        2, Math.rint(STEPS_PER_DOUBLING * Math.log(weight) / Math.log(2)) / STEPS_PER_DOUBLING);
   }
 }

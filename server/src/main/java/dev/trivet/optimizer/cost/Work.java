@@ -1,5 +1,8 @@
+package dev.trivet.optimizer.cost;
+
 /** A work vector: for each resource, the busy seconds of the worker that has the most to do. */
-public record Work(double diskSeconds, double sendSeconds, double receiveSeconds, double cpuSeconds) {
+public record Work(
+    double diskSeconds, double sendSeconds, double receiveSeconds, double cpuSeconds) {
   public static final Work NONE = new Work(0, 0, 0, 0);
 
   /**
@@ -21,11 +24,15 @@ public record Work(double diskSeconds, double sendSeconds, double receiveSeconds
 
   public Work add(Work other) {
     return new Work(
-        diskSeconds + other.diskSeconds, sendSeconds + other.sendSeconds, receiveSeconds + other.receiveSeconds, cpuSeconds + other.cpuSeconds);
+        diskSeconds + other.diskSeconds,
+        sendSeconds + other.sendSeconds,
+        receiveSeconds + other.receiveSeconds,
+        cpuSeconds + other.cpuSeconds);
   }
 
   public Work multiply(double factor) {
-    return new Work(diskSeconds * factor, sendSeconds * factor, receiveSeconds * factor, cpuSeconds * factor);
+    return new Work(
+        diskSeconds * factor, sendSeconds * factor, receiveSeconds * factor, cpuSeconds * factor);
   }
 
   /** Returns the time of the busier direction; links are full duplex. */

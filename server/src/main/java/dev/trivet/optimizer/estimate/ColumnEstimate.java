@@ -1,3 +1,8 @@
+package dev.trivet.optimizer.estimate;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What is expected of one column's values.
  *
@@ -41,21 +46,31 @@ public record ColumnEstimate(
 
   /** Returns the fraction of the rows that the most frequent non-NULL value has. */
   public double getLargestFraction() {
-    return Math.max(1 / distinctCount, frequentValues.isEmpty() ? 0 : frequentValues.getFirst().fraction());
+    return Math.max(
+        1 / distinctCount, frequentValues.isEmpty() ? 0 : frequentValues.getFirst().fraction());
   }
 
   ColumnEstimate limitDistinctCount(double limit) {
     return limit >= distinctCount
         ? this
-        : new ColumnEstimate(Math.max(1, limit), keySpaceSize, nullFraction, range, averageLength, frequentValues, origin);
+        : new ColumnEstimate(
+            Math.max(1, limit),
+            keySpaceSize,
+            nullFraction,
+            range,
+            averageLength,
+            frequentValues,
+            origin);
   }
 
   ColumnEstimate withNullFraction(double fraction) {
-    return new ColumnEstimate(distinctCount, keySpaceSize, fraction, range, averageLength, frequentValues, origin);
+    return new ColumnEstimate(
+        distinctCount, keySpaceSize, fraction, range, averageLength, frequentValues, origin);
   }
 
   /** Returns this column as a key of groups, each of which has one row. */
   ColumnEstimate withoutFrequentValues() {
-    return new ColumnEstimate(distinctCount, keySpaceSize, nullFraction, range, averageLength, List.of(), origin);
+    return new ColumnEstimate(
+        distinctCount, keySpaceSize, nullFraction, range, averageLength, List.of(), origin);
   }
 }

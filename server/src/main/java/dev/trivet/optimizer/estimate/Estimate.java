@@ -1,3 +1,10 @@
+package dev.trivet.optimizer.estimate;
+
+import dev.trivet.plan.Column;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /**
  * What is expected of one relation.
  *
@@ -6,7 +13,10 @@
  * @param packedBits for each column that packs into words, its bits
  */
 public record Estimate(
-    double rowCount, double unfilteredRowCount, Map<Column, ColumnEstimate> columns, Map<Column, Integer> packedBits) {
+    double rowCount,
+    double unfilteredRowCount,
+    Map<Column, ColumnEstimate> columns,
+    Map<Column, Integer> packedBits) {
   private static final double STRING_LENGTH_BYTES = 1;
 
   Estimate(double rowCount, double unfilteredRowCount, Map<Column, ColumnEstimate> columns) {
@@ -16,7 +26,9 @@ public record Estimate(
   /** Returns the estimate of {@code column}; one that is not known is assumed to be unique. */
   public ColumnEstimate getColumn(Column column) {
     ColumnEstimate estimate = columns.get(column);
-    return estimate == null ? ColumnEstimate.ofDistinctCount(rowCount) : estimate.limitDistinctCount(rowCount);
+    return estimate == null
+        ? ColumnEstimate.ofDistinctCount(rowCount)
+        : estimate.limitDistinctCount(rowCount);
   }
 
   public RowSize getSize(List<Column> selected) {
@@ -52,7 +64,10 @@ public record Estimate(
     return Math.min(combinationCount, Estimator.MAX_ROW_COUNT);
   }
 
-  /** Returns the expected number of distinct values in {@code drawCount} draws from {@code valueCount}. */
+  /**
+   * Returns the expected number of distinct values in {@code drawCount} draws from {@code
+   * valueCount}.
+   */
   public static double countDistinctDraws(double valueCount, double drawCount) {
     return Math.max(1, -valueCount * Math.expm1(-drawCount / valueCount));
   }

@@ -1,3 +1,30 @@
+package dev.trivet.optimizer.estimate;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Table;
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.Field;
+import dev.trivet.columnar.RowLayout;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Domains;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
+import dev.trivet.plan.PlanNode.Expand;
+import dev.trivet.plan.PlanNode.Filter;
+import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.Unary;
+import dev.trivet.plan.PlanNode.Union;
+import dev.trivet.plan.PlanNode.Values;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
 /** Estimates the nodes of one logical plan, each once. */
 public final class Estimator {
   /** Keeps the products of many cross joins finite. */
@@ -34,12 +61,17 @@ public final class Estimator {
     return scans.computeIfAbsent(scan, _ -> new ScanEstimator(scan, table, sample));
   }
 
-  /** Returns the estimator of the join graph at {@code root}, for which {@link JoinGraph#isRoot} holds. */
+  /**
+   * Returns the estimator of the join graph at {@code root}, for which {@link JoinGraph#isRoot}
+   * holds.
+   */
   public JoinEstimator getJoinEstimator(PlanNode root) {
     JoinEstimator estimator = joins.get(root);
     if (estimator == null) {
       JoinGraph graph = new JoinGraphBuilder().build(root);
-      estimator = new JoinEstimator(graph, graph.inputs().stream().map(input -> estimate(input.node())).toList());
+      estimator =
+          new JoinEstimator(
+              graph, graph.inputs().stream().map(input -> estimate(input.node())).toList());
       joins.put(root, estimator);
     }
     return estimator;
@@ -49,22 +81,30 @@ public final class Estimator {
     if (JoinGraph.isRoot(node)) {
       JoinEstimator estimator = getJoinEstimator(node);
       JoinGraph graph = estimator.getGraph();
-      return project(estimator.estimateResult(), node.outputs(), List.of(graph.outputExpressions()));
+      return project(
+          estimator.estimateResult(), node.outputs(), List.of(graph.outputExpressions()));
     }
     return switch (node) {
       case Scan scan -> getScanEstimator(scan).estimate();
       case Filter filter -> estimateFilter(filter);
-      case Project project -> project(estimate(project.input()), project.outputs(), List.of(project.expressions()));
-      case Expand expand -> project(estimate(expand.input()), expand.outputs(), expand.projections());
+      case Project project ->
+          project(estimate(project.input()), project.outputs(), List.of(project.expressions()));
+      case Expand expand ->
+          project(estimate(expand.input()), expand.outputs(), expand.projections());
       case Aggregate aggregate -> estimateAggregate(aggregate);
       case Union union -> estimateUnion(union);
       case Sort sort -> {
         Estimate input = estimate(sort.input());
-        yield new Estimate(Math.min(input.rowCount(), (double) sort.limit()), input.unfilteredRowCount(), input.columns());
+        yield new Estimate(
+            Math.min(input.rowCount(), (double) sort.limit()),
+            input.unfilteredRowCount(),
+            input.columns());
       }
       case Unary unary -> estimate(unary.input());
       case Values values -> new Estimate(values.rows().size(), values.rows().size(), Map.of());
-      default -> throw new IllegalArgumentException("not a logical node: " + node.getClass().getSimpleName());
+      default ->
+          throw new IllegalArgumentException(
+              "not a logical node: " + node.getClass().getSimpleName());
     };
   }
 
@@ -89,20 +129,29 @@ public final class Estimator {
   private Estimate estimateFilter(Filter filter) {
     Estimate input = estimate(filter.input());
     double selectivity = new Selectivity(input::getColumn).estimate(filter.predicate());
-    return new Estimate(input.rowCount() * selectivity, input.unfilteredRowCount(), input.columns());
+    return new Estimate(
+        input.rowCount() * selectivity, input.unfilteredRowCount(), input.columns());
   }
 
   /** Estimates the rows that each of {@code projections} makes of every input row. */
-  private static Estimate project(Estimate input, List<Column> outputs, List<List<Expression>> projections) {
+  private static Estimate project(
+      Estimate input, List<Column> outputs, List<List<Expression>> projections) {
     Selectivity selectivity = new Selectivity(input::getColumn);
     Map<Column, ColumnEstimate> columns = new HashMap<>();
     for (int index = 0; index < outputs.size(); index++) {
       int outputIndex = index;
       List<ColumnEstimate> alternatives =
-          projections.stream().map(projection -> projection.get(outputIndex)).distinct().map(selectivity::describe).toList();
+          projections.stream()
+              .map(projection -> projection.get(outputIndex))
+              .distinct()
+              .map(selectivity::describe)
+              .toList();
       columns.put(outputs.get(index), mergeAlternatives(alternatives));
     }
-    return new Estimate(input.rowCount() * projections.size(), input.unfilteredRowCount() * projections.size(), columns);
+    return new Estimate(
+        input.rowCount() * projections.size(),
+        input.unfilteredRowCount() * projections.size(),
+        columns);
   }
 
   private Estimate estimateAggregate(Aggregate aggregate) {
@@ -114,7 +163,10 @@ public final class Estimator {
       columns.put(key, input.getColumn(key).withoutFrequentValues());
       keySpaceSize *= input.getColumn(key).keySpaceSize();
     }
-    return new Estimate(groupCount, Math.max(groupCount, Math.min(keySpaceSize, input.unfilteredRowCount())), columns);
+    return new Estimate(
+        groupCount,
+        Math.max(groupCount, Math.min(keySpaceSize, input.unfilteredRowCount())),
+        columns);
   }
 
   private Estimate estimateUnion(Union union) {
@@ -123,11 +175,16 @@ public final class Estimator {
       int outputIndex = index;
       columns.put(
           union.outputs().get(index),
-          mergeAlternatives(union.children().stream().map(child -> estimate(child).getColumn(child.outputs().get(outputIndex))).toList()));
+          mergeAlternatives(
+              union.children().stream()
+                  .map(child -> estimate(child).getColumn(child.outputs().get(outputIndex)))
+                  .toList()));
     }
     List<Estimate> inputs = union.children().stream().map(this::estimate).toList();
     return new Estimate(
-        inputs.stream().mapToDouble(Estimate::rowCount).sum(), inputs.stream().mapToDouble(Estimate::unfilteredRowCount).sum(), columns);
+        inputs.stream().mapToDouble(Estimate::rowCount).sum(),
+        inputs.stream().mapToDouble(Estimate::unfilteredRowCount).sum(),
+        columns);
   }
 
   /** Assumes that the alternatives draw from the same values, unless they are all constants. */
@@ -135,9 +192,16 @@ public final class Estimator {
     if (alternatives.size() == 1) {
       return alternatives.getFirst();
     }
-    ColumnEstimate largest = Collections.max(alternatives, Comparator.comparingDouble(ColumnEstimate::distinctCount));
+    ColumnEstimate largest =
+        Collections.max(alternatives, Comparator.comparingDouble(ColumnEstimate::distinctCount));
     double distinctCount = Math.max(largest.distinctCount(), alternatives.size());
     return new ColumnEstimate(
-        distinctCount, Math.max(distinctCount, largest.keySpaceSize()), largest.nullFraction(), null, largest.averageLength(), List.of(), null);
+        distinctCount,
+        Math.max(distinctCount, largest.keySpaceSize()),
+        largest.nullFraction(),
+        null,
+        largest.averageLength(),
+        List.of(),
+        null);
   }
 }

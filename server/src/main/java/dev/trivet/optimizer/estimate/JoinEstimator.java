@@ -1,3 +1,15 @@
+package dev.trivet.optimizer.estimate;
+
+import dev.trivet.optimizer.rewrite.Predicates;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
 /**
  * Estimates the join of any set of a graph's inputs. The row count is a product of one factor per
  * input, key class and condition, so it does not depend on the join order.
@@ -15,7 +27,10 @@ public final class JoinEstimator {
   private final double[] inputFactors;
   private final double[] conditionFactors;
 
-  /** For two inputs that share several keys, how much more often they match than independent keys would. */
+  /**
+   * For two inputs that share several keys, how much more often they match than independent keys
+   * would.
+   */
   private final double[][] compositeKeyFactors;
 
   JoinEstimator(JoinGraph graph, List<Estimate> inputs) {
@@ -32,13 +47,23 @@ public final class JoinEstimator {
         packedBits.put(join.mark(), 1);
       }
     }
-    allColumns = new Estimate(Estimator.MAX_ROW_COUNT, Estimator.MAX_ROW_COUNT, columns, packedBits);
+    allColumns =
+        new Estimate(Estimator.MAX_ROW_COUNT, Estimator.MAX_ROW_COUNT, columns, packedBits);
     selectivity = new Selectivity(allColumns::getColumn);
-    inputFactors = IntStream.range(0, inputs.size()).mapToDouble(this::computeInputFactor).toArray();
+    inputFactors =
+        IntStream.range(0, inputs.size()).mapToDouble(this::computeInputFactor).toArray();
     compositeKeyFactors = new double[inputs.size()][];
-    Arrays.setAll(compositeKeyFactors, index -> IntStream.range(0, index).mapToDouble(other -> computeCompositeKeyFactor(index, other)).toArray());
+    Arrays.setAll(
+        compositeKeyFactors,
+        index ->
+            IntStream.range(0, index)
+                .mapToDouble(other -> computeCompositeKeyFactor(index, other))
+                .toArray());
     markUnmatchedRows(columns);
-    conditionFactors = graph.conditions().stream().mapToDouble(condition -> selectivity.estimate(condition.predicate())).toArray();
+    conditionFactors =
+        graph.conditions().stream()
+            .mapToDouble(condition -> selectivity.estimate(condition.predicate()))
+            .toArray();
   }
 
   public JoinGraph getGraph() {
@@ -70,12 +95,18 @@ public final class JoinEstimator {
       }
     }
     for (int index = 0; index < conditionFactors.length; index++) {
-      logRowCount += graph.isEvaluated(graph.conditions().get(index), mask) ? Math.log(conditionFactors[index]) : 0;
+      logRowCount +=
+          graph.isEvaluated(graph.conditions().get(index), mask)
+              ? Math.log(conditionFactors[index])
+              : 0;
     }
     return Math.clamp(Math.exp(logRowCount), 1, Estimator.MAX_ROW_COUNT);
   }
 
-  /** Returns the distinct values of a key class that are left in the join of the inputs in {@code mask}. */
+  /**
+   * Returns the distinct values of a key class that are left in the join of the inputs in {@code
+   * mask}.
+   */
   public double countDistinctKeys(JoinGraph.KeyClass keyClass, long mask) {
     double count = Double.POSITIVE_INFINITY;
     for (Column member : keyClass.members()) {
@@ -91,10 +122,17 @@ public final class JoinEstimator {
     Map<Column, ColumnEstimate> columns = new HashMap<>(allColumns.columns());
     for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
       double distinctCount = countDistinctKeys(keyClass, graph.getFullMask());
-      keyClass.members().forEach(member -> columns.put(member, describe(member).limitDistinctCount(distinctCount).withNullFraction(0)));
+      keyClass
+          .members()
+          .forEach(
+              member ->
+                  columns.put(
+                      member,
+                      describe(member).limitDistinctCount(distinctCount).withNullFraction(0)));
     }
     double rowCount = estimateRowCount(graph.getFullMask());
-    double largestInput = inputs.stream().mapToDouble(Estimate::unfilteredRowCount).max().orElseThrow();
+    double largestInput =
+        inputs.stream().mapToDouble(Estimate::unfilteredRowCount).max().orElseThrow();
     return new Estimate(rowCount, Math.max(rowCount, largestInput), columns);
   }
 
@@ -115,7 +153,10 @@ public final class JoinEstimator {
   private double getCompositeKeyFactor(int index, long mask) {
     double factor = 1;
     for (int other = 0; other < index; other++) {
-      factor = (mask & (1L << other)) == 0 ? factor : Math.max(factor, compositeKeyFactors[index][other]);
+      factor =
+          (mask & (1L << other)) == 0
+              ? factor
+              : Math.max(factor, compositeKeyFactors[index][other]);
     }
     return factor;
   }
@@ -124,17 +165,21 @@ public final class JoinEstimator {
     List<Predicates.Equality> keys = new ArrayList<>();
     for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
       if (JoinGraph.contains(keyClass.mask(), (1L << first) | (1L << second))) {
-        keys.add(new Predicates.Equality(findMember(keyClass, first), findMember(keyClass, second), false));
+        keys.add(
+            new Predicates.Equality(
+                findMember(keyClass, first), findMember(keyClass, second), false));
       }
     }
-    return computeCompositeKeyFactor(keys, inputs.get(first).unfilteredRowCount(), inputs.get(second).unfilteredRowCount());
+    return computeCompositeKeyFactor(
+        keys, inputs.get(first).unfilteredRowCount(), inputs.get(second).unfilteredRowCount());
   }
 
   /**
    * A composite key has no more values than the table that it references has rows. That table is
    * the one with the larger key space or, if the two are equal, the smaller one.
    */
-  private double computeCompositeKeyFactor(List<Predicates.Equality> keys, double leftRowCount, double rightRowCount) {
+  private double computeCompositeKeyFactor(
+      List<Predicates.Equality> keys, double leftRowCount, double rightRowCount) {
     if (keys.size() < 2) {
       return 1;
     }
@@ -151,14 +196,18 @@ public final class JoinEstimator {
       largestKey = Math.max(largestKey, Math.max(left, right));
     }
     double referencedRowCount = Math.min(leftRowCount, rightRowCount);
-    if (Math.max(leftKeySpace, rightKeySpace) > KEY_SPACE_TOLERANCE * Math.min(leftKeySpace, rightKeySpace)) {
+    if (Math.max(leftKeySpace, rightKeySpace)
+        > KEY_SPACE_TOLERANCE * Math.min(leftKeySpace, rightKeySpace)) {
       referencedRowCount = leftKeySpace > rightKeySpace ? leftRowCount : rightRowCount;
     }
     return Math.max(1, independentKeySpace / Math.max(referencedRowCount, largestKey));
   }
 
   private Column findMember(JoinGraph.KeyClass keyClass, int index) {
-    return keyClass.members().stream().filter(member -> graph.getMask(member) == 1L << index).findFirst().orElseThrow();
+    return keyClass.members().stream()
+        .filter(member -> graph.getMask(member) == 1L << index)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Returns what joining an input multiplies the row count by, before keys and conditions. */
@@ -172,7 +221,10 @@ public final class JoinEstimator {
       case SEMI -> matches.matchedFraction();
       case ANTI -> Math.max(MIN_ANTI_JOIN_FRACTION, 1 - matches.matchedFraction());
       case LEFT -> matches.countPerRow() + 1 - matches.matchedFraction();
-      case FULL -> Math.max(matches.countPerRow(), 1 + inputs.get(index).rowCount() / inputs.getFirst().rowCount());
+      case FULL ->
+          Math.max(
+              matches.countPerRow(),
+              1 + inputs.get(index).rowCount() / inputs.getFirst().rowCount());
       default -> 1;
     };
   }
@@ -187,13 +239,19 @@ public final class JoinEstimator {
     double coveredFraction = 1;
     for (JoinGraph.Condition condition : join.conditions()) {
       countPerRow *= selectivity.estimate(condition.predicate());
-      Predicates.Equality key = condition.operands() == null ? null : condition.operands().orient(join.requiredMask(), 1L << index);
+      Predicates.Equality key =
+          condition.operands() == null
+              ? null
+              : condition.operands().orient(join.requiredMask(), 1L << index);
       if (key != null) {
         keys.add(key);
         ColumnEstimate left = describe(key.left());
         ColumnEstimate right = describe(key.right());
         countPerRow *= 1 - left.nullFraction();
-        coveredFraction *= (1 - left.nullFraction()) * right.distinctCount() / Math.max(left.keySpaceSize(), right.keySpaceSize());
+        coveredFraction *=
+            (1 - left.nullFraction())
+                * right.distinctCount()
+                / Math.max(left.keySpaceSize(), right.keySpaceSize());
       }
     }
     double leftRowCount =
@@ -211,8 +269,15 @@ public final class JoinEstimator {
       JoinGraph.DependentJoin join = graph.inputs().get(index).dependentJoin();
       if (join != null) {
         double matchedFraction = estimateMatches(index, join).matchedFraction();
-        inputs.get(index).columns().forEach((column, estimate) ->
-            columns.put(column, estimate.withNullFraction(1 - matchedFraction * (1 - estimate.nullFraction()))));
+        inputs
+            .get(index)
+            .columns()
+            .forEach(
+                (column, estimate) ->
+                    columns.put(
+                        column,
+                        estimate.withNullFraction(
+                            1 - matchedFraction * (1 - estimate.nullFraction()))));
       }
     }
   }

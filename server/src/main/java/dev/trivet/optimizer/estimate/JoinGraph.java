@@ -1,3 +1,18 @@
+package dev.trivet.optimizer.estimate;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.optimizer.rewrite.Predicates;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Filter;
+import dev.trivet.plan.PlanNode.Join;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Adjacent joins as inputs and conditions, free of their written order. A set of inputs is a bit
  * mask of their indexes.
@@ -21,7 +36,8 @@ public record JoinGraph(
   public record Input(PlanNode node, @Nullable DependentJoin dependentJoin) {}
 
   /** How a dependent input is joined, once the inputs in {@code requiredMask} are. */
-  public record DependentJoin(JoinType type, List<Condition> conditions, long requiredMask, @Nullable Column mark) {}
+  public record DependentJoin(
+      JoinType type, List<Condition> conditions, long requiredMask, @Nullable Column mark) {}
 
   /** Equal columns, at most one from each of the inputs in {@code mask}. */
   public record KeyClass(List<Column> members, long mask) {}
@@ -31,7 +47,9 @@ public record JoinGraph(
 
   /** The operands of an equality, each with the inputs that it reads. */
   public record KeyOperands(Predicates.Equality equality, long leftMask, long rightMask) {
-    /** Returns the equality with the operand over {@code mask} first, or null if it is no key there. */
+    /**
+     * Returns the equality with the operand over {@code mask} first, or null if it is no key there.
+     */
     public Predicates.@Nullable Equality orient(long mask, long otherMask) {
       if (contains(mask, leftMask) && contains(otherMask, rightMask)) {
         return equality;
@@ -62,7 +80,9 @@ public record JoinGraph(
 
   /** Returns the join of the dependent input that {@code mask} consists of, or else null. */
   public @Nullable DependentJoin findDependentJoin(long mask) {
-    return Long.bitCount(mask) == 1 ? inputs.get(Long.numberOfTrailingZeros(mask)).dependentJoin() : null;
+    return Long.bitCount(mask) == 1
+        ? inputs.get(Long.numberOfTrailingZeros(mask)).dependentJoin()
+        : null;
   }
 
   /** Returns whether the plan for the inputs in {@code mask} has evaluated {@code condition}. */

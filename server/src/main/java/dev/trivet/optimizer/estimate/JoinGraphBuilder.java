@@ -1,4 +1,30 @@
-/** Flattens a tree of joins, and the filters and projections between them, into a {@link JoinGraph}. */
+package dev.trivet.optimizer.estimate;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.optimizer.rewrite.ColumnClasses;
+import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.Predicates;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Filter;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.Project;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+
+/**
+ * Flattens a tree of joins, and the filters and projections between them, into a {@link JoinGraph}.
+ */
 final class JoinGraphBuilder {
   private final List<PlanNode> nodes = new ArrayList<>();
   private final Map<Integer, JoinGraph.DependentJoin> dependentJoins = new HashMap<>();
@@ -11,7 +37,8 @@ final class JoinGraphBuilder {
   static boolean canFlatten(PlanNode node) {
     return switch (node) {
       case Join join -> join.type() != JoinType.FULL && countInputs(join) <= Long.SIZE;
-      case Filter filter -> !ExpressionProperties.isVolatile(filter.predicate()) && canFlatten(filter.input());
+      case Filter filter ->
+          !ExpressionProperties.isVolatile(filter.predicate()) && canFlatten(filter.input());
       case Project project -> !PlanNodes.isVolatile(project) && canFlatten(project.input());
       default -> false;
     };
@@ -20,7 +47,9 @@ final class JoinGraphBuilder {
   /** Returns at least the number of inputs that flattening {@code node} gives. */
   private static int countInputs(PlanNode node) {
     return switch (node) {
-      case Join join -> countInputs(join.left()) + (join.type() == JoinType.INNER ? countInputs(join.right()) : 1);
+      case Join join ->
+          countInputs(join.left())
+              + (join.type() == JoinType.INNER ? countInputs(join.right()) : 1);
       case Filter _, Project _ -> countInputs(node.children().getFirst());
       default -> 1;
     };
@@ -32,10 +61,12 @@ final class JoinGraphBuilder {
     } else {
       flatten(root);
     }
-    List<JoinGraph.KeyClass> keyClasses = classes.getClasses().stream().map(this::createKeyClass).toList();
+    List<JoinGraph.KeyClass> keyClasses =
+        classes.getClasses().stream().map(this::createKeyClass).toList();
     List<JoinGraph.Input> inputs = new ArrayList<>();
     for (int index = 0; index < nodes.size(); index++) {
-      PlanNode node = PlanNodes.createFilter(nodes.get(index), inputFilters.getOrDefault(index, List.of()));
+      PlanNode node =
+          PlanNodes.createFilter(nodes.get(index), inputFilters.getOrDefault(index, List.of()));
       inputs.add(new JoinGraph.Input(node, dependentJoins.get(index)));
     }
     List<Expression> outputExpressions = root.outputs().stream().map(this::resolve).toList();
@@ -54,7 +85,9 @@ final class JoinGraphBuilder {
     if (node instanceof Filter filter) {
       addConjuncts(filter.predicate(), mask);
     } else if (node instanceof Project project) {
-      definitions.putAll(PlanNodes.mapByIndex(project.outputs(), project.expressions().stream().map(this::resolve).toList()));
+      definitions.putAll(
+          PlanNodes.mapByIndex(
+              project.outputs(), project.expressions().stream().map(this::resolve).toList()));
     }
     return mask;
   }
@@ -72,13 +105,16 @@ final class JoinGraphBuilder {
       inputIndexes.put(join.mark(), index);
     }
     List<JoinGraph.Condition> joinConditions =
-        Expressions.splitConjuncts(resolve(join.residual())).stream().map(conjunct -> createCondition(conjunct, leftMask)).toList();
+        Expressions.splitConjuncts(resolve(join.residual())).stream()
+            .map(conjunct -> createCondition(conjunct, leftMask))
+            .toList();
     // A SINGLE join must not raise its error for a row that an earlier join would have dropped.
     long requiredMask = join.type() == JoinType.SINGLE ? leftMask : 0;
     for (JoinGraph.Condition condition : joinConditions) {
       requiredMask |= condition.mask() & leftMask;
     }
-    dependentJoins.put(index, new JoinGraph.DependentJoin(join.type(), joinConditions, requiredMask, join.mark()));
+    dependentJoins.put(
+        index, new JoinGraph.DependentJoin(join.type(), joinConditions, requiredMask, join.mark()));
     return leftMask | rightMask;
   }
 
@@ -91,7 +127,9 @@ final class JoinGraphBuilder {
   private void addConjuncts(Expression predicate, long joinedMask) {
     for (Expression conjunct : Expressions.splitConjuncts(resolve(predicate))) {
       JoinGraph.Condition condition = createCondition(conjunct, joinedMask);
-      boolean isIndependent = dependentJoins.keySet().stream().noneMatch(index -> JoinGraph.contains(condition.mask(), 1L << index));
+      boolean isIndependent =
+          dependentJoins.keySet().stream()
+              .noneMatch(index -> JoinGraph.contains(condition.mask(), 1L << index));
       List<Column> equalColumns = Predicates.findEqualColumns(conjunct);
       if (isIndependent && Long.bitCount(condition.mask()) == 1) {
         addInputFilter(condition.mask(), conjunct);
@@ -110,11 +148,15 @@ final class JoinGraphBuilder {
       return new JoinGraph.Condition(conjunct, mask | joinedMask, null);
     }
     Predicates.Equality equality = Predicates.findEquality(conjunct);
-    boolean canBeKey = equality != null && getMask(equality.left()) != 0 && getMask(equality.right()) != 0;
+    boolean canBeKey =
+        equality != null && getMask(equality.left()) != 0 && getMask(equality.right()) != 0;
     return new JoinGraph.Condition(
         conjunct,
         mask,
-        equality != null && canBeKey ? new JoinGraph.KeyOperands(equality, getMask(equality.left()), getMask(equality.right())) : null);
+        equality != null && canBeKey
+            ? new JoinGraph.KeyOperands(
+                equality, getMask(equality.left()), getMask(equality.right()))
+            : null);
   }
 
   /** Two members from the same input are compared in a filter on that input. */
@@ -132,7 +174,9 @@ final class JoinGraphBuilder {
   }
 
   private void addInputFilter(long inputMask, Expression conjunct) {
-    inputFilters.computeIfAbsent(Long.numberOfTrailingZeros(inputMask), _ -> new ArrayList<>()).add(conjunct);
+    inputFilters
+        .computeIfAbsent(Long.numberOfTrailingZeros(inputMask), _ -> new ArrayList<>())
+        .add(conjunct);
   }
 
   private Expression resolve(Expression expression) {
@@ -142,7 +186,8 @@ final class JoinGraphBuilder {
   private long getMask(Expression expression) {
     long mask = 0;
     for (Column column : Expressions.findColumns(expression)) {
-      mask |= 1L << requireNonNull(inputIndexes.get(column), () -> "no join input defines " + column);
+      mask |=
+          1L << requireNonNull(inputIndexes.get(column), () -> "no join input defines " + column);
     }
     return mask;
   }

@@ -1,3 +1,5 @@
+package dev.trivet.optimizer.estimate;
+
 /**
  * The estimated size of a set of packed rows.
  *
@@ -14,7 +16,10 @@ public record RowSize(double rowCount, int columnCount, double packedBits, doubl
 
   /** Returns the bytes of a hash table of all rows. */
   public double getTableBytes() {
-    return rowCount * (Math.ceil(packedBits / Long.SIZE) * Long.BYTES + stringBytes + TABLE_OVERHEAD_BYTES_PER_ROW);
+    return rowCount
+        * (Math.ceil(packedBits / Long.SIZE) * Long.BYTES
+            + stringBytes
+            + TABLE_OVERHEAD_BYTES_PER_ROW);
   }
 
   public RowSize withRowCount(double newRowCount) {

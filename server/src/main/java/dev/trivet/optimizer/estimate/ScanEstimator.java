@@ -1,10 +1,39 @@
 package dev.trivet.optimizer.estimate;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.catalog.Table;
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchGatherer;
+import dev.trivet.columnar.Domain;
+import dev.trivet.columnar.KeyHasher;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.ExpressionCompiler;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Call;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expression.InList;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.ScanColumn;
+import dev.trivet.storage.ColumnStatistics;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates one scan by evaluating its filter on the table's row sample. */
 public final class ScanEstimator {
-  /** With fewer matching sample rows, the product of the conjuncts' selectivities is more precise. */
+  /**
+   * With fewer matching sample rows, the product of the conjuncts' selectivities is more precise.
+   */
   private static final int MIN_MATCH_COUNT = 8;
 
   private final Scan scan;
@@ -18,7 +47,9 @@ public final class ScanEstimator {
   ScanEstimator(Scan scan, Table table, Batch tableSample) {
     this.scan = scan;
     this.table = table;
-    sample = tableSample.selectColumns(scan.columns().stream().mapToInt(ScanColumn::storageIndex).toArray());
+    sample =
+        tableSample.selectColumns(
+            scan.columns().stream().mapToInt(ScanColumn::storageIndex).toArray());
     columns = scan.columns().stream().map(ScanColumn::column).toList();
     conjuncts = Expressions.splitConjuncts(scan.filter());
     scan.columns().forEach(column -> unfiltered.put(column.column(), describeStoredColumn(column)));
@@ -35,7 +66,11 @@ public final class ScanEstimator {
 
   /** Returns the plan column for a table column, or null if the scan does not read it. */
   public @Nullable Column findColumn(int storageIndex) {
-    return scan.columns().stream().filter(column -> column.storageIndex() == storageIndex).map(ScanColumn::column).findFirst().orElse(null);
+    return scan.columns().stream()
+        .filter(column -> column.storageIndex() == storageIndex)
+        .map(ScanColumn::column)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the fraction of the pages that the filter's conjuncts on the sort column leave. */
@@ -46,14 +81,16 @@ public final class ScanEstimator {
 
   Estimate estimate() {
     int[] matches = selectSampleRows(scan.filter());
-    boolean isReliable = matches != null && (matches.length >= MIN_MATCH_COUNT || isSampleComplete());
+    boolean isReliable =
+        matches != null && (matches.length >= MIN_MATCH_COUNT || isSampleComplete());
     double selectivity = multiplySelectivities(conjuncts);
     Batch matchingRows = null;
     if (matches != null && isReliable && sample.rowCount() > 0) {
       selectivity = (double) matches.length / sample.rowCount();
       matchingRows = new BatchGatherer(columns.size()).filter(sample, matches, matches.length);
     } else if (matches != null) {
-      selectivity = Math.min(selectivity, (double) MIN_MATCH_COUNT / Math.max(1, sample.rowCount()));
+      selectivity =
+          Math.min(selectivity, (double) MIN_MATCH_COUNT / Math.max(1, sample.rowCount()));
     }
     double rowCount = Math.max(1, getTableRowCount() * selectivity);
     Map<Column, ColumnEstimate> estimates = new HashMap<>();
@@ -75,17 +112,29 @@ public final class ScanEstimator {
     }
     List<ColumnEstimate.FrequentValue> frequentValues =
         statistics.frequentValues().stream()
-            .map(frequent -> new ColumnEstimate.FrequentValue(frequent.value(), frequent.rowCount() / rowCount))
+            .map(
+                frequent ->
+                    new ColumnEstimate.FrequentValue(
+                        frequent.value(), frequent.rowCount() / rowCount))
             .toList();
     return new ColumnEstimate(
-        distinctCount, distinctCount, statistics.nullCount() / rowCount, range, statistics.valueBytes() / rowCount, frequentValues, null);
+        distinctCount,
+        distinctCount,
+        statistics.nullCount() / rowCount,
+        range,
+        statistics.valueBytes() / rowCount,
+        frequentValues,
+        null);
   }
 
-  private ColumnEstimate describeFilteredColumn(Column column, double rowCount, @Nullable Batch matchingRows) {
+  private ColumnEstimate describeFilteredColumn(
+      Column column, double rowCount, @Nullable Batch matchingRows) {
     ColumnEstimate stored = requireNonNull(unfiltered.get(column));
     List<Expression> ownConjuncts = findConjunctsOn(column);
     double ownSelectivity = multiplySelectivities(ownConjuncts);
-    double keySpaceSize = Math.max(1, Math.min(stored.distinctCount() * ownSelectivity, countListedValues(ownConjuncts)));
+    double keySpaceSize =
+        Math.max(
+            1, Math.min(stored.distinctCount() * ownSelectivity, countListedValues(ownConjuncts)));
     double keptFraction = Math.min(1, rowCount / (getTableRowCount() * ownSelectivity));
     double rowsPerValue = Math.max(1, getTableRowCount() / stored.distinctCount());
     double distinctCount = keySpaceSize * (1 - Math.pow(1 - keptFraction, rowsPerValue));
@@ -110,7 +159,9 @@ public final class ScanEstimator {
     for (Expression conjunct : ownConjuncts) {
       if (conjunct instanceof InList(Column _, List<Constant> values)) {
         count = Math.min(count, values.size());
-      } else if (conjunct instanceof Call call && call.function().equals("=") && call.arguments().stream().anyMatch(Column.class::isInstance)) {
+      } else if (conjunct instanceof Call call
+          && call.function().equals("=")
+          && call.arguments().stream().anyMatch(Column.class::isInstance)) {
         count = 1;
       }
     }
@@ -120,8 +171,13 @@ public final class ScanEstimator {
   private static ColumnEstimate.@Nullable Range findRange(Batch rows, int index) {
     LongVector vector = (LongVector) rows.getColumn(index);
     LongSummaryStatistics values =
-        IntStream.range(0, rows.rowCount()).filter(row -> !vector.isNull(row)).mapToLong(row -> vector.values()[row]).summaryStatistics();
-    return values.getCount() == 0 ? null : new ColumnEstimate.Range((double) values.getMin(), (double) values.getMax());
+        IntStream.range(0, rows.rowCount())
+            .filter(row -> !vector.isNull(row))
+            .mapToLong(row -> vector.values()[row])
+            .summaryStatistics();
+    return values.getCount() == 0
+        ? null
+        : new ColumnEstimate.Range((double) values.getMin(), (double) values.getMax());
   }
 
   private double countDistinctValues(Batch rows, int index) {
@@ -134,7 +190,8 @@ public final class ScanEstimator {
     if (matches != null && matches.length > 0) {
       return (double) matches.length / sample.rowCount();
     }
-    double guess = new Selectivity(column -> requireNonNull(unfiltered.get(column))).estimate(conjunct);
+    double guess =
+        new Selectivity(column -> requireNonNull(unfiltered.get(column))).estimate(conjunct);
     double limit = matches == null ? 1 : 0.5 / Math.max(1, sample.rowCount());
     return Math.max(Math.min(guess, limit), 0.5 / getTableRowCount());
   }
@@ -146,24 +203,34 @@ public final class ScanEstimator {
       return selection;
     }
     try {
-      return Arrays.copyOf(selection, ExpressionCompiler.compileFilter(predicate, columns).select(sample, selection));
+      return Arrays.copyOf(
+          selection,
+          ExpressionCompiler.compileFilter(predicate, columns).select(sample, selection));
     } catch (TrivetException _) {
       return null;
     }
   }
 
-  /** Conjuncts on one column are correlated, like the two bounds of a range, so they are tested together. */
+  /**
+   * Conjuncts on one column are correlated, like the two bounds of a range, so they are tested
+   * together.
+   */
   private double multiplySelectivities(List<Expression> terms) {
-    Map<Set<Column>, List<Expression>> groups = terms.stream().collect(Collectors.groupingBy(Expressions::findColumns));
+    Map<Set<Column>, List<Expression>> groups =
+        terms.stream().collect(Collectors.groupingBy(Expressions::findColumns));
     double product = 1;
     for (List<Expression> group : groups.values()) {
-      product *= selectivities.computeIfAbsent(Expressions.combineConjuncts(group), this::estimateConjunct);
+      product *=
+          selectivities.computeIfAbsent(
+              Expressions.combineConjuncts(group), this::estimateConjunct);
     }
     return product;
   }
 
   private List<Expression> findConjunctsOn(Column column) {
-    return conjuncts.stream().filter(conjunct -> Expressions.findColumns(conjunct).equals(Set.of(column))).toList();
+    return conjuncts.stream()
+        .filter(conjunct -> Expressions.findColumns(conjunct).equals(Set.of(column)))
+        .toList();
   }
 
   private boolean isSampleComplete() {

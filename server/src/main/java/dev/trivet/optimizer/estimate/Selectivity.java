@@ -1,3 +1,18 @@
+package dev.trivet.optimizer.estimate;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.And;
+import dev.trivet.plan.Expression.Call;
+import dev.trivet.plan.Expression.Case;
+import dev.trivet.plan.Expression.Cast;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expression.InList;
+import dev.trivet.plan.Expression.Or;
+import dev.trivet.plan.Expressions;
+import java.util.function.Function;
+
 /** Estimates the fraction of rows that satisfy a predicate, where there is no sample to test. */
 final class Selectivity {
   private static final double RANGE_SELECTIVITY = 1.0 / 3;
@@ -13,8 +28,14 @@ final class Selectivity {
   double estimate(Expression predicate) {
     return switch (predicate) {
       case Constant constant -> constant.equals(Constant.TRUE) ? 1 : 0;
-      case And and -> and.arguments().stream().mapToDouble(this::estimate).reduce(1, (first, second) -> first * second);
-      case Or or -> or.arguments().stream().mapToDouble(this::estimate).reduce(0, (first, second) -> first + second - first * second);
+      case And and ->
+          and.arguments().stream()
+              .mapToDouble(this::estimate)
+              .reduce(1, (first, second) -> first * second);
+      case Or or ->
+          or.arguments().stream()
+              .mapToDouble(this::estimate)
+              .reduce(0, (first, second) -> first + second - first * second);
       case InList in -> Math.min(1, in.values().size() / describe(in.argument()).distinctCount());
       case Call call -> estimateCall(call);
       default -> UNKNOWN_SELECTIVITY;
@@ -29,7 +50,9 @@ final class Selectivity {
       case Case choice ->
           ColumnEstimate.ofDistinctCount(
               describe(choice.otherwise()).distinctCount()
-                  + choice.results().stream().mapToDouble(result -> describe(result).distinctCount()).sum());
+                  + choice.results().stream()
+                      .mapToDouble(result -> describe(result).distinctCount())
+                      .sum());
       default ->
           ColumnEstimate.ofDistinctCount(
               expression.type().equals(DataType.BOOLEAN) ? 2 : countInputCombinations(expression));
@@ -57,6 +80,9 @@ final class Selectivity {
   }
 
   private double estimateEquality(Call call) {
-    return 1 / Math.max(describe(call.arguments().getFirst()).keySpaceSize(), describe(call.arguments().getLast()).keySpaceSize());
+    return 1
+        / Math.max(
+            describe(call.arguments().getFirst()).keySpaceSize(),
+            describe(call.arguments().getLast()).keySpaceSize());
   }
 }

@@ -1,3 +1,10 @@
+package dev.trivet.optimizer.explain;
+
+import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.plan.QueryStatistics;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The output of EXPLAIN, and of EXPLAIN ANALYZE if there are statistics. */
 public final class Explain {
   private Explain() {}

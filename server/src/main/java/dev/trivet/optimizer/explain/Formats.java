@@ -1,3 +1,9 @@
+package dev.trivet.optimizer.explain;
+
+import dev.trivet.optimizer.cost.Work;
+import java.util.List;
+import java.util.Locale;
+
 /** Short texts for quantities and names. */
 final class Formats {
   private static final List<String> PREFIXES = List.of("", "k", "M", "G", "T", "P");
@@ -26,7 +32,10 @@ final class Formats {
 
   static String formatWork(Work work) {
     return "disk %s, network %s, cpu %s"
-        .formatted(formatSeconds(work.diskSeconds()), formatSeconds(work.getNetworkSeconds()), formatSeconds(work.cpuSeconds()));
+        .formatted(
+            formatSeconds(work.diskSeconds()),
+            formatSeconds(work.getNetworkSeconds()),
+            formatSeconds(work.cpuSeconds()));
   }
 
   private static String scale(double value, String separator) {
@@ -35,6 +44,11 @@ final class Formats {
     for (; scaled >= 999.5 && prefixIndex < PREFIXES.size() - 1; prefixIndex++) {
       scaled /= 1000;
     }
-    return String.format(Locale.ROOT, prefixIndex > 0 && scaled < 99.95 ? "%.1f%s%s" : "%.0f%s%s", scaled, separator, PREFIXES.get(prefixIndex));
+    return String.format(
+        Locale.ROOT,
+        prefixIndex > 0 && scaled < 99.95 ? "%.1f%s%s" : "%.0f%s%s",
+        scaled,
+        separator,
+        PREFIXES.get(prefixIndex));
   }
 }

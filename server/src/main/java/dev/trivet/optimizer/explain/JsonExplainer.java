@@ -1,3 +1,13 @@
+package dev.trivet.optimizer.explain;
+
+import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.optimizer.Prediction.Segment;
+import dev.trivet.optimizer.cost.Work;
+import dev.trivet.plan.FragmentStatistics;
+import dev.trivet.plan.QueryStatistics;
+import dev.trivet.plan.QueryStatistics.FragmentRun;
+import java.util.Map;
+import java.util.TreeMap;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -18,7 +28,9 @@ final class JsonExplainer {
     root.put("strategy", Formats.formatName(plan.settings().strategy()));
     root.put("predicted_seconds", plan.prediction().seconds());
     root.put("predicted_memory_bytes", plan.plan().memoryBytes());
-    root.put("planning_seconds", statistics == null ? plan.planningSeconds() : statistics.planningSeconds());
+    root.put(
+        "planning_seconds",
+        statistics == null ? plan.planningSeconds() : statistics.planningSeconds());
     if (statistics != null) {
       root.put("queued_seconds", statistics.queuedSeconds());
       root.put("elapsed_seconds", statistics.elapsedSeconds());
@@ -27,13 +39,19 @@ final class JsonExplainer {
     }
     ArrayNode segments = root.putArray("segments");
     PipelinePrinter printer = new PipelinePrinter(plan, measurements);
-    plan.prediction().segments().forEach(segment -> addSegment(segments.addObject(), segment, printer));
+    plan.prediction()
+        .segments()
+        .forEach(segment -> addSegment(segments.addObject(), segment, printer));
     ArrayNode alternatives = root.putArray("alternatives");
-    plan.alternatives().get().forEach((strategy, other) ->
-        alternatives.addObject()
-            .put("strategy", Formats.formatName(strategy))
-            .put("predicted_seconds", other.seconds())
-            .put("reason", TextExplainer.describeAlternative(plan.prediction(), other)));
+    plan.alternatives()
+        .get()
+        .forEach(
+            (strategy, other) ->
+                alternatives
+                    .addObject()
+                    .put("strategy", Formats.formatName(strategy))
+                    .put("predicted_seconds", other.seconds())
+                    .put("reason", TextExplainer.describeAlternative(plan.prediction(), other)));
     return root.toPrettyString();
   }
 
@@ -49,7 +67,9 @@ final class JsonExplainer {
         .put("predicted_row_count", Math.round(segment.rowCount()));
     FragmentRun run = measurements.findRun(segment.fragmentId());
     if (run != null) {
-      json.put("attempt_count", run.attemptCount()).put("fragment_start_seconds", run.startSeconds()).put("fragment_seconds", run.elapsedSeconds());
+      json.put("attempt_count", run.attemptCount())
+          .put("fragment_start_seconds", run.startSeconds())
+          .put("fragment_seconds", run.elapsedSeconds());
     }
     printer.print(segment).forEach(json.putArray("stages")::add);
   }
@@ -57,7 +77,14 @@ final class JsonExplainer {
   private void addNodes(ArrayNode nodes) {
     Map<String, ObjectNode> nodesById = new TreeMap<>();
     for (FragmentRun run : measurements.getRuns()) {
-      run.workers().forEach((nodeId, worker) -> addRun(nodesById.computeIfAbsent(nodeId, _ -> nodes.objectNode().put("node_id", nodeId)), run, worker));
+      run.workers()
+          .forEach(
+              (nodeId, worker) ->
+                  addRun(
+                      nodesById.computeIfAbsent(
+                          nodeId, _ -> nodes.objectNode().put("node_id", nodeId)),
+                      run,
+                      worker));
     }
     nodes.addAll(nodesById.values());
   }
@@ -67,9 +94,12 @@ final class JsonExplainer {
     addBytes(node, "spilled_bytes", worker.spilledBytes());
     addBytes(node, "network_sent_bytes", worker.networkSentBytes());
     addBytes(node, "network_received_bytes", worker.networkReceivedBytes());
-    node.put("disk_busy_seconds", node.path("disk_busy_seconds").asDouble(0) + worker.diskBusySeconds());
+    node.put(
+        "disk_busy_seconds", node.path("disk_busy_seconds").asDouble(0) + worker.diskBusySeconds());
     node.put("cpu_seconds", node.path("cpu_seconds").asDouble(0) + worker.cpuSeconds());
-    node.put("peak_memory_bytes", Math.max(node.path("peak_memory_bytes").asLong(0), worker.peakMemoryBytes()));
+    node.put(
+        "peak_memory_bytes",
+        Math.max(node.path("peak_memory_bytes").asLong(0), worker.peakMemoryBytes()));
     node.put("finish_seconds", run.startSeconds() + worker.elapsedSeconds());
   }
 

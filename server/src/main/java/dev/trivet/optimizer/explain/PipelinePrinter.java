@@ -1,3 +1,41 @@
+package dev.trivet.optimizer.explain;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.expression.ExpressionPrinter;
+import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.optimizer.Prediction.Segment;
+import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Fragment;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
+import dev.trivet.plan.PlanNode.Exchange;
+import dev.trivet.plan.PlanNode.Expand;
+import dev.trivet.plan.PlanNode.Filter;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.JoinKey;
+import dev.trivet.plan.PlanNode.PerBucket;
+import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.ReadOutput;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.Shared;
+import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.Unary;
+import dev.trivet.plan.PlanNode.Union;
+import dev.trivet.plan.PlanNode.Values;
+import dev.trivet.plan.PlanNode.Window;
+import dev.trivet.plan.Routing;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** Prints a segment's operators in the order in which rows pass them, one line each. */
 final class PipelinePrinter {
   private static final int MAX_EXPRESSION_LENGTH = 90;
@@ -48,7 +86,8 @@ final class PipelinePrinter {
         lines.add(describeOperator(unary, perBucket));
       }
       case Scan scan -> lines.add("Scan " + describeScan(scan));
-      case Values values -> lines.add("Values, " + Formats.formatCounted(values.rows().size(), "row"));
+      case Values values ->
+          lines.add("Values, " + Formats.formatCounted(values.rows().size(), "row"));
       case ReadOutput read -> lines.add("Read " + nameSegment(read.fragmentId(), Segment.NO_JOIN));
     }
     return lines;
@@ -60,9 +99,16 @@ final class PipelinePrinter {
     if (!join.residual().equals(Constant.TRUE)) {
       conditions.add(describeExpression(join.residual()));
     }
-    String kind = join.type() == JoinType.INNER ? "" : " (" + Formats.formatName(join.type()).replace('_', ' ') + ")";
+    String kind =
+        join.type() == JoinType.INNER
+            ? ""
+            : " (" + Formats.formatName(join.type()).replace('_', ' ') + ")";
     String suffix =
-        ", %s, on %s%s".formatted(describeDistribution(join, perBucket), conditions.isEmpty() ? "true" : String.join(", ", conditions), describeRows(join.id()));
+        ", %s, on %s%s"
+            .formatted(
+                describeDistribution(join, perBucket),
+                conditions.isEmpty() ? "true" : String.join(", ", conditions),
+                describeRows(join.id()));
     String prefix = "Join #" + join.id() + kind + " build ";
     String segment = findBuildSegment(join);
     if (segment != null) {
@@ -70,7 +116,8 @@ final class PipelinePrinter {
     }
     List<String> build = print(skipExchange(join.right()), perBucket && !join.isReplicated());
     if (build.size() == 1) {
-      return List.of(prefix + build.getFirst().substring(build.getFirst().indexOf(' ') + 1) + suffix);
+      return List.of(
+          prefix + build.getFirst().substring(build.getFirst().indexOf(' ') + 1) + suffix);
     }
     List<String> lines = new ArrayList<>(List.of(prefix + "below" + suffix));
     build.forEach(line -> lines.add("    " + line));
@@ -83,7 +130,9 @@ final class PipelinePrinter {
 
   private static String describeDistribution(Join join, boolean perBucket) {
     if (join.right() instanceof Exchange exchange) {
-      return join.isReplicated() ? "replicated" : exchange.routing() instanceof Routing.Gather ? "gathered" : "repartitioned";
+      return join.isReplicated()
+          ? "replicated"
+          : exchange.routing() instanceof Routing.Gather ? "gathered" : "repartitioned";
     }
     return perBucket ? "local per bucket" : "local";
   }
@@ -93,10 +142,14 @@ final class PipelinePrinter {
       case Filter filter -> "Filter " + describeExpression(filter.predicate());
       case Expand expand -> "Expand each row to " + expand.projections().size();
       case Aggregate aggregate ->
-          (aggregate.partial() ? "Partial aggregate" : "Aggregate") + (perBucket ? " per bucket" : "") + describeKeys(aggregate.keys());
+          (aggregate.partial() ? "Partial aggregate" : "Aggregate")
+              + (perBucket ? " per bucket" : "")
+              + describeKeys(aggregate.keys());
       case Window window -> "Window" + describeKeys(window.partitionKeys());
       case Sort sort ->
-          (sort.keys().isEmpty() ? "Take rows" : "Sort" + describeKeys(PlanNodes.getSortColumns(sort.keys())))
+          (sort.keys().isEmpty()
+                  ? "Take rows"
+                  : "Sort" + describeKeys(PlanNodes.getSortColumns(sort.keys())))
               + (sort.offset() == 0 ? "" : ", offset " + sort.offset())
               + (sort.limit() == Sort.NO_LIMIT ? "" : ", limit " + sort.limit());
       case Exchange exchange -> describeRouting(exchange.routing()) + describeRows(exchange.id());
@@ -115,14 +168,23 @@ final class PipelinePrinter {
           case FIRST_LANES -> " to " + hash.laneCount() + " lanes";
         };
     int hotKeyCount = hash.hotKeyHashes().size();
-    return "Repartition" + describeKeys(hash.keys()) + owners + (hotKeyCount == 0 ? "" : ", except " + Formats.formatCounted(hotKeyCount, "hot key"));
+    return "Repartition"
+        + describeKeys(hash.keys())
+        + owners
+        + (hotKeyCount == 0 ? "" : ", except " + Formats.formatCounted(hotKeyCount, "hot key"));
   }
 
   private String describeScan(Scan scan) {
-    String filter = scan.filter().equals(Constant.TRUE) ? "" : " where " + describeExpression(scan.filter());
+    String filter =
+        scan.filter().equals(Constant.TRUE) ? "" : " where " + describeExpression(scan.filter());
     List<String> sources =
-        scan.runtimeFilters().stream().map(target -> "#" + requireNonNull(filterSources.get(target.id())).id()).distinct().toList();
-    return scan.tableName() + filter + (sources.isEmpty() ? "" : " filtered by " + String.join(" ", sources));
+        scan.runtimeFilters().stream()
+            .map(target -> "#" + requireNonNull(filterSources.get(target.id())).id())
+            .distinct()
+            .toList();
+    return scan.tableName()
+        + filter
+        + (sources.isEmpty() ? "" : " filtered by " + String.join(" ", sources));
   }
 
   private String describeRows(int nodeId) {
@@ -146,7 +208,8 @@ final class PipelinePrinter {
   private String nameSegment(int fragmentId, int consumerJoinId) {
     List<Segment> segments = plan.prediction().segments();
     int index = 0;
-    while (segments.get(index).fragmentId() != fragmentId || segments.get(index).consumerJoinId() != consumerJoinId) {
+    while (segments.get(index).fragmentId() != fragmentId
+        || segments.get(index).consumerJoinId() != consumerJoinId) {
       index++;
     }
     return "segment " + (index + 1);
@@ -155,15 +218,21 @@ final class PipelinePrinter {
   private static String describeKey(JoinKey key) {
     String left = key.left().name();
     String right = key.right().name();
-    return left.equals(right) && !key.nullSafe() ? left : left + (key.nullSafe() ? " is not distinct from " : " = ") + right;
+    return left.equals(right) && !key.nullSafe()
+        ? left
+        : left + (key.nullSafe() ? " is not distinct from " : " = ") + right;
   }
 
   private static String describeKeys(List<Column> keys) {
-    return keys.isEmpty() ? "" : " by " + keys.stream().map(Column::name).collect(Collectors.joining(", "));
+    return keys.isEmpty()
+        ? ""
+        : " by " + keys.stream().map(Column::name).collect(Collectors.joining(", "));
   }
 
   private static String describeExpression(Expression expression) {
     String text = ExpressionPrinter.print(expression);
-    return text.length() <= MAX_EXPRESSION_LENGTH ? text : text.substring(0, MAX_EXPRESSION_LENGTH) + "...";
+    return text.length() <= MAX_EXPRESSION_LENGTH
+        ? text
+        : text.substring(0, MAX_EXPRESSION_LENGTH) + "...";
   }
 }

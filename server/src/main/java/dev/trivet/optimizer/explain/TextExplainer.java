@@ -1,3 +1,20 @@
+package dev.trivet.optimizer.explain;
+
+import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.optimizer.Prediction;
+import dev.trivet.optimizer.Prediction.Boundary;
+import dev.trivet.optimizer.Prediction.Segment;
+import dev.trivet.optimizer.cost.Work;
+import dev.trivet.plan.Fragment;
+import dev.trivet.plan.FragmentStatistics;
+import dev.trivet.plan.QueryPlan;
+import dev.trivet.plan.QueryStatistics;
+import dev.trivet.plan.QueryStatistics.FragmentRun;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+
 /** The text format: a summary, each segment's pipeline, and why the other shapes lost. */
 final class TextExplainer {
   /** Predictions that differ by less are the same to the cost model. */
@@ -26,23 +43,42 @@ final class TextExplainer {
       lines.add("Other shapes:");
       plan.alternatives().get().entrySet().stream()
           .sorted(Comparator.comparingDouble(entry -> entry.getValue().seconds()))
-          .forEach(entry -> lines.add("  " + Formats.formatName(entry.getKey()) + ": " + describeAlternative(prediction, entry.getValue())));
+          .forEach(
+              entry ->
+                  lines.add(
+                      "  "
+                          + Formats.formatName(entry.getKey())
+                          + ": "
+                          + describeAlternative(prediction, entry.getValue())));
     }
     return lines;
   }
 
-  /** Returns the time of {@code other}, and the largest reason why it differs from {@code chosen}. */
+  /**
+   * Returns the time of {@code other}, and the largest reason why it differs from {@code chosen}.
+   */
   static String describeAlternative(Prediction chosen, Prediction other) {
-    String summary = Formats.formatSeconds(other.seconds()) + " in " + Formats.formatCounted(other.segments().size(), "segment");
+    String summary =
+        Formats.formatSeconds(other.seconds())
+            + " in "
+            + Formats.formatCounted(other.segments().size(), "segment");
     double extraSeconds = other.seconds() - chosen.seconds();
     if (extraSeconds <= SAME_TIME_FRACTION * chosen.seconds()) {
-      return summary + (extraSeconds < -SAME_TIME_FRACTION * chosen.seconds() ? ", faster than the chosen shape" : ", no faster");
+      return summary
+          + (extraSeconds < -SAME_TIME_FRACTION * chosen.seconds()
+              ? ", faster than the chosen shape"
+              : ", no faster");
     }
     Work extra = other.getTotalWork().add(chosen.getTotalWork().multiply(-1));
-    double extraWorkSeconds = Math.max(extra.diskSeconds(), Math.max(extra.getNetworkSeconds(), extra.cpuSeconds()));
+    double extraWorkSeconds =
+        Math.max(extra.diskSeconds(), Math.max(extra.getNetworkSeconds(), extra.cpuSeconds()));
     return extraWorkSeconds < extraSeconds / 3
         ? summary + ", because its phases overlap less"
-        : "%s, because of %s more %s time".formatted(summary, Formats.formatSeconds(extraWorkSeconds), Formats.formatName(extra.getBottleneck()));
+        : "%s, because of %s more %s time"
+            .formatted(
+                summary,
+                Formats.formatSeconds(extraWorkSeconds),
+                Formats.formatName(extra.getBottleneck()));
   }
 
   private void addSummary() {
@@ -51,7 +87,8 @@ final class TextExplainer {
         "Strategy %s on %s: predicted %s, %s of memory per worker"
             .formatted(
                 Formats.formatName(plan.settings().strategy()),
-                Formats.formatCounted(Set.copyOf(queryPlan.layout().laneNodeIds()).size(), "worker"),
+                Formats.formatCounted(
+                    Set.copyOf(queryPlan.layout().laneNodeIds()).size(), "worker"),
                 Formats.formatSeconds(prediction.seconds()),
                 Formats.formatBytes((double) queryPlan.memoryBytes())));
     QueryStatistics statistics = measurements.statistics();
@@ -75,11 +112,19 @@ final class TextExplainer {
                 describeBoundary(segment),
                 Formats.formatCount(segment.rowCount()),
                 Formats.formatBytes(segment.outputBytes())));
-    lines.add("  Predicted: %s; bottleneck %s".formatted(Formats.formatWork(segment.work()), Formats.formatName(segment.work().getBottleneck())));
+    lines.add(
+        "  Predicted: %s; bottleneck %s"
+            .formatted(
+                Formats.formatWork(segment.work()),
+                Formats.formatName(segment.work().getBottleneck())));
     FragmentRun run = measurements.findRun(segment.fragmentId());
     if (run != null && segment.consumerJoinId() == Segment.NO_JOIN) {
-      long segmentCount = prediction.segments().stream().filter(other -> other.fragmentId() == segment.fragmentId()).count();
-      addMeasuredRun(run, segmentCount > 1 ? "Actual, with the segments that it builds on" : "Actual");
+      long segmentCount =
+          prediction.segments().stream()
+              .filter(other -> other.fragmentId() == segment.fragmentId())
+              .count();
+      addMeasuredRun(
+          run, segmentCount > 1 ? "Actual, with the segments that it builds on" : "Actual");
     }
   }
 
@@ -88,8 +133,13 @@ final class TextExplainer {
       return "memory, as the build side of join #" + segment.consumerJoinId();
     }
     Fragment fragment = plan.plan().fragments().get(segment.fragmentId());
-    String residentShare = segment.boundary() == Boundary.HYBRID ? ", " + Math.round(100 * fragment.residentFraction()) + "% in memory" : "";
-    return Formats.formatName(segment.boundary()) + residentShare + (fragment.mirrored() ? ", mirrored" : "");
+    String residentShare =
+        segment.boundary() == Boundary.HYBRID
+            ? ", " + Math.round(100 * fragment.residentFraction()) + "% in memory"
+            : "";
+    return Formats.formatName(segment.boundary())
+        + residentShare
+        + (fragment.mirrored() ? ", mirrored" : "");
   }
 
   private void addMeasuredRun(FragmentRun run, String label) {
@@ -99,10 +149,14 @@ final class TextExplainer {
                 label,
                 Formats.formatSeconds(run.elapsedSeconds()),
                 Formats.formatCounted(run.attemptCount(), "attempt"),
-                Formats.formatSeconds(Measurements.findMaximum(run, FragmentStatistics::diskBusySeconds)),
-                Formats.formatBytes(Measurements.findMaximum(run, FragmentStatistics::networkSentBytes)),
-                Formats.formatSeconds(Measurements.findMaximum(run, FragmentStatistics::cpuSeconds)),
-                Formats.formatBytes(Measurements.findMaximum(run, FragmentStatistics::peakMemoryBytes))));
+                Formats.formatSeconds(
+                    Measurements.findMaximum(run, FragmentStatistics::diskBusySeconds)),
+                Formats.formatBytes(
+                    Measurements.findMaximum(run, FragmentStatistics::networkSentBytes)),
+                Formats.formatSeconds(
+                    Measurements.findMaximum(run, FragmentStatistics::cpuSeconds)),
+                Formats.formatBytes(
+                    Measurements.findMaximum(run, FragmentStatistics::peakMemoryBytes))));
     lines.add(
         "  All workers: disk %s (spilled %s), sent %s, cpu %s"
             .formatted(

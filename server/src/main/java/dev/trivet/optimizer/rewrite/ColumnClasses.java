@@ -1,3 +1,11 @@
+package dev.trivet.optimizer.rewrite;
+
+import dev.trivet.plan.Column;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
 /** Sets of columns that equalities make equal, each in order of first mention. */
 public final class ColumnClasses {
   private final List<Set<Column>> classes = new ArrayList<>();

@@ -1,3 +1,34 @@
+package dev.trivet.optimizer.rewrite;
+
+import dev.trivet.plan.AggregateCall;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
+import dev.trivet.plan.PlanNode.Exchange;
+import dev.trivet.plan.PlanNode.Expand;
+import dev.trivet.plan.PlanNode.Filter;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.PerBucket;
+import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.ReadOutput;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.ScanColumn;
+import dev.trivet.plan.PlanNode.Shared;
+import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.Union;
+import dev.trivet.plan.PlanNode.Values;
+import dev.trivet.plan.PlanNode.Window;
+import dev.trivet.plan.WindowCall;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
 /** Removes the columns, expressions and calls that no result column depends on. */
 final class ColumnPruner {
   /** For each shared input, the indexes of the outputs that any of its uses reads. */
@@ -24,18 +55,23 @@ final class ColumnPruner {
       case Scan scan -> pruneScan(scan, outputs);
       case Values values -> new Values(outputs, selectFromRows(values.rows(), values, outputs));
       case Filter filter ->
-          PlanNodes.replaceInput(filter, pruneNode(filter.input(), addColumns(outputs, filter.predicate())));
+          PlanNodes.replaceInput(
+              filter, pruneNode(filter.input(), addColumns(outputs, filter.predicate())));
       case Project project -> pruneProject(project, outputs);
       case Expand expand -> pruneExpand(expand, outputs);
       case Join join -> pruneJoin(join, outputs);
       case Aggregate aggregate -> pruneAggregate(aggregate, required);
       case Window window -> pruneWindow(window, required);
       case Sort sort ->
-          PlanNodes.replaceInput(sort, pruneExactly(sort.input(), PlanNodes.concat(outputs, PlanNodes.getSortColumns(sort.keys()))));
+          PlanNodes.replaceInput(
+              sort,
+              pruneExactly(
+                  sort.input(), PlanNodes.concat(outputs, PlanNodes.getSortColumns(sort.keys()))));
       case Union union -> pruneUnion(union, outputs);
       case Shared shared -> pruneShared(shared, outputs);
       case ReadOutput _, PerBucket _, Exchange _ ->
-          throw new IllegalArgumentException("not a logical node: " + node.getClass().getSimpleName());
+          throw new IllegalArgumentException(
+              "not a logical node: " + node.getClass().getSimpleName());
     };
   }
 
@@ -43,12 +79,14 @@ final class ColumnPruner {
   private PlanNode pruneExactly(PlanNode node, List<Column> columns) {
     Set<Column> required = Set.copyOf(columns);
     PlanNode pruned = pruneNode(node, required);
-    return PlanNodes.selectColumns(pruned, pruned.outputs().stream().filter(required::contains).toList());
+    return PlanNodes.selectColumns(
+        pruned, pruned.outputs().stream().filter(required::contains).toList());
   }
 
   private static PlanNode pruneScan(Scan scan, List<Column> outputs) {
     Set<Column> read = addColumns(outputs, scan.filter());
-    List<ScanColumn> columns = scan.columns().stream().filter(column -> read.contains(column.column())).toList();
+    List<ScanColumn> columns =
+        scan.columns().stream().filter(column -> read.contains(column.column())).toList();
     return new Scan(scan.tableId(), scan.tableName(), columns, scan.filter(), List.of(), outputs);
   }
 
@@ -56,8 +94,12 @@ final class ColumnPruner {
     List<Expression> expressions = select(project.expressions(), project, outputs);
     PlanNode input = pruneNode(project.input(), PlanNodes.findColumns(expressions));
     if (input instanceof Project inner && canMerge(expressions, inner)) {
-      Map<Column, Expression> definitions = PlanNodes.mapByIndex(inner.outputs(), inner.expressions());
-      expressions = expressions.stream().map(expression -> Expressions.substitute(expression, definitions)).toList();
+      Map<Column, Expression> definitions =
+          PlanNodes.mapByIndex(inner.outputs(), inner.expressions());
+      expressions =
+          expressions.stream()
+              .map(expression -> Expressions.substitute(expression, definitions))
+              .toList();
       input = inner.input();
     }
     return PlanNodes.createProject(input, outputs, expressions);
@@ -66,7 +108,8 @@ final class ColumnPruner {
   /** Two projections merge if one only renames, so that no expression is evaluated twice. */
   private static boolean canMerge(List<Expression> outer, Project inner) {
     return inner.expressions().stream().allMatch(Column.class::isInstance)
-        || (outer.stream().allMatch(Column.class::isInstance) && Set.copyOf(outer).size() == outer.size());
+        || (outer.stream().allMatch(Column.class::isInstance)
+            && Set.copyOf(outer).size() == outer.size());
   }
 
   private PlanNode pruneExpand(Expand expand, List<Column> outputs) {
@@ -81,11 +124,17 @@ final class ColumnPruner {
       return pruneNode(join.left(), Set.copyOf(outputs));
     }
     return PlanNodes.createJoin(
-        join.type(), pruneNode(join.left(), read), pruneNode(join.right(), read), join.residual(), outputs, join.mark());
+        join.type(),
+        pruneNode(join.left(), read),
+        pruneNode(join.right(), read),
+        join.residual(),
+        outputs,
+        join.mark());
   }
 
   private PlanNode pruneAggregate(Aggregate aggregate, Set<Column> required) {
-    List<AggregateCall> calls = aggregate.calls().stream().filter(call -> required.contains(call.output())).toList();
+    List<AggregateCall> calls =
+        aggregate.calls().stream().filter(call -> required.contains(call.output())).toList();
     if (calls.isEmpty() && aggregate.keys().isEmpty()) {
       return new Values(List.of(), List.of(List.of()));
     }
@@ -94,7 +143,8 @@ final class ColumnPruner {
   }
 
   private PlanNode pruneWindow(Window window, Set<Column> required) {
-    List<WindowCall> calls = window.calls().stream().filter(call -> required.contains(call.output())).toList();
+    List<WindowCall> calls =
+        window.calls().stream().filter(call -> required.contains(call.output())).toList();
     if (calls.isEmpty()) {
       return pruneNode(window.input(), required);
     }
@@ -106,12 +156,15 @@ final class ColumnPruner {
         read.add(call.filter());
       }
     }
-    return new Window(pruneExactly(window.input(), read), window.partitionKeys(), window.order(), calls);
+    return new Window(
+        pruneExactly(window.input(), read), window.partitionKeys(), window.order(), calls);
   }
 
   private PlanNode pruneUnion(Union union, List<Column> outputs) {
     List<PlanNode> children =
-        union.children().stream().map(child -> pruneInOrder(child, select(child.outputs(), union, outputs))).toList();
+        union.children().stream()
+            .map(child -> pruneInOrder(child, select(child.outputs(), union, outputs)))
+            .toList();
     return new Union(children, outputs);
   }
 
@@ -121,20 +174,27 @@ final class ColumnPruner {
       sharedIndexesChanged |= !indexes.get(index);
       indexes.set(index);
     }
-    return new Shared(shared.id(), pruneInOrder(shared.input(), indexes.stream().mapToObj(shared.outputs()::get).toList()));
+    return new Shared(
+        shared.id(),
+        pruneInOrder(shared.input(), indexes.stream().mapToObj(shared.outputs()::get).toList()));
   }
 
   private PlanNode pruneInOrder(PlanNode node, List<Column> columns) {
     return PlanNodes.selectColumns(pruneNode(node, Set.copyOf(columns)), columns);
   }
 
-  private static List<List<Expression>> selectFromRows(List<List<Expression>> rows, PlanNode node, List<Column> outputs) {
+  private static List<List<Expression>> selectFromRows(
+      List<List<Expression>> rows, PlanNode node, List<Column> outputs) {
     return rows.stream().map(row -> select(row, node, outputs)).toList();
   }
 
-  /** Returns the {@code values} at the indexes that {@code outputs} have among the node's outputs. */
+  /**
+   * Returns the {@code values} at the indexes that {@code outputs} have among the node's outputs.
+   */
   private static <T> List<T> select(List<T> values, PlanNode node, List<Column> outputs) {
-    return Arrays.stream(Column.findIndexes(outputs, node.outputs())).mapToObj(values::get).toList();
+    return Arrays.stream(Column.findIndexes(outputs, node.outputs()))
+        .mapToObj(values::get)
+        .toList();
   }
 
   private static Set<Column> addColumns(List<Column> columns, Expression expression) {

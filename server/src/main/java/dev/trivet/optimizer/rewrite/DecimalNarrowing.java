@@ -1,3 +1,31 @@
+package dev.trivet.optimizer.rewrite;
+
+import dev.trivet.columnar.Domain;
+import dev.trivet.columnar.Field;
+import dev.trivet.plan.AggregateCall;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.ColumnAllocator;
+import dev.trivet.plan.Domains;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Cast;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
+import dev.trivet.plan.PlanNode.Expand;
+import dev.trivet.plan.PlanNode.Filter;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.Values;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+
 /**
  * Carries wide DECIMAL values through the plan as longs where they fit, and widens them as late as
  * possible. A wide value is a byte string, which kernels, exchanges and hash tables handle slowly.
@@ -5,8 +33,8 @@
 final class DecimalNarrowing {
   /**
    * Statistics cannot bound a join's output below the product of its inputs, so sums are sized for
-   * at most this many rows, or {@link #MAX_ROWS_PER_SCANNED_ROW} if that is more. A sum that exceeds
-   * its type all the same raises an error.
+   * at most this many rows, or {@link #MAX_ROWS_PER_SCANNED_ROW} if that is more. A sum that
+   * exceeds its type all the same raises an error.
    */
   private static final double MAX_JOIN_ROW_COUNT = 1e12;
 
@@ -40,7 +68,8 @@ final class DecimalNarrowing {
       case Scan scan -> {
         Map<Column, Domain> scanDomains = new HashMap<>();
         scan.columns().forEach(column -> scanDomains.put(column.column(), column.domain()));
-        yield PlanNodes.replaceFilter(scan, new ExpressionNarrowing(scanDomains).narrowSubexpressions(scan.filter()));
+        yield PlanNodes.replaceFilter(
+            scan, new ExpressionNarrowing(scanDomains).narrowSubexpressions(scan.filter()));
       }
       case Filter filter -> {
         PlanNode input = narrowNode(filter.input());
@@ -48,13 +77,18 @@ final class DecimalNarrowing {
       }
       case Sort sort -> {
         PlanNode input = narrowNode(sort.input());
-        yield new Sort(input, DistinctAggregates.renameKeys(sort.keys(), narrowColumns), sort.offset(), sort.limit());
+        yield new Sort(
+            input,
+            DistinctAggregates.renameKeys(sort.keys(), narrowColumns),
+            sort.offset(),
+            sort.limit());
       }
       case Join join -> {
         PlanNode left = narrowNode(join.left());
         PlanNode right = narrowNode(join.right());
         Expression condition = narrowPredicate(join.residual(), List.of(left, right));
-        yield PlanNodes.createJoin(join.type(), left, right, condition, renameAll(join.outputs()), join.mark());
+        yield PlanNodes.createJoin(
+            join.type(), left, right, condition, renameAll(join.outputs()), join.mark());
       }
       case Project project -> narrowProject(project);
       case Aggregate aggregate -> narrowAggregate(aggregate);
@@ -63,7 +97,8 @@ final class DecimalNarrowing {
   }
 
   private Expression narrowPredicate(Expression predicate, List<PlanNode> inputs) {
-    return createNarrowing(inputs).narrowSubexpressions(Expressions.substitute(predicate, getWidenings()));
+    return createNarrowing(inputs)
+        .narrowSubexpressions(Expressions.substitute(predicate, getWidenings()));
   }
 
   private PlanNode narrowProject(Project project) {
@@ -85,18 +120,25 @@ final class DecimalNarrowing {
   private PlanNode narrowAggregate(Aggregate aggregate) {
     boolean acceptsNarrowInput =
         aggregate.calls().stream()
-            .allMatch(call ->
-                NARROW_ARGUMENT_FUNCTIONS.contains(call.function())
-                    || Column.getTypes(call.arguments()).stream().noneMatch(ExpressionNarrowing::isWide));
-    PlanNode input = acceptsNarrowInput ? narrowNode(aggregate.input()) : narrowPlan(aggregate.input());
+            .allMatch(
+                call ->
+                    NARROW_ARGUMENT_FUNCTIONS.contains(call.function())
+                        || Column.getTypes(call.arguments()).stream()
+                            .noneMatch(ExpressionNarrowing::isWide));
+    PlanNode input =
+        acceptsNarrowInput ? narrowNode(aggregate.input()) : narrowPlan(aggregate.input());
     List<AggregateCall> calls = new ArrayList<>();
     for (AggregateCall original : aggregate.calls()) {
       AggregateCall call = DistinctAggregates.bindCall(original, narrowColumns, original.filter());
       Column output = call.output();
-      if (call.function().equals("sum") && ExpressionNarrowing.isWide(output.type()) && fitsLong(call.arguments().getFirst(), input)) {
+      if (call.function().equals("sum")
+          && ExpressionNarrowing.isWide(output.type())
+          && fitsLong(call.arguments().getFirst(), input)) {
         output = narrowColumns.computeIfAbsent(output, this::allocateNarrowColumn);
       }
-      calls.add(new AggregateCall(output, call.function(), call.arguments(), false, call.filter(), call.order()));
+      calls.add(
+          new AggregateCall(
+              output, call.function(), call.arguments(), false, call.filter(), call.order()));
     }
     return new Aggregate(input, renameAll(aggregate.keys()), calls, false);
   }
@@ -107,15 +149,21 @@ final class DecimalNarrowing {
       return false;
     }
     Domain domain = createNarrowing(List.of(input)).inferDomain(argument);
-    double magnitude = Math.max(Math.abs((double) domain.minimum()), Math.abs((double) domain.maximum()));
+    double magnitude =
+        Math.max(Math.abs((double) domain.minimum()), Math.abs((double) domain.maximum()));
     double scannedRowCount =
-        PlanNodes.listNodes(input).stream().mapToDouble(node -> node instanceof Scan scan ? tableRowCounts.applyAsLong(scan) : 0).sum();
+        PlanNodes.listNodes(input).stream()
+            .mapToDouble(node -> node instanceof Scan scan ? tableRowCounts.applyAsLong(scan) : 0)
+            .sum();
     double joinRowLimit = Math.max(MAX_JOIN_ROW_COUNT, MAX_ROWS_PER_SCANNED_ROW * scannedRowCount);
     return magnitude * getMaxRowCount(input, joinRowLimit) < LONG_DECIMAL_LIMIT;
   }
 
   private double getMaxRowCount(PlanNode node, double joinRowLimit) {
-    double[] inputs = node.children().stream().mapToDouble(child -> getMaxRowCount(child, joinRowLimit)).toArray();
+    double[] inputs =
+        node.children().stream()
+            .mapToDouble(child -> getMaxRowCount(child, joinRowLimit))
+            .toArray();
     return switch (node) {
       case Scan scan -> tableRowCounts.applyAsLong(scan) + 1.0;
       case Values values -> values.rows().size() + 1.0;

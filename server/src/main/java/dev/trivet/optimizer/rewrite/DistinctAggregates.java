@@ -1,9 +1,34 @@
+package dev.trivet.optimizer.rewrite;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.plan.AggregateCall;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.ColumnAllocator;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.And;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
+import dev.trivet.plan.PlanNode.Expand;
+import dev.trivet.plan.PlanNode.Window;
+import dev.trivet.plan.SortKey;
+import dev.trivet.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Rewrites DISTINCT calls as two levels of grouping. The inner level also groups by the distinct
  * arguments, so it is partitioned by them and no lane has to hold one group's whole value set.
  */
 final class DistinctAggregates {
-  private static final Set<String> DUPLICATE_INSENSITIVE = Set.of("min", "max", "any_value", "bool_and", "bool_or");
+  private static final Set<String> DUPLICATE_INSENSITIVE =
+      Set.of("min", "max", "any_value", "bool_and", "bool_or");
 
   private final ColumnAllocator allocator;
 
@@ -23,7 +48,8 @@ final class DistinctAggregates {
   }
 
   PlanNode rewrite(PlanNode node) {
-    if (!(node instanceof Aggregate aggregate) || aggregate.calls().stream().noneMatch(AggregateCall::distinct)) {
+    if (!(node instanceof Aggregate aggregate)
+        || aggregate.calls().stream().noneMatch(AggregateCall::distinct)) {
       return node;
     }
     List<AggregateCall> distinctCalls = new ArrayList<>();
@@ -44,10 +70,17 @@ final class DistinctAggregates {
     return PlanNodes.selectColumns(result, aggregate.outputs());
   }
 
-  private PlanNode groupTwice(PlanNode input, List<Column> keys, List<AggregateCall> distinctCalls, List<AggregateCall> plainCalls) {
+  private PlanNode groupTwice(
+      PlanNode input,
+      List<Column> keys,
+      List<AggregateCall> distinctCalls,
+      List<AggregateCall> plainCalls) {
     SplitAggregates split = requireNonNull(SplitAggregates.split(plainCalls, allocator));
-    Aggregate inner = new Aggregate(input, PlanNodes.findInputColumns(keys, distinctCalls), split.partialCalls(), false);
-    Aggregate outer = new Aggregate(inner, keys, PlanNodes.concat(distinctCalls, split.finalCalls()), false);
+    Aggregate inner =
+        new Aggregate(
+            input, PlanNodes.findInputColumns(keys, distinctCalls), split.partialCalls(), false);
+    Aggregate outer =
+        new Aggregate(inner, keys, PlanNodes.concat(distinctCalls, split.finalCalls()), false);
     List<Column> outputs = new ArrayList<>(keys);
     PlanNodes.concat(distinctCalls, plainCalls).forEach(call -> outputs.add(call.output()));
     return PlanNodes.defineColumns(outer, outputs, split.results());
@@ -55,7 +88,10 @@ final class DistinctAggregates {
 
   /** Emits each row once per distinct input, with the other inputs' arguments NULL. */
   private PlanNode expandAndGroupTwice(
-      Aggregate aggregate, List<DistinctInput> inputs, List<AggregateCall> distinctCalls, List<AggregateCall> plainCalls) {
+      Aggregate aggregate,
+      List<DistinctInput> inputs,
+      List<AggregateCall> distinctCalls,
+      List<AggregateCall> plainCalls) {
     ExpandBuilder expand = new ExpandBuilder(inputs.size());
     PlanNodes.findInputColumns(aggregate.keys(), plainCalls).forEach(expand::addToAll);
     List<AggregateCall> boundDistinctCalls = new ArrayList<>();
@@ -72,18 +108,29 @@ final class DistinctAggregates {
     }
     List<AggregateCall> boundPlainCalls = new ArrayList<>();
     for (AggregateCall call : plainCalls) {
-      boundPlainCalls.add(bindCall(call, Map.of(), expand.addToOne(0, "is_counted", DistinctInput.of(call).getCondition())));
+      boundPlainCalls.add(
+          bindCall(
+              call,
+              Map.of(),
+              expand.addToOne(0, "is_counted", DistinctInput.of(call).getCondition())));
     }
-    return groupTwice(expand.build(aggregate.input()), aggregate.keys(), boundDistinctCalls, boundPlainCalls);
+    return groupTwice(
+        expand.build(aggregate.input()), aggregate.keys(), boundDistinctCalls, boundPlainCalls);
   }
 
-  /** Beside a call that needs all rows of its group: numbers the duplicates and counts the first. */
+  /**
+   * Beside a call that needs all rows of its group: numbers the duplicates and counts the first.
+   */
   private PlanNode markFirstRows(
-      Aggregate aggregate, List<DistinctInput> inputs, List<AggregateCall> distinctCalls, List<AggregateCall> plainCalls) {
+      Aggregate aggregate,
+      List<DistinctInput> inputs,
+      List<AggregateCall> distinctCalls,
+      List<AggregateCall> plainCalls) {
     PlanNode plan = aggregate.input();
     List<AggregateCall> calls = new ArrayList<>(plainCalls);
     for (DistinctInput input : inputs) {
-      List<AggregateCall> users = distinctCalls.stream().filter(call -> DistinctInput.of(call).equals(input)).toList();
+      List<AggregateCall> users =
+          distinctCalls.stream().filter(call -> DistinctInput.of(call).equals(input)).toList();
       Column rowNumber = allocator.allocate("row_number", DataType.BIGINT);
       WindowCall.Frame frame =
           new WindowCall.Frame(
@@ -91,25 +138,48 @@ final class DistinctAggregates {
               new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, null),
               new WindowCall.Bound(WindowCall.BoundKind.CURRENT_ROW, null));
       WindowCall numbering = new WindowCall(rowNumber, "row_number", List.of(), null, frame);
-      plan = new Window(plan, PlanNodes.findInputColumns(aggregate.keys(), users), List.of(), List.of(numbering));
+      plan =
+          new Window(
+              plan,
+              PlanNodes.findInputColumns(aggregate.keys(), users),
+              List.of(),
+              List.of(numbering));
       Column isFirst = allocator.allocate("is_first", DataType.BOOLEAN);
       Expression condition =
-          new And(List.of(Predicates.createEquality(rowNumber, Constant.ofLong(DataType.BIGINT, 1)), input.getCondition()));
-      plan = PlanNodes.defineColumns(plan, PlanNodes.concat(plan.outputs(), List.of(isFirst)), Map.of(isFirst, condition));
+          new And(
+              List.of(
+                  Predicates.createEquality(rowNumber, Constant.ofLong(DataType.BIGINT, 1)),
+                  input.getCondition()));
+      plan =
+          PlanNodes.defineColumns(
+              plan, PlanNodes.concat(plan.outputs(), List.of(isFirst)), Map.of(isFirst, condition));
       users.forEach(call -> calls.add(bindCall(call, Map.of(), isFirst)));
     }
     return new Aggregate(plan, aggregate.keys(), calls, false);
   }
 
   /** Returns {@code call} without DISTINCT, over renamed columns and with another filter. */
-  static AggregateCall bindCall(AggregateCall call, Map<Column, Column> renames, @Nullable Column filter) {
-    List<Column> arguments = call.arguments().stream().map(column -> renames.getOrDefault(column, column)).toList();
-    return new AggregateCall(call.output(), call.function(), arguments, false, filter, renameKeys(call.order(), renames));
+  static AggregateCall bindCall(
+      AggregateCall call, Map<Column, Column> renames, @Nullable Column filter) {
+    List<Column> arguments =
+        call.arguments().stream().map(column -> renames.getOrDefault(column, column)).toList();
+    return new AggregateCall(
+        call.output(),
+        call.function(),
+        arguments,
+        false,
+        filter,
+        renameKeys(call.order(), renames));
   }
 
   static List<SortKey> renameKeys(List<SortKey> keys, Map<Column, Column> renames) {
     return keys.stream()
-        .map(key -> new SortKey(renames.getOrDefault(key.column(), key.column()), key.descending(), key.nullsFirst()))
+        .map(
+            key ->
+                new SortKey(
+                    renames.getOrDefault(key.column(), key.column()),
+                    key.descending(),
+                    key.nullsFirst()))
         .toList();
   }
 

@@ -1,3 +1,20 @@
+package dev.trivet.optimizer.rewrite;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Call;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expression.Or;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Join;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
 /** Divides the predicates above and in one join between its inputs, its condition and a filter. */
 final class JoinPushdown {
   private final Join join;
@@ -32,8 +49,15 @@ final class JoinPushdown {
   private static PlanNode replaceMark(Join join, Column mark, boolean value) {
     List<Column> outputs = join.outputs().stream().filter(column -> !column.equals(mark)).toList();
     Join replacement =
-        PlanNodes.createJoin(value ? JoinType.SEMI : JoinType.ANTI, join.left(), join.right(), join.residual(), outputs, null);
-    return PlanNodes.defineColumns(replacement, join.outputs(), Map.of(mark, value ? Constant.TRUE : Constant.FALSE));
+        PlanNodes.createJoin(
+            value ? JoinType.SEMI : JoinType.ANTI,
+            join.left(),
+            join.right(),
+            join.residual(),
+            outputs,
+            null);
+    return PlanNodes.defineColumns(
+        replacement, join.outputs(), Map.of(mark, value ? Constant.TRUE : Constant.FALSE));
   }
 
   /** Stops emitting the NULL-extended rows that {@code conjuncts} would drop. */
@@ -44,14 +68,17 @@ final class JoinPushdown {
     Expression predicate = Expressions.combineConjuncts(conjuncts);
     boolean keepsLeft = !Predicates.rejectsNulls(predicate, Set.copyOf(join.right().outputs()));
     boolean keepsRight =
-        join.type() == JoinType.FULL && !Predicates.rejectsNulls(predicate, Set.copyOf(join.left().outputs()));
+        join.type() == JoinType.FULL
+            && !Predicates.rejectsNulls(predicate, Set.copyOf(join.left().outputs()));
     if (keepsRight) {
       return keepsLeft
           ? join
-          : PlanNodes.createJoin(JoinType.LEFT, join.right(), join.left(), join.residual(), join.outputs(), null);
+          : PlanNodes.createJoin(
+              JoinType.LEFT, join.right(), join.left(), join.residual(), join.outputs(), null);
     }
     JoinType type = keepsLeft ? JoinType.LEFT : JoinType.INNER;
-    return PlanNodes.createJoin(type, join.left(), join.right(), join.residual(), join.outputs(), null);
+    return PlanNodes.createJoin(
+        type, join.left(), join.right(), join.residual(), join.outputs(), null);
   }
 
   private PlanNode distribute() {
@@ -70,7 +97,8 @@ final class JoinPushdown {
     PlanNode left = PredicatePushdown.push(join.left(), toLeft);
     PlanNode right = PredicatePushdown.push(join.right(), toRight);
     Expression residual = Expressions.combineConjuncts(condition.stream().distinct().toList());
-    return PlanNodes.createFilter(PlanNodes.createJoin(type, left, right, residual, join.outputs(), join.mark()), above);
+    return PlanNodes.createFilter(
+        PlanNodes.createJoin(type, left, right, residual, join.outputs(), join.mark()), above);
   }
 
   /** Returns what holds for every pair of rows that match. */

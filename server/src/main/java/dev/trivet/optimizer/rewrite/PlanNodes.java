@@ -1,3 +1,37 @@
+package dev.trivet.optimizer.rewrite;
+
+import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.plan.AggregateCall;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
+import dev.trivet.plan.PlanNode.Exchange;
+import dev.trivet.plan.PlanNode.Expand;
+import dev.trivet.plan.PlanNode.Filter;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.Leaf;
+import dev.trivet.plan.PlanNode.PerBucket;
+import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.Shared;
+import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.Unary;
+import dev.trivet.plan.PlanNode.Union;
+import dev.trivet.plan.PlanNode.Window;
+import dev.trivet.plan.SortKey;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /** Traversal and construction of plan nodes. */
 public final class PlanNodes {
   private PlanNodes() {}
@@ -7,11 +41,19 @@ public final class PlanNodes {
     return switch (node) {
       case Leaf leaf -> leaf;
       case Unary unary -> replaceInput(unary, mapper.apply(unary.input()));
-      case Union union -> new Union(union.children().stream().map(mapper).toList(), union.outputs());
+      case Union union ->
+          new Union(union.children().stream().map(mapper).toList(), union.outputs());
       case Join join ->
           new Join(
-              join.id(), join.type(), mapper.apply(join.left()), mapper.apply(join.right()),
-              join.keys(), join.residual(), join.outputs(), join.mark(), join.runtimeFilters());
+              join.id(),
+              join.type(),
+              mapper.apply(join.left()),
+              mapper.apply(join.right()),
+              join.keys(),
+              join.residual(),
+              join.outputs(),
+              join.mark(),
+              join.runtimeFilters());
     };
   }
 
@@ -20,8 +62,10 @@ public final class PlanNodes {
       case Filter filter -> new Filter(input, filter.predicate());
       case Project project -> new Project(input, project.outputs(), project.expressions());
       case Expand expand -> new Expand(input, expand.outputs(), expand.projections());
-      case Aggregate aggregate -> new Aggregate(input, aggregate.keys(), aggregate.calls(), aggregate.partial());
-      case Window window -> new Window(input, window.partitionKeys(), window.order(), window.calls());
+      case Aggregate aggregate ->
+          new Aggregate(input, aggregate.keys(), aggregate.calls(), aggregate.partial());
+      case Window window ->
+          new Window(input, window.partitionKeys(), window.order(), window.calls());
       case Sort sort -> new Sort(input, sort.keys(), sort.offset(), sort.limit());
       case Shared shared -> new Shared(shared.id(), input);
       case PerBucket _ -> new PerBucket(input);
@@ -48,15 +92,19 @@ public final class PlanNodes {
   }
 
   /** Returns a projection, or {@code input} if the projection would change nothing. */
-  public static PlanNode createProject(PlanNode input, List<Column> outputs, List<Expression> expressions) {
+  public static PlanNode createProject(
+      PlanNode input, List<Column> outputs, List<Expression> expressions) {
     boolean isIdentity = outputs.equals(input.outputs()) && outputs.equals(expressions);
     return isIdentity ? input : new Project(input, outputs, expressions);
   }
 
   /** Returns a projection of {@code outputs}; those without a definition pass through. */
-  public static PlanNode defineColumns(PlanNode input, List<Column> outputs, Map<Column, ? extends Expression> definitions) {
+  public static PlanNode defineColumns(
+      PlanNode input, List<Column> outputs, Map<Column, ? extends Expression> definitions) {
     return createProject(
-        input, outputs, outputs.stream().map(output -> Expressions.substitute(output, definitions)).toList());
+        input,
+        outputs,
+        outputs.stream().map(output -> Expressions.substitute(output, definitions)).toList());
   }
 
   public static PlanNode createFilter(PlanNode input, List<Expression> conjuncts) {
@@ -64,7 +112,8 @@ public final class PlanNodes {
   }
 
   /** Maps each of {@code columns} to the expression at the same index. */
-  public static Map<Column, Expression> mapByIndex(List<Column> columns, List<? extends Expression> expressions) {
+  public static Map<Column, Expression> mapByIndex(
+      List<Column> columns, List<? extends Expression> expressions) {
     Map<Column, Expression> definitions = new HashMap<>();
     for (int index = 0; index < columns.size(); index++) {
       definitions.put(columns.get(index), expressions.get(index));
@@ -110,7 +159,9 @@ public final class PlanNodes {
     return project.expressions().stream().anyMatch(ExpressionProperties::isVolatile);
   }
 
-  /** Returns the type that gives the same rows with the inputs swapped, or null if there is none. */
+  /**
+   * Returns the type that gives the same rows with the inputs swapped, or null if there is none.
+   */
   public static @Nullable JoinType findSwappedType(JoinType type) {
     return switch (type) {
       case INNER, FULL -> type;
@@ -125,11 +176,23 @@ public final class PlanNodes {
   }
 
   /** Returns a logical join, which has its whole condition in the residual. */
-  static Join createJoin(JoinType type, PlanNode left, PlanNode right, Expression condition, List<Column> outputs, @Nullable Column mark) {
+  static Join createJoin(
+      JoinType type,
+      PlanNode left,
+      PlanNode right,
+      Expression condition,
+      List<Column> outputs,
+      @Nullable Column mark) {
     return new Join(0, type, left, right, List.of(), condition, outputs, mark, List.of());
   }
 
   static Scan replaceFilter(Scan scan, Expression filter) {
-    return new Scan(scan.tableId(), scan.tableName(), scan.columns(), filter, scan.runtimeFilters(), scan.outputs());
+    return new Scan(
+        scan.tableId(),
+        scan.tableName(),
+        scan.columns(),
+        filter,
+        scan.runtimeFilters(),
+        scan.outputs());
   }
 }

@@ -1,4 +1,27 @@
-/** Carries comparisons with constants across equalities: {@code a = b AND a < 5} gives {@code b < 5}. */
+package dev.trivet.optimizer.rewrite;
+
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
+import dev.trivet.plan.PlanNode.Filter;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.Window;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Carries comparisons with constants across equalities: {@code a = b AND a < 5} gives {@code b <
+ * 5}.
+ */
 final class PredicateInference {
   private PredicateInference() {}
 
@@ -12,7 +35,10 @@ final class PredicateInference {
     return facts;
   }
 
-  /** Returns the comparisons of {@code columns} that follow from {@code facts} and are not among them. */
+  /**
+   * Returns the comparisons of {@code columns} that follow from {@code facts} and are not among
+   * them.
+   */
   static List<Expression> inferComparisons(List<Expression> facts, Set<Column> columns) {
     ColumnClasses classes = new ColumnClasses();
     for (Expression fact : facts) {
@@ -55,7 +81,9 @@ final class PredicateInference {
     }
   }
 
-  /** A renamed column may be NULL, but a comparison that holds for one name proves that it is not. */
+  /**
+   * A renamed column may be NULL, but a comparison that holds for one name proves that it is not.
+   */
   private static void addRenames(Project project, List<Expression> facts) {
     for (int index = 0; index < project.outputs().size(); index++) {
       if (project.expressions().get(index) instanceof Column source) {

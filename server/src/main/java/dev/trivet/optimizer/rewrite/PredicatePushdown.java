@@ -1,3 +1,24 @@
+package dev.trivet.optimizer.rewrite;
+
+import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
+import dev.trivet.plan.PlanNode.Filter;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.Unary;
+import dev.trivet.plan.PlanNode.Union;
+import dev.trivet.plan.PlanNode.Values;
+import dev.trivet.plan.PlanNode.Window;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
 /** Moves each conjunct as close to the scans as it can go. Every node keeps its outputs. */
 final class PredicatePushdown {
   private PredicatePushdown() {}
@@ -10,49 +31,71 @@ final class PredicatePushdown {
     }
     return switch (node) {
       case Scan scan -> pushIntoScan(scan, conjuncts);
-      case Filter filter -> push(filter.input(), PlanNodes.concat(List.of(filter.predicate()), conjuncts));
+      case Filter filter ->
+          push(filter.input(), PlanNodes.concat(List.of(filter.predicate()), conjuncts));
       case Project project -> pushThroughProject(project, conjuncts);
       case Join join -> JoinPushdown.push(join, conjuncts);
       case Union union -> pushThroughUnion(union, conjuncts);
       case Aggregate aggregate -> pushThroughGroups(aggregate, aggregate.keys(), conjuncts);
       case Window window -> pushThroughGroups(window, window.partitionKeys(), conjuncts);
-      case Sort sort when !PlanNodes.dropsRows(sort) -> PlanNodes.replaceInput(sort, push(sort.input(), conjuncts));
-      default -> PlanNodes.createFilter(PlanNodes.mapChildren(node, child -> push(child, List.of())), conjuncts);
+      case Sort sort when !PlanNodes.dropsRows(sort) ->
+          PlanNodes.replaceInput(sort, push(sort.input(), conjuncts));
+      default ->
+          PlanNodes.createFilter(
+              PlanNodes.mapChildren(node, child -> push(child, List.of())), conjuncts);
     };
   }
 
   /** Removes and returns the conjuncts that read only {@code columns} and are not volatile. */
   static List<Expression> extractMovable(List<Expression> conjuncts, Set<Column> columns) {
-    List<Expression> movable = conjuncts.stream().filter(conjunct -> Predicates.canMoveTo(conjunct, columns)).toList();
+    List<Expression> movable =
+        conjuncts.stream().filter(conjunct -> Predicates.canMoveTo(conjunct, columns)).toList();
     conjuncts.removeAll(movable);
     return movable;
   }
 
   private static PlanNode pushIntoScan(Scan scan, List<Expression> conjuncts) {
     List<Expression> movable = extractMovable(conjuncts, Set.copyOf(scan.outputs()));
-    List<Expression> filter = Predicates.normalize(PlanNodes.concat(List.of(scan.filter()), movable));
-    return PlanNodes.createFilter(PlanNodes.replaceFilter(scan, Expressions.combineConjuncts(filter)), conjuncts);
+    List<Expression> filter =
+        Predicates.normalize(PlanNodes.concat(List.of(scan.filter()), movable));
+    return PlanNodes.createFilter(
+        PlanNodes.replaceFilter(scan, Expressions.combineConjuncts(filter)), conjuncts);
   }
 
   private static PlanNode pushThroughProject(Project project, List<Expression> conjuncts) {
-    Map<Column, Expression> definitions = PlanNodes.mapByIndex(project.outputs(), project.expressions());
+    Map<Column, Expression> definitions =
+        PlanNodes.mapByIndex(project.outputs(), project.expressions());
     definitions.values().removeIf(ExpressionProperties::isVolatile);
-    List<Expression> movable = substituteAll(extractMovable(conjuncts, definitions.keySet()), definitions);
-    return PlanNodes.createFilter(PlanNodes.replaceInput(project, push(project.input(), movable)), conjuncts);
+    List<Expression> movable =
+        substituteAll(extractMovable(conjuncts, definitions.keySet()), definitions);
+    return PlanNodes.createFilter(
+        PlanNodes.replaceInput(project, push(project.input(), movable)), conjuncts);
   }
 
   private static PlanNode pushThroughUnion(Union union, List<Expression> conjuncts) {
     return PlanNodes.mapChildren(
-        union, child -> push(child, substituteAll(conjuncts, PlanNodes.mapByIndex(union.outputs(), child.outputs()))));
+        union,
+        child ->
+            push(
+                child,
+                substituteAll(conjuncts, PlanNodes.mapByIndex(union.outputs(), child.outputs()))));
   }
 
-  /** A predicate on the keys keeps or drops whole groups. Without keys, an empty input is a group. */
-  private static PlanNode pushThroughGroups(Unary node, List<Column> keys, List<Expression> conjuncts) {
-    List<Expression> movable = keys.isEmpty() ? List.of() : extractMovable(conjuncts, Set.copyOf(keys));
-    return PlanNodes.createFilter(PlanNodes.replaceInput(node, push(node.input(), movable)), conjuncts);
+  /**
+   * A predicate on the keys keeps or drops whole groups. Without keys, an empty input is a group.
+   */
+  private static PlanNode pushThroughGroups(
+      Unary node, List<Column> keys, List<Expression> conjuncts) {
+    List<Expression> movable =
+        keys.isEmpty() ? List.of() : extractMovable(conjuncts, Set.copyOf(keys));
+    return PlanNodes.createFilter(
+        PlanNodes.replaceInput(node, push(node.input(), movable)), conjuncts);
   }
 
-  private static List<Expression> substituteAll(List<Expression> conjuncts, Map<Column, Expression> definitions) {
-    return conjuncts.stream().map(conjunct -> Expressions.substitute(conjunct, definitions)).toList();
+  private static List<Expression> substituteAll(
+      List<Expression> conjuncts, Map<Column, Expression> definitions) {
+    return conjuncts.stream()
+        .map(conjunct -> Expressions.substitute(conjunct, definitions))
+        .toList();
   }
 }

@@ -1,3 +1,23 @@
+package dev.trivet.optimizer.rewrite;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.expression.ConstantFolder;
+import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.And;
+import dev.trivet.plan.Expression.Call;
+import dev.trivet.plan.Expression.Cast;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expression.InList;
+import dev.trivet.plan.Expression.Or;
+import dev.trivet.plan.Expressions;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Analysis and normalization of predicates. */
 public final class Predicates {
   private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
@@ -31,7 +51,9 @@ public final class Predicates {
     return new Call("=", List.of(left, right), DataType.BOOLEAN);
   }
 
-  /** Returns the column that {@code predicate} compares with constants and nothing else, or null. */
+  /**
+   * Returns the column that {@code predicate} compares with constants and nothing else, or null.
+   */
   static @Nullable Column findComparedColumn(Expression predicate) {
     if (predicate instanceof InList(Column column, List<Constant> _)) {
       return column;
@@ -39,19 +61,23 @@ public final class Predicates {
     if (predicate instanceof Call call && COMPARISONS.contains(call.function())) {
       Expression left = call.arguments().getFirst();
       Expression right = call.arguments().getLast();
-      Expression operand = left instanceof Constant ? right : right instanceof Constant ? left : null;
+      Expression operand =
+          left instanceof Constant ? right : right instanceof Constant ? left : null;
       return operand instanceof Column column ? column : null;
     }
     return null;
   }
 
-  /** Returns the distinct folded conjuncts, with those common to all arms of an OR moved out of it. */
+  /**
+   * Returns the distinct folded conjuncts, with those common to all arms of an OR moved out of it.
+   */
   static List<Expression> normalize(List<Expression> predicates) {
     List<Expression> conjuncts = new ArrayList<>();
     Set<Expression> seen = new HashSet<>();
     for (Expression predicate : predicates) {
       for (Expression conjunct : Expressions.splitConjuncts(ConstantFolder.fold(predicate))) {
-        for (Expression term : conjunct instanceof Or or ? factorDisjunction(or) : List.of(conjunct)) {
+        for (Expression term :
+            conjunct instanceof Or or ? factorDisjunction(or) : List.of(conjunct)) {
           if (seen.add(term) || ExpressionProperties.isVolatile(term)) {
             conjuncts.add(term);
           }
@@ -81,7 +107,11 @@ public final class Predicates {
       List<Expression> terms =
           Expressions.splitConjuncts(arm).stream()
               .map(term -> term instanceof Or inner ? projectDisjunction(inner, columns) : term)
-              .filter(term -> !term.equals(Constant.TRUE) && canEvaluateEarly(term) && readsOnly(term, columns))
+              .filter(
+                  term ->
+                      !term.equals(Constant.TRUE)
+                          && canEvaluateEarly(term)
+                          && readsOnly(term, columns))
               .toList();
       if (terms.isEmpty()) {
         return Constant.TRUE;
@@ -96,7 +126,8 @@ public final class Predicates {
     return switch (predicate) {
       case And and -> and.arguments().stream().anyMatch(term -> rejectsNulls(term, columns));
       case Or or -> or.arguments().stream().allMatch(term -> rejectsNulls(term, columns));
-      case Call not when not.function().equals("not")
+      case Call not
+          when not.function().equals("not")
               && not.arguments().getFirst() instanceof Call test
               && test.function().equals("is_null") ->
           propagatesNull(test.arguments().getFirst(), columns);
@@ -123,18 +154,25 @@ public final class Predicates {
   }
 
   private static List<Expression> factorDisjunction(Or disjunction) {
-    List<List<Expression>> arms = disjunction.arguments().stream().map(Expressions::splitConjuncts).toList();
+    List<List<Expression>> arms =
+        disjunction.arguments().stream().map(Expressions::splitConjuncts).toList();
     List<Expression> common =
         arms.getFirst().stream()
-            .filter(term -> arms.stream().allMatch(arm -> arm.contains(term)) && canEvaluateEarly(term))
+            .filter(
+                term -> arms.stream().allMatch(arm -> arm.contains(term)) && canEvaluateEarly(term))
             .toList();
     if (common.isEmpty()) {
       return List.of(disjunction);
     }
     List<Expression> remainders =
         arms.stream()
-            .map(arm -> Expressions.combineConjuncts(arm.stream().filter(term -> !common.contains(term)).toList()))
+            .map(
+                arm ->
+                    Expressions.combineConjuncts(
+                        arm.stream().filter(term -> !common.contains(term)).toList()))
             .toList();
-    return remainders.contains(Constant.TRUE) ? common : PlanNodes.concat(common, List.of(new Or(remainders)));
+    return remainders.contains(Constant.TRUE)
+        ? common
+        : PlanNodes.concat(common, List.of(new Or(remainders)));
   }
 }

@@ -1,12 +1,26 @@
+package dev.trivet.optimizer.rewrite;
+
+import dev.trivet.plan.Column;
+import dev.trivet.plan.ColumnAllocator;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Scan;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
 /** Applies every logical rewrite. */
 public final class Rewriter {
   private Rewriter() {}
 
   /**
-   * Returns an equivalent plan that emits at least {@code resultColumns}. It has no RIGHT, RIGHT_SEMI
-   * or RIGHT_ANTI join and no DISTINCT call, and each remaining {@link Shared} is computed once.
+   * Returns an equivalent plan that emits at least {@code resultColumns}. It has no RIGHT,
+   * RIGHT_SEMI or RIGHT_ANTI join and no DISTINCT call, and each remaining {@link Shared} is
+   * computed once.
    */
-  public static PlanNode rewrite(PlanNode root, List<Column> resultColumns, ColumnAllocator allocator, ToLongFunction<Scan> tableRowCounts) {
+  public static PlanNode rewrite(
+      PlanNode root,
+      List<Column> resultColumns,
+      ColumnAllocator allocator,
+      ToLongFunction<Scan> tableRowCounts) {
     PlanNode plan = SharedInputs.inlineCheapInputs(root);
     plan = PlanNodes.transformBottomUp(plan, Simplifier::simplify);
     plan = PredicatePushdown.push(plan, List.of());

@@ -1,3 +1,17 @@
+package dev.trivet.optimizer.rewrite;
+
+import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Filter;
+import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.Shared;
+import dev.trivet.plan.PlanNode.Union;
+import dev.trivet.plan.PlanNode.Values;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /** Decides which common table expressions are computed once, and which once for each use. */
 final class SharedInputs {
   private SharedInputs() {}
@@ -13,7 +27,8 @@ final class SharedInputs {
         root,
         node ->
             node instanceof Shared shared
-                    && (useCounts.getOrDefault(shared.id(), 0) < 2 || isCheapAndDeterministic(shared.input()))
+                    && (useCounts.getOrDefault(shared.id(), 0) < 2
+                        || isCheapAndDeterministic(shared.input()))
                 ? shared.input()
                 : node);
   }
@@ -33,11 +48,16 @@ final class SharedInputs {
         switch (node) {
           case Shared _ -> true;
           case Scan scan -> !ExpressionProperties.isVolatile(scan.filter());
-          case Values values -> values.rows().stream().flatMap(List::stream).noneMatch(ExpressionProperties::isVolatile);
+          case Values values ->
+              values.rows().stream()
+                  .flatMap(List::stream)
+                  .noneMatch(ExpressionProperties::isVolatile);
           case Filter filter -> !ExpressionProperties.isVolatile(filter.predicate());
           case Project project -> !PlanNodes.isVolatile(project);
           default -> node instanceof Union;
         };
-    return isCheap && (node instanceof Shared || node.children().stream().allMatch(SharedInputs::isCheapAndDeterministic));
+    return isCheap
+        && (node instanceof Shared
+            || node.children().stream().allMatch(SharedInputs::isCheapAndDeterministic));
   }
 }

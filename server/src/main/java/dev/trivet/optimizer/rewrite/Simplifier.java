@@ -1,3 +1,18 @@
+package dev.trivet.optimizer.rewrite;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.expression.ConstantFolder;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.Values;
+import java.util.List;
+
 /** Local simplifications of one node whose children are already simplified. */
 final class Simplifier {
   private Simplifier() {}
@@ -5,7 +20,10 @@ final class Simplifier {
   static PlanNode simplify(PlanNode node) {
     return switch (node) {
       case Project project ->
-          new Project(project.input(), project.outputs(), project.expressions().stream().map(ConstantFolder::fold).toList());
+          new Project(
+              project.input(),
+              project.outputs(),
+              project.expressions().stream().map(ConstantFolder::fold).toList());
       case Join join -> simplifyJoin(join);
       case Sort sort -> simplifySort(sort);
       default -> node;
@@ -16,11 +34,13 @@ final class Simplifier {
     JoinType type = join.type();
     if (type.tracksRightMatches() && type != JoinType.FULL) {
       JoinType swapped = requireNonNull(PlanNodes.findSwappedType(type));
-      return PlanNodes.createJoin(swapped, join.right(), join.left(), join.residual(), join.outputs(), null);
+      return PlanNodes.createJoin(
+          swapped, join.right(), join.left(), join.residual(), join.outputs(), null);
     }
     if ((type == JoinType.SINGLE || type == JoinType.LEFT) && hasExactlyOneRow(join.right())) {
       JoinType simpler = join.residual().equals(Constant.TRUE) ? JoinType.INNER : JoinType.LEFT;
-      return PlanNodes.createJoin(simpler, join.left(), join.right(), join.residual(), join.outputs(), null);
+      return PlanNodes.createJoin(
+          simpler, join.left(), join.right(), join.residual(), join.outputs(), null);
     }
     return join;
   }
@@ -47,7 +67,9 @@ final class Simplifier {
     }
     return switch (sort.input()) {
       case Project project ->
-          PlanNodes.replaceInput(project, simplifySort(new Sort(project.input(), List.of(), sort.offset(), sort.limit())));
+          PlanNodes.replaceInput(
+              project,
+              simplifySort(new Sort(project.input(), List.of(), sort.offset(), sort.limit())));
       case Sort inner when inner.offset() == 0 ->
           new Sort(inner.input(), inner.keys(), sort.offset(), combineLimits(inner, sort));
       default -> sort;

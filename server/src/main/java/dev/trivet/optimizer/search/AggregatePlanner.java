@@ -1,3 +1,25 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.optimizer.cost.Cost;
+import dev.trivet.optimizer.cost.CostModel;
+import dev.trivet.optimizer.cost.CpuCosts;
+import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.cost.Work;
+import dev.trivet.optimizer.estimate.Estimate;
+import dev.trivet.optimizer.estimate.RowSize;
+import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.SplitAggregates;
+import dev.trivet.plan.AggregateCall;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /** Plans one aggregate: locally, or after an exchange with or without a partial step before it. */
 final class AggregatePlanner {
   /** A partial aggregate that keeps more of its rows costs more CPU than it saves. */
@@ -21,7 +43,10 @@ final class AggregatePlanner {
     results = new Frontier(context);
   }
 
-  /** Plans the aggregate. Partitioned by one of {@code colocatingKeys}, its output would join a table locally. */
+  /**
+   * Plans the aggregate. Partitioned by one of {@code colocatingKeys}, its output would join a
+   * table locally.
+   */
   Frontier plan(Frontier inputs, List<List<Column>> colocatingKeys) {
     for (Candidate candidate : inputs.getCandidates()) {
       if (candidate.distribution().keepsGroupsTogether(aggregate.keys())) {
@@ -33,7 +58,12 @@ final class AggregatePlanner {
         continue;
       }
       List<Column> read = PlanNodes.findInputColumns(aggregate.keys(), aggregate.calls());
-      Candidate narrowed = candidate.addOperator(node -> PlanNodes.selectColumns(node, read), input.getSize(read), candidate.distribution(), 0);
+      Candidate narrowed =
+          candidate.addOperator(
+              node -> PlanNodes.selectColumns(node, read),
+              input.getSize(read),
+              candidate.distribution(),
+              0);
       Candidate partial = addPartialStep(narrowed);
       if (partial != null && split != null) {
         addExchanged(partial, split.finalCalls(), colocatingKeys);
@@ -44,10 +74,14 @@ final class AggregatePlanner {
     return results.trim();
   }
 
-  private void addExchanged(Candidate candidate, List<AggregateCall> calls, List<List<Column>> colocatingKeys) {
+  private void addExchanged(
+      Candidate candidate, List<AggregateCall> calls, List<List<Column>> colocatingKeys) {
     List<Column> keys = aggregate.keys();
     RowSize rows = candidate.size();
-    Lanes lanes = keys.isEmpty() ? model.getSingleLane() : model.chooseReceivers(rows.getEncodedBytes(), rows.rowCount());
+    Lanes lanes =
+        keys.isEmpty()
+            ? model.getSingleLane()
+            : model.chooseReceivers(rows.getEncodedBytes(), rows.rowCount());
     results.add(addFinalStep(repartition(candidate, keys, lanes), calls));
     for (List<Column> colocating : colocatingKeys) {
       if (keys.containsAll(colocating)) {
@@ -68,20 +102,31 @@ final class AggregatePlanner {
     }
     int laneCount = candidate.getLanes().laneCount();
     double laneRowCount = candidate.size().rowCount() / laneCount;
-    double laneGroupCount = Estimate.countDistinctDraws(input.countKeyCombinations(aggregate.keys()), laneRowCount);
-    if (!aggregate.keys().isEmpty() && laneGroupCount > MAX_PARTIAL_OUTPUT_FRACTION * laneRowCount) {
+    double laneGroupCount =
+        Estimate.countDistinctDraws(input.countKeyCombinations(aggregate.keys()), laneRowCount);
+    if (!aggregate.keys().isEmpty()
+        && laneGroupCount > MAX_PARTIAL_OUTPUT_FRACTION * laneRowCount) {
       return null;
     }
     List<AggregateCall> calls = split.partialCalls();
-    List<Column> outputs = PlanNodes.concat(aggregate.keys(), calls.stream().map(AggregateCall::output).toList());
+    List<Column> outputs =
+        PlanNodes.concat(aggregate.keys(), calls.stream().map(AggregateCall::output).toList());
     RowSize partialSize = input.getSize(outputs).withRowCount(laneGroupCount * laneCount);
     double workerBytes = partialSize.getTableBytes() * candidate.getLanes().memoryFactor();
     double residentFraction = model.getResidentFraction(candidate.cost().heldBytes(), workerBytes);
     // A table that does not fit is flushed whenever it is full, and then reduces less.
-    partialSize = partialSize.withRowCount(Math.min(candidate.size().rowCount(), partialSize.rowCount() / Math.max(0.01, residentFraction)));
-    Work work = candidate.getLanes().getCpuWork(getAggregationNanos(candidate.size(), partialSize, laneCount, calls));
+    partialSize =
+        partialSize.withRowCount(
+            Math.min(
+                candidate.size().rowCount(),
+                partialSize.rowCount() / Math.max(0.01, residentFraction)));
+    Work work =
+        candidate
+            .getLanes()
+            .getCpuWork(getAggregationNanos(candidate.size(), partialSize, laneCount, calls));
     return new Candidate(
-        new Step.Operator(candidate, node -> new Aggregate(node, aggregate.keys(), calls, true), false),
+        new Step.Operator(
+            candidate, node -> new Aggregate(node, aggregate.keys(), calls, true), false),
         partialSize,
         Distribution.ofLanes(candidate.getLanes()),
         candidate.cost().addStage(work, workerBytes * residentFraction),
@@ -89,23 +134,41 @@ final class AggregatePlanner {
   }
 
   private Candidate addFinalStep(Candidate candidate, List<AggregateCall> calls) {
-    Map<Column, Expression> definitions = split == null || calls.equals(aggregate.calls()) ? Map.of() : split.results();
+    Map<Column, Expression> definitions =
+        split == null || calls.equals(aggregate.calls()) ? Map.of() : split.results();
     UnaryOperator<PlanNode> factory =
-        node -> PlanNodes.defineColumns(new Aggregate(node, aggregate.keys(), calls, false), aggregate.outputs(), definitions);
+        node ->
+            PlanNodes.defineColumns(
+                new Aggregate(node, aggregate.keys(), calls, false),
+                aggregate.outputs(),
+                definitions);
     Distribution distribution = candidate.distribution();
     Lanes lanes = distribution.lanes();
     if (distribution.bucketLocal()) {
-      double cpuNanos = getAggregationNanos(candidate.size(), outputSize, model.getBucketCount(), calls);
-      double workerBytes = outputSize.getTableBytes() / model.getBucketCount() * lanes.laneCount() * lanes.memoryFactor();
+      double cpuNanos =
+          getAggregationNanos(candidate.size(), outputSize, model.getBucketCount(), calls);
+      double workerBytes =
+          outputSize.getTableBytes()
+              / model.getBucketCount()
+              * lanes.laneCount()
+              * lanes.memoryFactor();
       Cost cost = candidate.cost().addStage(lanes.getCpuWork(cpuNanos), workerBytes);
-      return new Candidate(new Step.Operator(candidate, factory, true), outputSize, distribution, cost, candidate.sourceIds());
+      return new Candidate(
+          new Step.Operator(candidate, factory, true),
+          outputSize,
+          distribution,
+          cost,
+          candidate.sourceIds());
     }
     double cpuNanos = getAggregationNanos(candidate.size(), outputSize, lanes.laneCount(), calls);
-    double stateBytes = split == null ? candidate.size().getTableBytes() : outputSize.getTableBytes();
-    return candidate.addBlockingOperator(factory, outputSize, distribution, cpuNanos, stateBytes, model);
+    double stateBytes =
+        split == null ? candidate.size().getTableBytes() : outputSize.getTableBytes();
+    return candidate.addBlockingOperator(
+        factory, outputSize, distribution, cpuNanos, stateBytes, model);
   }
 
-  private double getAggregationNanos(RowSize rows, RowSize groups, int tableCount, List<AggregateCall> calls) {
+  private double getAggregationNanos(
+      RowSize rows, RowSize groups, int tableCount, List<AggregateCall> calls) {
     double tableBytes = groups.getTableBytes() / tableCount;
     return CpuCosts.getLookupNanos(rows.rowCount(), aggregate.keys().size(), tableBytes)
         + CpuCosts.getExpressionNanos(rows.rowCount(), calls.size())

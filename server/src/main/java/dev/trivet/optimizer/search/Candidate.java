@@ -1,7 +1,22 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.optimizer.cost.Cost;
+import dev.trivet.optimizer.cost.CostModel;
+import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.cost.Work;
+import dev.trivet.optimizer.estimate.RowSize;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.Routing;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
 /**
  * One way to compute a relation.
  *
- * @param sourceIds the columns of the scan that feeds the open pipeline, which a runtime filter can test
+ * @param sourceIds the columns of the scan that feeds the open pipeline, which a runtime filter can
+ *     test
  */
 record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, BitSet sourceIds) {
   Lanes getLanes() {
@@ -9,9 +24,14 @@ record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, 
   }
 
   /** Adds an operator that handles each row as it passes. */
-  Candidate addOperator(UnaryOperator<PlanNode> factory, RowSize outputSize, Distribution output, double cpuNanos) {
+  Candidate addOperator(
+      UnaryOperator<PlanNode> factory, RowSize outputSize, Distribution output, double cpuNanos) {
     return new Candidate(
-        new Step.Operator(this, factory, false), outputSize, output, cost.addStage(getLanes().getCpuWork(cpuNanos), 0), sourceIds);
+        new Step.Operator(this, factory, false),
+        outputSize,
+        output,
+        cost.addStage(getLanes().getCpuWork(cpuNanos), 0),
+        sourceIds);
   }
 
   /**
@@ -19,10 +39,18 @@ record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, 
    * {@code stateBytes} which does not fit.
    */
   Candidate addBlockingOperator(
-      UnaryOperator<PlanNode> factory, RowSize outputSize, Distribution output, double cpuNanos, double stateBytes, CostModel model) {
+      UnaryOperator<PlanNode> factory,
+      RowSize outputSize,
+      Distribution output,
+      double cpuNanos,
+      double stateBytes,
+      CostModel model) {
     double workerBytes = stateBytes * getLanes().memoryFactor();
     double residentFraction = model.getResidentFraction(cost.heldBytes(), workerBytes);
-    Work work = getLanes().getCpuWork(cpuNanos).add(CostModel.getFileWork(size, getLanes()).multiply(2 * (1 - residentFraction)));
+    Work work =
+        getLanes()
+            .getCpuWork(cpuNanos)
+            .add(CostModel.getFileWork(size, getLanes()).multiply(2 * (1 - residentFraction)));
     return new Candidate(
         new Step.Operator(this, factory, false),
         outputSize,
@@ -34,12 +62,15 @@ record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, 
   /** Sends the rows to {@code target} by {@code routing}. */
   Candidate addExchange(Routing routing, Distribution target, CostModel model) {
     Work work = model.getRepartitionWork(size, getLanes(), target.lanes());
-    return new Candidate(new Step.Transfer(this, routing), size, target, cost.addStage(work, 0), sourceIds);
+    return new Candidate(
+        new Step.Transfer(this, routing), size, target, cost.addStage(work, 0), sourceIds);
   }
 
   /** Returns this candidate with all rows on lane 0. */
   Candidate gather(CostModel model) {
-    return distribution.isSingle() ? this : addExchange(new Routing.Gather(), Distribution.ofLanes(model.getSingleLane()), model);
+    return distribution.isSingle()
+        ? this
+        : addExchange(new Routing.Gather(), Distribution.ofLanes(model.getSingleLane()), model);
   }
 
   /** Sends rows with equal {@code keys}, NULLs included, to the same one of {@code lanes}. */
@@ -47,14 +78,19 @@ record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, 
     if (lanes.isSingle()) {
       return gather(model);
     }
-    Routing routing = new Routing.Hash(keys, lanes.owners(), lanes.laneCount(), false, List.of(), false);
-    return addExchange(routing, new Distribution(lanes, Distribution.createKeys(keys), false, false), model);
+    Routing routing =
+        new Routing.Hash(keys, lanes.owners(), lanes.laneCount(), false, List.of(), false);
+    return addExchange(
+        routing, new Distribution(lanes, Distribution.createKeys(keys), false, false), model);
   }
 
-  /** Ends the fragment here. Each lane stores its rows, {@code residentFraction} of them in memory. */
+  /**
+   * Ends the fragment here. Each lane stores its rows, {@code residentFraction} of them in memory.
+   */
   Candidate materialize(double residentFraction) {
     Work fileWork = CostModel.getFileWork(size, getLanes());
-    Work work = new Work(fileWork.diskSeconds() * (1 - residentFraction), 0, 0, fileWork.cpuSeconds());
+    Work work =
+        new Work(fileWork.diskSeconds() * (1 - residentFraction), 0, 0, fileWork.cpuSeconds());
     double residentBytes = getWorkerBytes() * residentFraction;
     return new Candidate(
         new Step.Materialize(this, residentFraction, work),
@@ -64,7 +100,9 @@ record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, 
         new BitSet());
   }
 
-  /** Returns the part of the stored rows that can stay in memory, beside this fragment and the next. */
+  /**
+   * Returns the part of the stored rows that can stay in memory, beside this fragment and the next.
+   */
   double findResidentFraction(CostModel model) {
     double reservedBytes = Math.max(cost.heldBytes(), 0.6 * model.getMemoryLimitBytes());
     return model.getResidentFraction(reservedBytes, getWorkerBytes());

@@ -1,3 +1,12 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.plan.Column;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
 /**
  * Where a relation's rows are.
  *
@@ -28,13 +37,19 @@ record Distribution(Lanes lanes, List<BitSet> keys, boolean nullsScattered, bool
   /** Returns whether rows that agree on {@code columns}, NULLs included, are on the same lane. */
   boolean keepsGroupsTogether(List<Column> columns) {
     BitSet ids = getIds(columns);
-    return isSingle() || (!keys.isEmpty() && !nullsScattered && keys.stream().allMatch(ids::intersects));
+    return isSingle()
+        || (!keys.isEmpty() && !nullsScattered && keys.stream().allMatch(ids::intersects));
   }
 
-  /** Returns this distribution with each key's ids replaced; a key without ids ends the partitioning. */
+  /**
+   * Returns this distribution with each key's ids replaced; a key without ids ends the
+   * partitioning.
+   */
   Distribution mapKeys(UnaryOperator<BitSet> mapper) {
     List<BitSet> mapped = keys.stream().map(mapper).toList();
-    return mapped.stream().anyMatch(BitSet::isEmpty) ? ofLanes(lanes) : new Distribution(lanes, mapped, nullsScattered, bucketLocal);
+    return mapped.stream().anyMatch(BitSet::isEmpty)
+        ? ofLanes(lanes)
+        : new Distribution(lanes, mapped, nullsScattered, bucketLocal);
   }
 
   /** Forgets the partitioning unless each key has a column among {@code usefulIds}. */
@@ -51,10 +66,14 @@ record Distribution(Lanes lanes, List<BitSet> keys, boolean nullsScattered, bool
     return bucketLocal ? new Distribution(lanes, keys, nullsScattered, false) : this;
   }
 
-  /** Returns whether every later operator can do with this distribution what it can with {@code other}. */
+  /**
+   * Returns whether every later operator can do with this distribution what it can with {@code
+   * other}.
+   */
   boolean subsumes(Distribution other) {
     if (other.keys.isEmpty() && !other.isSingle()) {
-      return lanes.laneCount() >= other.lanes.laneCount() && lanes.cpuFactor() <= other.lanes.cpuFactor() * 1.25;
+      return lanes.laneCount() >= other.lanes.laneCount()
+          && lanes.cpuFactor() <= other.lanes.cpuFactor() * 1.25;
     }
     return lanes.hasSameOwners(other.lanes)
         && (isSingle() || keys.equals(other.keys))

@@ -1,6 +1,16 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.optimizer.cost.Cost;
+import dev.trivet.optimizer.cost.Work;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
 /**
  * The candidates for one relation that no other candidate dominates. Time alone is not enough to
- * compare them: work that a disk-bound pipeline hides today can be its bottleneck after more stages.
+ * compare them: work that a disk-bound pipeline hides today can be its bottleneck after more
+ * stages.
  */
 final class Frontier {
   /** A candidate must be better by this factor in some dimension to be kept beside another. */
@@ -15,8 +25,15 @@ final class Frontier {
   private List<Candidate> candidates = List.of();
   private List<Candidate> exchangeSources = List.of();
 
-  /** A candidate's time if it ends now, if it becomes network-bound, and if it becomes CPU-bound. */
-  private record Entry(Candidate candidate, double seconds, double networkBoundSeconds, double cpuBoundSeconds, double memoryBytes) {
+  /**
+   * A candidate's time if it ends now, if it becomes network-bound, and if it becomes CPU-bound.
+   */
+  private record Entry(
+      Candidate candidate,
+      double seconds,
+      double networkBoundSeconds,
+      double cpuBoundSeconds,
+      double memoryBytes) {
     boolean costsNoMoreThan(Entry other, double tolerance) {
       return seconds <= other.seconds
           && networkBoundSeconds <= other.networkBoundSeconds + (tolerance - 1) * other.seconds
@@ -25,7 +42,8 @@ final class Frontier {
     }
 
     boolean dominates(Entry other) {
-      return costsNoMoreThan(other, TOLERANCE) && candidate.distribution().subsumes(other.candidate.distribution());
+      return costsNoMoreThan(other, TOLERANCE)
+          && candidate.distribution().subsumes(other.candidate.distribution());
     }
   }
 
@@ -57,8 +75,9 @@ final class Frontier {
     entries.add(entry);
   }
 
-
-  /** Keeps the fastest candidates and a few that need less memory than those. Returns this frontier. */
+  /**
+   * Keeps the fastest candidates and a few that need less memory than those. Returns this frontier.
+   */
   Frontier trim() {
     entries.sort(Comparator.comparingDouble(Entry::seconds));
     List<Entry> kept = new ArrayList<>();
@@ -87,7 +106,9 @@ final class Frontier {
     return candidates;
   }
 
-  /** Returns the candidates that are worth an exchange, which makes their partitioning irrelevant. */
+  /**
+   * Returns the candidates that are worth an exchange, which makes their partitioning irrelevant.
+   */
   List<Candidate> getExchangeSources() {
     return exchangeSources;
   }

@@ -1,3 +1,18 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.optimizer.estimate.JoinEstimator;
+import dev.trivet.optimizer.estimate.JoinGraph;
+import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expressions;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
 /**
  * The columns that each set of a graph's inputs must carry. A set carries one member of each key
  * class that it shares with other inputs, and the join of two sets compares those members.
@@ -23,30 +38,50 @@ final class JoinColumns {
     Map<Column, Long> readerMasks = findReaderMasks();
     graph.inputIndexes().keySet().stream()
         .sorted(Comparator.comparingInt(Column::id))
-        .forEach(column -> usages.add(new Usage(column, graph.getMask(column), outputs.contains(column), readerMasks.getOrDefault(column, 0L))));
-    // A member that is carried anyway is free. The largest input probes, so its member is no payload.
+        .forEach(
+            column ->
+                usages.add(
+                    new Usage(
+                        column,
+                        graph.getMask(column),
+                        outputs.contains(column),
+                        readerMasks.getOrDefault(column, 0L))));
+    // A member that is carried anyway is free. The largest input probes, so its member is no
+    // payload.
     Comparator<Column> order =
         Comparator.<Column, Boolean>comparing(column -> !outputs.contains(column))
             .thenComparingDouble(column -> -estimator.estimateRowCount(graph.getMask(column)));
     for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
-      members.add(keyClass.members().stream().sorted(order).map(column -> new Member(column, graph.getMask(column))).toList());
+      members.add(
+          keyClass.members().stream()
+              .sorted(order)
+              .map(column -> new Member(column, graph.getMask(column)))
+              .toList());
       BitSet ids = Distribution.getIds(keyClass.members());
       keyClass.members().forEach(column -> equalIds.put(column, ids));
     }
   }
 
-  /** Returns the columns of the inputs in {@code mask} that later joins or the graph's outputs read. */
+  /**
+   * Returns the columns of the inputs in {@code mask} that later joins or the graph's outputs read.
+   */
   List<Column> getCarriedColumns(long mask) {
     List<Column> columns = new ArrayList<>();
     for (Usage usage : usages) {
-      boolean isReadLater = (usage.readerMask() & ~mask) != 0 || (usage.readerMask() != 0 && usage.inputMask() == mask);
-      if ((usage.inputMask() & mask) != 0 && (usage.isOutput() || isReadLater) && !isUndefinedMark(usage.column(), mask)) {
+      boolean isReadLater =
+          (usage.readerMask() & ~mask) != 0
+              || (usage.readerMask() != 0 && usage.inputMask() == mask);
+      if ((usage.inputMask() & mask) != 0
+          && (usage.isOutput() || isReadLater)
+          && !isUndefinedMark(usage.column(), mask)) {
         columns.add(usage.column());
       }
     }
     for (int index = 0; index < members.size(); index++) {
       long classMask = graph.keyClasses().get(index).mask();
-      if ((classMask & mask) != 0 && (classMask & ~mask) != 0 && !columns.contains(getMember(index, mask))) {
+      if ((classMask & mask) != 0
+          && (classMask & ~mask) != 0
+          && !columns.contains(getMember(index, mask))) {
         columns.add(getMember(index, mask));
       }
     }
@@ -60,7 +95,8 @@ final class JoinColumns {
         return member.column();
       }
     }
-    throw new IllegalArgumentException("key class " + classIndex + " has no member in mask " + mask);
+    throw new IllegalArgumentException(
+        "key class " + classIndex + " has no member in mask " + mask);
   }
 
   /** Returns the ids of the columns that equal {@code column} wherever both are visible. */
@@ -93,14 +129,17 @@ final class JoinColumns {
     }
     for (int index = 0; index < graph.inputs().size(); index++) {
       JoinGraph.DependentJoin join = graph.findDependentJoin(1L << index);
-      for (JoinGraph.Condition condition : join == null ? List.<JoinGraph.Condition>of() : join.conditions()) {
+      for (JoinGraph.Condition condition :
+          join == null ? List.<JoinGraph.Condition>of() : join.conditions()) {
         addReader(readerMasks, condition, 1L << index);
       }
     }
     return readerMasks;
   }
 
-  private static void addReader(Map<Column, Long> readerMasks, JoinGraph.Condition condition, long mask) {
-    Expressions.findColumns(condition.predicate()).forEach(column -> readerMasks.merge(column, mask, (first, second) -> first | second));
+  private static void addReader(
+      Map<Column, Long> readerMasks, JoinGraph.Condition condition, long mask) {
+    Expressions.findColumns(condition.predicate())
+        .forEach(column -> readerMasks.merge(column, mask, (first, second) -> first | second));
   }
 }

@@ -1,8 +1,18 @@
-/** Decides which sets of a graph's inputs are worth joining, so that the search avoids cross products. */
+package dev.trivet.optimizer.search;
+
+import dev.trivet.optimizer.estimate.JoinGraph;
+
+/**
+ * Decides which sets of a graph's inputs are worth joining, so that the search avoids cross
+ * products.
+ */
 final class JoinConnectivity {
   private final JoinGraph graph;
 
-  /** For each independent input, the independent inputs that a key or a binary condition links it to. */
+  /**
+   * For each independent input, the independent inputs that a key or a binary condition links it
+   * to.
+   */
   private final long[] neighbors;
 
   private long independentMask;
@@ -15,13 +25,16 @@ final class JoinConnectivity {
     }
     graph.keyClasses().forEach(keyClass -> link(keyClass.mask()));
     for (JoinGraph.Condition condition : graph.conditions()) {
-      if (Long.bitCount(condition.mask()) == 2 && JoinGraph.contains(independentMask, condition.mask())) {
+      if (Long.bitCount(condition.mask()) == 2
+          && JoinGraph.contains(independentMask, condition.mask())) {
         link(condition.mask());
       }
     }
   }
 
-  /** Returns whether the two disjoint sets may be joined, with a dependent input only on the right. */
+  /**
+   * Returns whether the two disjoint sets may be joined, with a dependent input only on the right.
+   */
   boolean canJoin(long left, long right) {
     if ((left & independentMask) == 0) {
       return false;
@@ -32,7 +45,9 @@ final class JoinConnectivity {
     }
     long leftNeighbors = getNeighbors(left);
     // A set that is linked to nothing outside it needs a cross product sooner or later.
-    return (leftNeighbors & right) != 0 || JoinGraph.contains(left, leftNeighbors) || JoinGraph.contains(right, getNeighbors(right));
+    return (leftNeighbors & right) != 0
+        || JoinGraph.contains(left, leftNeighbors)
+        || JoinGraph.contains(right, getNeighbors(right));
   }
 
   private long getNeighbors(long mask) {

@@ -1,3 +1,14 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.optimizer.PlannerSettings.Strategy;
+import dev.trivet.optimizer.cost.Cost;
+import dev.trivet.optimizer.cost.CostModel;
+import dev.trivet.optimizer.cost.CpuCosts;
+import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.cost.Work;
+import dev.trivet.optimizer.estimate.RowSize;
+import dev.trivet.plan.JoinType;
+
 /** The cost and output distribution of one hash join whose inputs are already in place. */
 final class JoinCosts {
   /** Workers abandon a global runtime filter that has more keys. */
@@ -15,7 +26,8 @@ final class JoinCosts {
   private JoinCosts() {}
 
   /** Returns the join, with a global runtime filter if that is faster. */
-  static Candidate createJoin(SearchContext context, JoinTask task, Candidate probe, Candidate build, Locality locality) {
+  static Candidate createJoin(
+      SearchContext context, JoinTask task, Candidate probe, Candidate build, Locality locality) {
     CostModel model = context.model();
     Lanes lanes = probe.getLanes();
     double totalBytes = build.size().getTableBytes();
@@ -25,8 +37,11 @@ final class JoinCosts {
           case PER_LANE -> totalBytes / lanes.laneCount();
           case PER_BUCKET -> totalBytes / model.getBucketCount();
         };
-    double workerBytes = build.getLanes().memoryFactor() * (locality == Locality.PER_BUCKET ? tableBytes * lanes.laneCount() : totalBytes);
-    double residentFraction = model.getResidentFraction(probe.cost().peakBytes() + build.cost().heldBytes(), workerBytes);
+    double workerBytes =
+        build.getLanes().memoryFactor()
+            * (locality == Locality.PER_BUCKET ? tableBytes * lanes.laneCount() : totalBytes);
+    double residentFraction =
+        model.getResidentFraction(probe.cost().peakBytes() + build.cost().heldBytes(), workerBytes);
     Work buildWork = build.getLanes().getCpuWork(CpuCosts.getBuildNanos(build.size(), tableBytes));
     Work probeWork = lanes.getCpuWork(getProbeNanos(task, probe.size(), build.size(), tableBytes));
     Cost buildCost =
@@ -36,7 +51,9 @@ final class JoinCosts {
     Cost cost = probe.cost().combine(buildCost).addStage(probeWork, 0);
     boolean globalFilter = false;
     if (locality == Locality.PER_LANE && canUseGlobalFilter(context, task, probe, build)) {
-      Cost filtered = applyGlobalFilter(model, task, probe, build.size(), buildCost).addStage(probeWork.multiply(task.matchFraction()), 0);
+      Cost filtered =
+          applyGlobalFilter(model, task, probe, build.size(), buildCost)
+              .addStage(probeWork.multiply(task.matchFraction()), 0);
       globalFilter = filtered.getSeconds() < cost.getSeconds();
       cost = globalFilter ? filtered : cost;
     }
@@ -53,10 +70,15 @@ final class JoinCosts {
         probe.sourceIds());
   }
 
-  private static double getProbeNanos(JoinTask task, RowSize probe, RowSize build, double tableBytes) {
-    double pairCount = task.keys().isEmpty() ? probe.rowCount() * build.rowCount() : Math.max(task.outputSize().rowCount(), probe.rowCount() * task.matchFraction());
+  private static double getProbeNanos(
+      JoinTask task, RowSize probe, RowSize build, double tableBytes) {
+    double pairCount =
+        task.keys().isEmpty()
+            ? probe.rowCount() * build.rowCount()
+            : Math.max(task.outputSize().rowCount(), probe.rowCount() * task.matchFraction());
     // A join that keeps each probe row once passes the probe columns on without copying them.
-    boolean keepsProbeRows = Math.abs(task.outputSize().rowCount() - probe.rowCount()) < 0.01 * probe.rowCount();
+    boolean keepsProbeRows =
+        Math.abs(task.outputSize().rowCount() - probe.rowCount()) < 0.01 * probe.rowCount();
     RowSize copied = keepsProbeRows ? build.withRowCount(probe.rowCount()) : task.outputSize();
     return CpuCosts.getLookupNanos(probe.rowCount(), task.keys().size(), tableBytes)
         + CpuCosts.getExpressionNanos(pairCount, 1 + 3L * task.residual().size())
@@ -64,13 +86,17 @@ final class JoinCosts {
   }
 
   /** Spilled partitions of both inputs are written during the join and read back after it. */
-  private static Cost addSpill(Cost cost, Candidate probe, Candidate build, double spilledFraction) {
+  private static Cost addSpill(
+      Cost cost, Candidate probe, Candidate build, double spilledFraction) {
     Work fileWork =
-        CostModel.getFileWork(probe.size(), probe.getLanes()).add(CostModel.getFileWork(build.size(), build.getLanes())).multiply(spilledFraction);
+        CostModel.getFileWork(probe.size(), probe.getLanes())
+            .add(CostModel.getFileWork(build.size(), build.getLanes()))
+            .multiply(spilledFraction);
     return cost.addStage(fileWork, 0).addSerialWork(fileWork);
   }
 
-  private static boolean canUseGlobalFilter(SearchContext context, JoinTask task, Candidate probe, Candidate build) {
+  private static boolean canUseGlobalFilter(
+      SearchContext context, JoinTask task, Candidate probe, Candidate build) {
     if (!context.usesRuntimeFilters()
         || task.matchFraction() > MAX_GLOBAL_FILTER_MATCH_FRACTION
         || task.type().keepsUnmatchedLeft()
@@ -87,20 +113,36 @@ final class JoinCosts {
   }
 
   /** Every worker receives the build keys and tests its scan's rows against them. */
-  private static Cost applyGlobalFilter(CostModel model, JoinTask task, Candidate probe, RowSize build, Cost buildCost) {
+  private static Cost applyGlobalFilter(
+      CostModel model, JoinTask task, Candidate probe, RowSize build, Cost buildCost) {
     double keyBits = 0;
     for (JoinTask.Key key : task.keys()) {
       keyBits += Math.log(key.build().estimate().keySpaceSize()) / Math.log(2) + 1;
     }
     RowSize keys = new RowSize(build.rowCount(), task.keys().size(), keyBits, 0);
     double filterBytes = 2 * keys.rowCount();
-    Work spreadWork = model.getBroadcastWork(keys).add(model.getEveryWorker().getCpuWork(CpuCosts.getFilterTestNanos(keys.rowCount(), filterBytes)));
-    Work testWork = model.getScanLanes().getCpuWork(CpuCosts.getFilterTestNanos(probe.size().rowCount(), filterBytes));
-    return probe.cost().filterSource(testWork, task.matchFraction()).combine(buildCost.closePipeline(spreadWork, buildCost.heldBytes() + filterBytes));
+    Work spreadWork =
+        model
+            .getBroadcastWork(keys)
+            .add(
+                model
+                    .getEveryWorker()
+                    .getCpuWork(CpuCosts.getFilterTestNanos(keys.rowCount(), filterBytes)));
+    Work testWork =
+        model
+            .getScanLanes()
+            .getCpuWork(CpuCosts.getFilterTestNanos(probe.size().rowCount(), filterBytes));
+    return probe
+        .cost()
+        .filterSource(testWork, task.matchFraction())
+        .combine(buildCost.closePipeline(spreadWork, buildCost.heldBytes() + filterBytes));
   }
 
-  /** The rows stay where the side that the join preserves is. The other side's keys can become NULL. */
-  private static Distribution getDistribution(JoinType type, Distribution probe, Distribution build, Locality locality) {
+  /**
+   * The rows stay where the side that the join preserves is. The other side's keys can become NULL.
+   */
+  private static Distribution getDistribution(
+      JoinType type, Distribution probe, Distribution build, Locality locality) {
     if (locality == Locality.REPLICATED) {
       return probe;
     }
@@ -109,6 +151,10 @@ final class JoinCosts {
     }
     Distribution preserved = type.tracksRightMatches() ? build : probe;
     boolean keepsUnmatchedRows = type.keepsUnmatchedLeft() || type.keepsUnmatchedRight();
-    return new Distribution(probe.lanes(), preserved.keys(), preserved.nullsScattered() && keepsUnmatchedRows, locality == Locality.PER_BUCKET);
+    return new Distribution(
+        probe.lanes(),
+        preserved.keys(),
+        preserved.nullsScattered() && keepsUnmatchedRows,
+        locality == Locality.PER_BUCKET);
   }
 }

@@ -1,3 +1,18 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.KeyHasher;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.optimizer.cost.CostModel;
+import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.estimate.ColumnEstimate;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Routing;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
 /** The exchanges that bring a join's inputs together. */
 final class JoinExchanges {
   /** A key is hot if it alone adds this much to one lane's even share. */
@@ -37,14 +52,20 @@ final class JoinExchanges {
       nullSafe |= key.nullSafe();
     }
     boolean nullKeysLocal = hasNulls && !nullSafe;
-    Routing routing = new Routing.Hash(columns, lanes.owners(), lanes.laneCount(), nullKeysLocal, List.of(), false);
-    return input.addExchange(routing, new Distribution(model.addSkew(lanes, largestFraction), equalIds, nullKeysLocal, false), model);
+    Routing routing =
+        new Routing.Hash(
+            columns, lanes.owners(), lanes.laneCount(), nullKeysLocal, List.of(), false);
+    return input.addExchange(
+        routing,
+        new Distribution(model.addSkew(lanes, largestFraction), equalIds, nullKeysLocal, false),
+        model);
   }
 
   /** Returns the probe values of {@code key} that would overload one of {@code lanes}. */
   static List<Long> findHotValues(JoinTask.Key key, Lanes lanes) {
     List<ColumnEstimate.FrequentValue> frequentValues = key.probe().estimate().frequentValues();
-    if (frequentValues.isEmpty() || frequentValues.getFirst().fraction() * lanes.laneCount() < HOT_KEY_LANE_SHARE) {
+    if (frequentValues.isEmpty()
+        || frequentValues.getFirst().fraction() * lanes.laneCount() < HOT_KEY_LANE_SHARE) {
       return List.of();
     }
     return frequentValues.stream()
@@ -53,11 +74,16 @@ final class JoinExchanges {
         .toList();
   }
 
-  /** Repartitions one side, except that hot probe rows stay and their build rows go to every lane. */
-  Candidate repartitionAroundHotKeys(Candidate input, JoinTask.Side side, JoinTask.Key key, List<Long> hotValues, Lanes lanes) {
+  /**
+   * Repartitions one side, except that hot probe rows stay and their build rows go to every lane.
+   */
+  Candidate repartitionAroundHotKeys(
+      Candidate input, JoinTask.Side side, JoinTask.Key key, List<Long> hotValues, Lanes lanes) {
     JoinTask.Operand operand = key.getOperand(side);
     long[] values = hotValues.stream().mapToLong(Long::longValue).toArray();
-    long[] hashes = new KeyHasher(List.of(operand.column().type()), new int[] {0}).hash(new Batch(values.length, new LongVector(values, null)));
+    long[] hashes =
+        new KeyHasher(List.of(operand.column().type()), new int[] {0})
+            .hash(new Batch(values.length, new LongVector(values, null)));
     Routing routing =
         new Routing.Hash(
             List.of(operand.column()),

@@ -1,3 +1,12 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.optimizer.PlannerSettings.JoinDistribution;
+import dev.trivet.optimizer.cost.CostModel;
+import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.estimate.RowSize;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** Offers every way in which the candidates for a join's two inputs can meet. */
 final class JoinMethods {
   /** Repartitioning by one key of several is even enough with this many values for each lane. */
@@ -11,7 +20,12 @@ final class JoinMethods {
   private final Frontier builds;
   private final Consumer<Candidate> results;
 
-  JoinMethods(SearchContext context, JoinTask task, Frontier probes, Frontier builds, Consumer<Candidate> results) {
+  JoinMethods(
+      SearchContext context,
+      JoinTask task,
+      Frontier probes,
+      Frontier builds,
+      Consumer<Candidate> results) {
     this.context = context;
     this.task = task;
     this.probes = probes;
@@ -55,23 +69,32 @@ final class JoinMethods {
   /** The probe rows stay, and the build rows are either already beside them or sent there. */
   private void offerInProbePartitioning() {
     for (Candidate probe : probes.getCandidates()) {
-      List<JoinTask.Key> keys = task.findPartitioningKeys(probe.distribution(), JoinTask.Side.PROBE);
+      List<JoinTask.Key> keys =
+          task.findPartitioningKeys(probe.distribution(), JoinTask.Side.PROBE);
       if (keys.isEmpty() && !probe.distribution().isSingle()) {
         continue;
       }
       for (Candidate build : builds.getCandidates()) {
         if (isColocated(probe.distribution(), keys, build.distribution())) {
-          boolean perBucket = probe.distribution().bucketLocal() && build.distribution().bucketLocal();
-          offer(probe, build, perBucket ? JoinCosts.Locality.PER_BUCKET : JoinCosts.Locality.PER_LANE);
+          boolean perBucket =
+              probe.distribution().bucketLocal() && build.distribution().bucketLocal();
+          offer(
+              probe,
+              build,
+              perBucket ? JoinCosts.Locality.PER_BUCKET : JoinCosts.Locality.PER_LANE);
         }
       }
       for (Candidate build : builds.getExchangeSources()) {
-        offer(probe, exchanges.repartition(build, JoinTask.Side.BUILD, keys, probe.getLanes()), JoinCosts.Locality.PER_LANE);
+        offer(
+            probe,
+            exchanges.repartition(build, JoinTask.Side.BUILD, keys, probe.getLanes()),
+            JoinCosts.Locality.PER_LANE);
       }
     }
   }
 
-  private boolean isColocated(Distribution probe, List<JoinTask.Key> probeKeys, Distribution build) {
+  private boolean isColocated(
+      Distribution probe, List<JoinTask.Key> probeKeys, Distribution build) {
     if (!probe.lanes().hasSameOwners(build.lanes()) || probe.isSingle()) {
       return probe.isSingle() && build.isSingle();
     }
@@ -80,7 +103,8 @@ final class JoinMethods {
     }
     for (int index = 0; index < probeKeys.size(); index++) {
       JoinTask.Key key = probeKeys.get(index);
-      if (!build.keys().get(index).get(key.build().column().id()) || (key.nullSafe() && build.nullsScattered())) {
+      if (!build.keys().get(index).get(key.build().column().id())
+          || (key.nullSafe() && build.nullsScattered())) {
         return false;
       }
     }
@@ -89,10 +113,14 @@ final class JoinMethods {
 
   private void offerInBuildPartitioning() {
     for (Candidate build : builds.getCandidates()) {
-      List<JoinTask.Key> keys = task.findPartitioningKeys(build.distribution(), JoinTask.Side.BUILD);
+      List<JoinTask.Key> keys =
+          task.findPartitioningKeys(build.distribution(), JoinTask.Side.BUILD);
       if (!keys.isEmpty() || build.distribution().isSingle()) {
         for (Candidate probe : probes.getExchangeSources()) {
-          offer(exchanges.repartition(probe, JoinTask.Side.PROBE, keys, build.getLanes()), build, JoinCosts.Locality.PER_LANE);
+          offer(
+              exchanges.repartition(probe, JoinTask.Side.PROBE, keys, build.getLanes()),
+              build,
+              JoinCosts.Locality.PER_LANE);
         }
       }
     }
@@ -103,11 +131,14 @@ final class JoinMethods {
     RowSize build = builds.getFastest().size();
     Lanes lanes =
         model.chooseReceivers(
-            probe.getEncodedBytes() + build.getTableBytes(), probe.rowCount() + build.rowCount() + task.outputSize().rowCount());
+            probe.getEncodedBytes() + build.getTableBytes(),
+            probe.rowCount() + build.rowCount() + task.outputSize().rowCount());
     offerRepartitioned(task.keys(), lanes);
     for (JoinTask.Key key : task.keys()) {
       // A later join or aggregate may need only this key, and then needs no exchange.
-      if (task.keys().size() > 1 && key.probe().estimate().distinctCount() > MIN_KEY_VALUES_PER_LANE * lanes.laneCount() * lanes.laneCount()) {
+      if (task.keys().size() > 1
+          && key.probe().estimate().distinctCount()
+              > MIN_KEY_VALUES_PER_LANE * lanes.laneCount() * lanes.laneCount()) {
         offerRepartitioned(List.of(key), lanes);
       }
     }
@@ -120,7 +151,10 @@ final class JoinMethods {
     for (Candidate source : builds.getExchangeSources()) {
       Candidate build = exchanges.repartition(source, JoinTask.Side.BUILD, keys, lanes);
       for (Candidate probe : probes.getExchangeSources()) {
-        offer(exchanges.repartition(probe, JoinTask.Side.PROBE, keys, lanes), build, JoinCosts.Locality.PER_LANE);
+        offer(
+            exchanges.repartition(probe, JoinTask.Side.PROBE, keys, lanes),
+            build,
+            JoinCosts.Locality.PER_LANE);
       }
     }
   }
@@ -129,8 +163,10 @@ final class JoinMethods {
     List<Long> hotValues = JoinExchanges.findHotValues(key, lanes);
     if (!hotValues.isEmpty()) {
       offer(
-          exchanges.repartitionAroundHotKeys(probes.getFastest(), JoinTask.Side.PROBE, key, hotValues, lanes),
-          exchanges.repartitionAroundHotKeys(builds.getFastest(), JoinTask.Side.BUILD, key, hotValues, lanes),
+          exchanges.repartitionAroundHotKeys(
+              probes.getFastest(), JoinTask.Side.PROBE, key, hotValues, lanes),
+          exchanges.repartitionAroundHotKeys(
+              builds.getFastest(), JoinTask.Side.BUILD, key, hotValues, lanes),
           JoinCosts.Locality.PER_LANE);
     }
   }

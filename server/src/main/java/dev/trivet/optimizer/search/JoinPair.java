@@ -1,3 +1,23 @@
+package dev.trivet.optimizer.search;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.expression.ExpressionPrinter;
+import dev.trivet.optimizer.cost.CpuCosts;
+import dev.trivet.optimizer.estimate.JoinEstimator;
+import dev.trivet.optimizer.estimate.JoinGraph;
+import dev.trivet.optimizer.estimate.RowSize;
+import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.Predicates;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.JoinType;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** The join of two disjoint sets of inputs. If one is a dependent input, it is the right one. */
 final class JoinPair {
   private final SearchContext context;
@@ -17,16 +37,30 @@ final class JoinPair {
   private final Map<Column, Expression> computedRightKeys = new LinkedHashMap<>();
 
   /** One key, with the distinct values that each side has left. */
-  private record KeyPair(JoinTask.Operand left, JoinTask.Operand right, boolean nullSafe, double leftCount, double rightCount) {
+  private record KeyPair(
+      JoinTask.Operand left,
+      JoinTask.Operand right,
+      boolean nullSafe,
+      double leftCount,
+      double rightCount) {
     JoinTask.Key orient(boolean swapped) {
-      double keySpaceSize = Math.max(left.estimate().keySpaceSize(), right.estimate().keySpaceSize());
+      double keySpaceSize =
+          Math.max(left.estimate().keySpaceSize(), right.estimate().keySpaceSize());
       JoinTask.Operand probe = swapped ? right : left;
-      double matchFraction = Math.min(1, (swapped ? leftCount : rightCount) / keySpaceSize) * (1 - probe.estimate().nullFraction());
+      double matchFraction =
+          Math.min(1, (swapped ? leftCount : rightCount) / keySpaceSize)
+              * (1 - probe.estimate().nullFraction());
       return new JoinTask.Key(probe, swapped ? left : right, nullSafe, matchFraction);
     }
   }
 
-  JoinPair(SearchContext context, JoinEstimator estimator, JoinColumns columns, JoinSet left, JoinSet right, JoinSet result) {
+  JoinPair(
+      SearchContext context,
+      JoinEstimator estimator,
+      JoinColumns columns,
+      JoinSet left,
+      JoinSet right,
+      JoinSet result) {
     this.context = context;
     this.estimator = estimator;
     this.columns = columns;
@@ -40,7 +74,9 @@ final class JoinPair {
       dependentJoin.conditions().forEach(this::addCondition);
     }
     for (JoinGraph.Condition condition : graph.conditions()) {
-      if (graph.isEvaluated(condition, result.mask()) && !graph.isEvaluated(condition, left.mask()) && !graph.isEvaluated(condition, right.mask())) {
+      if (graph.isEvaluated(condition, result.mask())
+          && !graph.isEvaluated(condition, left.mask())
+          && !graph.isEvaluated(condition, right.mask())) {
         if (dependentJoin == null) {
           addCondition(condition);
         } else {
@@ -52,15 +88,25 @@ final class JoinPair {
 
   /** Returns whether the left set can be the build side. */
   boolean canSwap() {
-    return dependentJoin == null || (!keys.isEmpty() && PlanNodes.findSwappedType(dependentJoin.type()) != null);
+    return dependentJoin == null
+        || (!keys.isEmpty() && PlanNodes.findSwappedType(dependentJoin.type()) != null);
   }
 
-  /** Adds the candidates that build on the right set, or on the left one if {@code swapped}, to the result. */
+  /**
+   * Adds the candidates that build on the right set, or on the left one if {@code swapped}, to the
+   * result.
+   */
   void offerCandidates(boolean swapped) {
     Frontier leftFrontier = addComputedKeys(left, computedLeftKeys);
     Frontier rightFrontier = addComputedKeys(right, computedRightKeys);
     JoinTask task = createTask(swapped);
-    new JoinMethods(context, task, swapped ? rightFrontier : leftFrontier, swapped ? leftFrontier : rightFrontier, this::addResult).offerAll();
+    new JoinMethods(
+            context,
+            task,
+            swapped ? rightFrontier : leftFrontier,
+            swapped ? leftFrontier : rightFrontier,
+            this::addResult)
+        .offerAll();
   }
 
   private void addResult(Candidate joined) {
@@ -68,12 +114,18 @@ final class JoinPair {
     if (!filters.isEmpty()) {
       candidate =
           joined.addOperator(
-              input -> PlanNodes.selectColumns(PlanNodes.createFilter(input, filters), result.columns()),
+              input ->
+                  PlanNodes.selectColumns(PlanNodes.createFilter(input, filters), result.columns()),
               result.size(),
               joined.distribution(),
-              CpuCosts.getExpressionNanos(joined.size().rowCount(), filters.size()) + CpuCosts.getCopyNanos(result.size()));
+              CpuCosts.getExpressionNanos(joined.size().rowCount(), filters.size())
+                  + CpuCosts.getCopyNanos(result.size()));
     }
-    result.frontier().add(candidate.withDistribution(candidate.distribution().retainIfUseful(result.columnIds())));
+    result
+        .frontier()
+        .add(
+            candidate.withDistribution(
+                candidate.distribution().retainIfUseful(result.columnIds())));
   }
 
   private JoinTask createTask(boolean swapped) {
@@ -85,7 +137,9 @@ final class JoinPair {
       matchFraction *= orientedKeys.getLast().matchFraction();
     }
     if (dependentJoin == null && residual.isEmpty()) {
-      matchFraction = Math.min(matchFraction, result.size().rowCount() / (swapped ? right : left).size().rowCount());
+      matchFraction =
+          Math.min(
+              matchFraction, result.size().rowCount() / (swapped ? right : left).size().rowCount());
     }
     List<Column> outputs = result.columns();
     RowSize outputSize = result.size();
@@ -112,14 +166,19 @@ final class JoinPair {
                 createOperand(columns.getMember(index, left.mask()), computedLeftKeys),
                 createOperand(columns.getMember(index, right.mask()), computedRightKeys),
                 false,
-                Math.min(left.size().rowCount(), estimator.countDistinctKeys(keyClass, left.mask())),
-                Math.min(right.size().rowCount(), estimator.countDistinctKeys(keyClass, right.mask()))));
+                Math.min(
+                    left.size().rowCount(), estimator.countDistinctKeys(keyClass, left.mask())),
+                Math.min(
+                    right.size().rowCount(), estimator.countDistinctKeys(keyClass, right.mask()))));
       }
     }
   }
 
   private void addCondition(JoinGraph.Condition condition) {
-    Predicates.Equality equality = condition.operands() == null ? null : condition.operands().orient(left.mask(), right.mask());
+    Predicates.Equality equality =
+        condition.operands() == null
+            ? null
+            : condition.operands().orient(left.mask(), right.mask());
     if (equality == null) {
       residual.add(condition.predicate());
       return;
@@ -135,13 +194,16 @@ final class JoinPair {
             Math.min(right.size().rowCount(), rightOperand.estimate().distinctCount())));
   }
 
-  private JoinTask.Operand createOperand(Expression expression, Map<Column, Expression> computedKeys) {
+  private JoinTask.Operand createOperand(
+      Expression expression, Map<Column, Expression> computedKeys) {
     if (expression instanceof Column column) {
       return new JoinTask.Operand(column, columns.getEqualIds(column), estimator.describe(column));
     }
-    Column key = context.allocator().allocate(ExpressionPrinter.print(expression), expression.type());
+    Column key =
+        context.allocator().allocate(ExpressionPrinter.print(expression), expression.type());
     computedKeys.put(key, expression);
-    return new JoinTask.Operand(key, Distribution.getIds(List.of(key)), estimator.describe(expression));
+    return new JoinTask.Operand(
+        key, Distribution.getIds(List.of(key)), estimator.describe(expression));
   }
 
   private static Frontier addComputedKeys(JoinSet set, Map<Column, Expression> computedKeys) {
@@ -151,6 +213,12 @@ final class JoinPair {
     List<Column> outputs = PlanNodes.concat(set.columns(), computedKeys.keySet());
     double cpuNanos = CpuCosts.getExpressionNanos(set.size().rowCount(), computedKeys.size());
     return set.frontier()
-        .map(candidate -> candidate.addOperator(input -> PlanNodes.defineColumns(input, outputs, computedKeys), set.size(), candidate.distribution(), cpuNanos));
+        .map(
+            candidate ->
+                candidate.addOperator(
+                    input -> PlanNodes.defineColumns(input, outputs, computedKeys),
+                    set.size(),
+                    candidate.distribution(),
+                    cpuNanos));
   }
 }

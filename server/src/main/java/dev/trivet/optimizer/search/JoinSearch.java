@@ -1,6 +1,22 @@
+package dev.trivet.optimizer.search;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.optimizer.PlannerSettings.Strategy;
+import dev.trivet.optimizer.estimate.JoinEstimator;
+import dev.trivet.optimizer.estimate.JoinGraph;
+import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.plan.Column;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
 /**
- * Chooses the order, build sides, distribution and boundaries of one join graph together, by dynamic
- * programming over the sets of its inputs. A strategy only restricts which pairs of sets are joined.
+ * Chooses the order, build sides, distribution and boundaries of one join graph together, by
+ * dynamic programming over the sets of its inputs. A strategy only restricts which pairs of sets
+ * are joined.
  */
 final class JoinSearch {
   private static final int MAX_EXHAUSTIVE_INPUT_COUNT = 12;
@@ -32,7 +48,10 @@ final class JoinSearch {
 
   /** Returns the join of all inputs, given each input's candidates. */
   JoinSet search(List<Frontier> inputFrontiers) {
-    List<JoinSet> inputs = IntStream.range(0, inputFrontiers.size()).mapToObj(index -> createInputSet(index, inputFrontiers.get(index))).toList();
+    List<JoinSet> inputs =
+        IntStream.range(0, inputFrontiers.size())
+            .mapToObj(index -> createInputSet(index, inputFrontiers.get(index)))
+            .toList();
     List<long[]> pairs = inputs.size() <= MAX_EXHAUSTIVE_INPUT_COUNT ? enumeratePairs() : List.of();
     if (pairs.isEmpty() || pairs.size() > MAX_PAIR_COUNT) {
       pairs = new GreedyJoinOrder(estimator, connectivity, allowsBushyShapes()).choosePairs();
@@ -41,8 +60,13 @@ final class JoinSearch {
     inputs.forEach(input -> sets.put(input.mask(), input));
     for (int start = 0; start < pairs.size(); ) {
       JoinSet result = createSet(pairs.get(start)[0] | pairs.get(start)[1]);
-      for (; start < pairs.size() && (pairs.get(start)[0] | pairs.get(start)[1]) == result.mask(); start++) {
-        joinPair(requireNonNull(sets.get(pairs.get(start)[0])), requireNonNull(sets.get(pairs.get(start)[1])), result);
+      for (;
+          start < pairs.size() && (pairs.get(start)[0] | pairs.get(start)[1]) == result.mask();
+          start++) {
+        joinPair(
+            requireNonNull(sets.get(pairs.get(start)[0])),
+            requireNonNull(sets.get(pairs.get(start)[1])),
+            result);
       }
       sets.put(result.mask(), addBoundaries(result));
     }
@@ -80,7 +104,9 @@ final class JoinSearch {
     if (canBuildLeft) {
       pair.offerCandidates(true);
     }
-    if (!canBuildLeft || permitsSides(left, right) || (graph.findDependentJoin(right.mask()) != null && allowsBushyShapes())) {
+    if (!canBuildLeft
+        || permitsSides(left, right)
+        || (graph.findDependentJoin(right.mask()) != null && allowsBushyShapes())) {
       pair.offerCandidates(false);
     }
   }
@@ -89,14 +115,17 @@ final class JoinSearch {
     return switch (strategy) {
       case LEFT_DEEP -> probe.isSingleInput();
       case RIGHT_DEEP, SEGMENTED_BY_MEMORY -> build.isSingleInput();
-      case BALANCED, MATERIALIZE_ALL -> build.size().getTableBytes() <= MAX_BUILD_TO_PROBE_RATIO * probe.size().getTableBytes();
+      case BALANCED, MATERIALIZE_ALL ->
+          build.size().getTableBytes() <= MAX_BUILD_TO_PROBE_RATIO * probe.size().getTableBytes();
     };
   }
 
   /** Adds the candidates that end a fragment after this set's last join. */
   private JoinSet addBoundaries(JoinSet set) {
     Frontier frontier = set.frontier().trim();
-    if (set.mask() == graph.getFullMask() || strategy == Strategy.LEFT_DEEP || strategy == Strategy.RIGHT_DEEP) {
+    if (set.mask() == graph.getFullMask()
+        || strategy == Strategy.LEFT_DEEP
+        || strategy == Strategy.RIGHT_DEEP) {
       return set;
     }
     if (strategy == Strategy.MATERIALIZE_ALL) {
@@ -127,12 +156,20 @@ final class JoinSearch {
                 candidate.addOperator(
                     input -> PlanNodes.selectColumns(input, set.columns()),
                     set.size(),
-                    candidate.distribution().mapKeys(columns::addEqualIds).retainIfUseful(set.columnIds()),
+                    candidate
+                        .distribution()
+                        .mapKeys(columns::addEqualIds)
+                        .retainIfUseful(set.columnIds()),
                     0)));
   }
 
   private JoinSet createSet(long mask) {
     List<Column> carried = columns.getCarriedColumns(mask);
-    return new JoinSet(mask, carried, Distribution.getIds(carried), estimator.estimateSize(mask, carried), new Frontier(context));
+    return new JoinSet(
+        mask,
+        carried,
+        Distribution.getIds(carried),
+        estimator.estimateSize(mask, carried),
+        new Frontier(context));
   }
 }

@@ -1,3 +1,15 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.optimizer.estimate.ColumnEstimate;
+import dev.trivet.optimizer.estimate.RowSize;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.JoinType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What one join must compute, with its probe and build sides decided.
  *
@@ -28,8 +40,8 @@ record JoinTask(
   }
 
   /**
-   * Returns the keys by which {@code side} is partitioned under {@code distribution}, in hash order.
-   * Returns an empty list if matching rows are not guaranteed to be where those keys say.
+   * Returns the keys by which {@code side} is partitioned under {@code distribution}, in hash
+   * order. Returns an empty list if matching rows are not guaranteed to be where those keys say.
    */
   List<Key> findPartitioningKeys(Distribution distribution, Side side) {
     if (distribution.keys().isEmpty()) {

@@ -1,3 +1,21 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.plan.Column;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
+import dev.trivet.plan.PlanNode.Exchange;
+import dev.trivet.plan.PlanNode.Filter;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.JoinKey;
+import dev.trivet.plan.PlanNode.PerBucket;
+import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.Union;
+import dev.trivet.plan.PlanNode.Window;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Follows a join key down to the scan columns that it comes from or must equal. Dropping a scanned
  * row whose value has no match at that join then changes nothing but the work.
@@ -22,13 +40,19 @@ final class KeyTracer {
       case Scan scan -> origins.add(new Origin(scan, column, crossesExchange));
       case Filter _, PerBucket _ -> trace(node.children().getFirst(), column, crossesExchange);
       case Exchange exchange -> trace(exchange.input(), column, true);
-      case Aggregate aggregate when aggregate.keys().contains(column) -> trace(aggregate.input(), column, crossesExchange);
-      case Window window when window.partitionKeys().contains(column) -> trace(window.input(), column, crossesExchange);
-      case Project project when project.expressions().get(column.findIndex(project.outputs())) instanceof Column source ->
+      case Aggregate aggregate when aggregate.keys().contains(column) ->
+          trace(aggregate.input(), column, crossesExchange);
+      case Window window when window.partitionKeys().contains(column) ->
+          trace(window.input(), column, crossesExchange);
+      case Project project
+          when project.expressions().get(column.findIndex(project.outputs()))
+              instanceof Column source ->
           trace(project.input(), source, crossesExchange);
       case Union union -> {
         int index = column.findIndex(union.outputs());
-        union.children().forEach(child -> trace(child, child.outputs().get(index), crossesExchange));
+        union
+            .children()
+            .forEach(child -> trace(child, child.outputs().get(index), crossesExchange));
       }
       case Join join when join.type() != JoinType.FULL -> traceJoin(join, column, crossesExchange);
       default -> {}
@@ -39,13 +63,17 @@ final class KeyTracer {
   private void traceJoin(Join join, Column column, boolean crossesExchange) {
     boolean isLeft = join.left().outputs().contains(column);
     boolean isRight = join.right().outputs().contains(column);
-    if (!(isLeft && !join.type().keepsUnmatchedRight()) && !(isRight && !join.type().keepsUnmatchedLeft())) {
+    if (!(isLeft && !join.type().keepsUnmatchedRight())
+        && !(isRight && !join.type().keepsUnmatchedLeft())) {
       return;
     }
     trace(isLeft ? join.left() : join.right(), column, crossesExchange);
     for (JoinKey key : join.keys()) {
       if (column.equals(isLeft ? key.left() : key.right())) {
-        trace(isLeft ? join.right() : join.left(), isLeft ? key.right() : key.left(), crossesExchange);
+        trace(
+            isLeft ? join.right() : join.left(),
+            isLeft ? key.right() : key.left(),
+            crossesExchange);
         return;
       }
     }

@@ -1,6 +1,32 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.columnar.Field;
+import dev.trivet.optimizer.Prediction;
+import dev.trivet.optimizer.Prediction.Boundary;
+import dev.trivet.optimizer.Prediction.Segment;
+import dev.trivet.optimizer.cost.CostModel;
+import dev.trivet.optimizer.cost.Work;
+import dev.trivet.optimizer.estimate.RowSize;
+import dev.trivet.plan.Domains;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.Fragment;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Exchange;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.JoinKey;
+import dev.trivet.plan.PlanNode.PerBucket;
+import dev.trivet.plan.PlanNode.ReadOutput;
+import dev.trivet.plan.PlanNode.Union;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /** Turns chosen candidates into fragments, and records what is predicted for each segment. */
 final class PlanBuilder {
-  /** By default an output is mirrored if that costs at most this part of the time to recompute it. */
+  /**
+   * By default an output is mirrored if that costs at most this part of the time to recompute it.
+   */
   private static final double MAX_MIRROR_COST_FRACTION = 0.02;
 
   private static final double MIN_MIRRORED_SECONDS = 5;
@@ -52,7 +78,10 @@ final class PlanBuilder {
   }
 
   Prediction createPrediction(Candidate result, double deliverySeconds) {
-    return new Prediction(sharedSeconds + result.cost().getSeconds() + deliverySeconds, List.copyOf(segments), Map.copyOf(rowCounts));
+    return new Prediction(
+        sharedSeconds + result.cost().getSeconds() + deliverySeconds,
+        List.copyOf(segments),
+        Map.copyOf(rowCounts));
   }
 
   double getPeakBytes(Candidate result) {
@@ -61,23 +90,39 @@ final class PlanBuilder {
 
   private ReadOutput addStoredFragment(Step.Materialize step) {
     double residentFraction = step.residentFraction();
-    Boundary boundary = residentFraction == 0 ? Boundary.DISK : residentFraction == 1 ? Boundary.MEMORY : Boundary.HYBRID;
-    Fragment fragment = addFragment(step.input(), step.writeWork(), residentFraction, shouldMirror(step.input()), boundary);
-    return new ReadOutput(fragment.id(), fragment.root().outputs(), Domains.getFields(fragment.root()).stream().map(Field::domain).toList());
+    Boundary boundary =
+        residentFraction == 0
+            ? Boundary.DISK
+            : residentFraction == 1 ? Boundary.MEMORY : Boundary.HYBRID;
+    Fragment fragment =
+        addFragment(
+            step.input(), step.writeWork(), residentFraction, shouldMirror(step.input()), boundary);
+    return new ReadOutput(
+        fragment.id(),
+        fragment.root().outputs(),
+        Domains.getFields(fragment.root()).stream().map(Field::domain).toList());
   }
 
   private boolean shouldMirror(Candidate output) {
     double seconds = output.cost().getSeconds();
-    double mirrorSeconds = CostModel.getFileWork(output.size(), output.getLanes()).getElapsedSeconds();
+    double mirrorSeconds =
+        CostModel.getFileWork(output.size(), output.getLanes()).getElapsedSeconds();
     return !context.model().getEveryWorker().isSingle()
         && switch (context.settings().mirrorOutputs()) {
           case ON -> true;
           case OFF -> false;
-          case AUTO -> seconds >= MIN_MIRRORED_SECONDS && mirrorSeconds <= MAX_MIRROR_COST_FRACTION * seconds;
+          case AUTO ->
+              seconds >= MIN_MIRRORED_SECONDS
+                  && mirrorSeconds <= MAX_MIRROR_COST_FRACTION * seconds;
         };
   }
 
-  private Fragment addFragment(Candidate output, Work writeWork, double residentFraction, boolean mirrored, Boundary boundary) {
+  private Fragment addFragment(
+      Candidate output,
+      Work writeWork,
+      double residentFraction,
+      boolean mirrored,
+      Boundary boundary) {
     SegmentState state = new SegmentState(new ArrayList<>());
     PlanNode root = build(output, new Position(state, false, 1));
     if (context.usesRuntimeFilters()) {
@@ -92,10 +137,19 @@ final class PlanBuilder {
     return fragment;
   }
 
-  private static void addSegment(SegmentState state, Candidate output, int consumerJoinId, Boundary boundary) {
+  private static void addSegment(
+      SegmentState state, Candidate output, int consumerJoinId, Boundary boundary) {
     Work work = output.cost().getFragmentWork().add(state.nestedWork.multiply(-1));
     RowSize size = output.size();
-    state.fragmentSegments.add(new Segment(0, consumerJoinId, state.joinCount, boundary, work, size.rowCount(), size.getEncodedBytes()));
+    state.fragmentSegments.add(
+        new Segment(
+            0,
+            consumerJoinId,
+            state.joinCount,
+            boundary,
+            work,
+            size.rowCount(),
+            size.getEncodedBytes()));
   }
 
   private PlanNode build(Candidate candidate, Position position) {
@@ -103,16 +157,22 @@ final class PlanBuilder {
         (candidate.step() instanceof Step.Operator operator && operator.perBucket())
             || (candidate.step() instanceof Step.HashJoin join && join.perBucket());
     if (perBucket && !position.insidePerBucket()) {
-      return new PerBucket(build(candidate, new Position(position.segment(), true, position.passFraction())));
+      return new PerBucket(
+          build(candidate, new Position(position.segment(), true, position.passFraction())));
     }
     return switch (candidate.step()) {
       case Step.Source source -> source.node();
       case Step.Operator operator -> operator.factory().apply(build(operator.input(), position));
       case Step.Materialize materialize -> addStoredFragment(materialize);
       case Step.HashJoin join -> buildJoin(candidate, join, position);
-      case Step.Concatenate union -> new Union(union.inputs().stream().map(input -> build(input, position)).toList(), union.outputs());
+      case Step.Concatenate union ->
+          new Union(
+              union.inputs().stream().map(input -> build(input, position)).toList(),
+              union.outputs());
       case Step.Transfer transfer -> {
-        PlanNode input = build(transfer.input(), new Position(position.segment(), false, position.passFraction()));
+        PlanNode input =
+            build(
+                transfer.input(), new Position(position.segment(), false, position.passFraction()));
         yield new Exchange(allocateNodeId(candidate, position), input, transfer.routing());
       }
     };
@@ -123,16 +183,33 @@ final class PlanBuilder {
     int id = allocateNodeId(candidate, position);
     joins.put(id, step);
     position.segment().joinCount++;
-    double passFraction = position.passFraction() * (step.globalFilter() ? task.matchFraction() : 1);
-    PlanNode probe = build(step.probe(), new Position(position.segment(), position.insidePerBucket(), passFraction));
+    double passFraction =
+        position.passFraction() * (step.globalFilter() ? task.matchFraction() : 1);
+    PlanNode probe =
+        build(
+            step.probe(),
+            new Position(position.segment(), position.insidePerBucket(), passFraction));
     SegmentState buildSegment = new SegmentState(position.segment().fragmentSegments);
     PlanNode build = build(step.build(), new Position(buildSegment, position.insidePerBucket(), 1));
     if (buildSegment.joinCount > 0) {
       addSegment(buildSegment, step.build(), id, Boundary.MEMORY);
-      position.segment().nestedWork = position.segment().nestedWork.add(step.build().cost().getFragmentWork());
+      position.segment().nestedWork =
+          position.segment().nestedWork.add(step.build().cost().getFragmentWork());
     }
-    List<JoinKey> keys = task.keys().stream().map(key -> new JoinKey(key.probe().column(), key.build().column(), key.nullSafe())).toList();
-    return new Join(id, task.type(), probe, build, keys, Expressions.combineConjuncts(task.residual()), task.outputs(), task.mark(), List.of());
+    List<JoinKey> keys =
+        task.keys().stream()
+            .map(key -> new JoinKey(key.probe().column(), key.build().column(), key.nullSafe()))
+            .toList();
+    return new Join(
+        id,
+        task.type(),
+        probe,
+        build,
+        keys,
+        Expressions.combineConjuncts(task.residual()),
+        task.outputs(),
+        task.mark(),
+        List.of());
   }
 
   private int allocateNodeId(Candidate candidate, Position position) {

@@ -1,3 +1,18 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.optimizer.Prediction;
+import dev.trivet.optimizer.cost.CostModel;
+import dev.trivet.optimizer.cost.CpuCosts;
+import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.QueryPlan;
+import dev.trivet.plan.SortKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Finds the fastest distributed plan for a rewritten logical plan. */
 public final class PlanSearch {
   private final SearchContext context;
@@ -20,14 +35,21 @@ public final class PlanSearch {
     if (sort == null) {
       best = planner.plan(root).getFastest();
     } else {
-      best = planner.plan(sort.input()).map(candidate -> planner.sortEachLane(candidate, sort)).getFastest();
+      best =
+          planner
+              .plan(sort.input())
+              .map(candidate -> planner.sortEachLane(candidate, sort))
+              .getFastest();
     }
     List<SortKey> order = sort == null || best.distribution().isSingle() ? List.of() : sort.keys();
     List<Column> orderColumns = PlanNodes.getSortColumns(order);
-    List<Column> outputs = PlanNodes.concat(resultColumns, orderColumns).stream().distinct().toList();
+    List<Column> outputs =
+        PlanNodes.concat(resultColumns, orderColumns).stream().distinct().toList();
     Candidate result =
         best.addOperator(
-            node -> PlanNodes.selectColumns(sort == null ? node : addProjections(root, node, orderColumns), outputs),
+            node ->
+                PlanNodes.selectColumns(
+                    sort == null ? node : addProjections(root, node, orderColumns), outputs),
             best.size(),
             best.distribution(),
             CpuCosts.getTransferNanos(best.size()));
@@ -42,15 +64,22 @@ public final class PlanSearch {
             sort != null && isLimited ? sort.offset() : 0,
             sort != null && isLimited ? sort.limit() : Sort.NO_LIMIT,
             (long) builder.getPeakBytes(result));
-    return new Result(plan, builder.createPrediction(result, model.getDeliverySeconds(result.size())));
+    return new Result(
+        plan, builder.createPrediction(result, model.getDeliverySeconds(result.size())));
   }
 
   private static @Nullable Sort findResultSort(PlanNode node) {
-    return node instanceof Project project ? findResultSort(project.input()) : node instanceof Sort sort ? sort : null;
+    return node instanceof Project project
+        ? findResultSort(project.input())
+        : node instanceof Sort sort ? sort : null;
   }
 
-  /** Applies the projections above the result's sort to {@code sorted}, and keeps {@code orderColumns}. */
-  private static PlanNode addProjections(PlanNode node, PlanNode sorted, List<Column> orderColumns) {
+  /**
+   * Applies the projections above the result's sort to {@code sorted}, and keeps {@code
+   * orderColumns}.
+   */
+  private static PlanNode addProjections(
+      PlanNode node, PlanNode sorted, List<Column> orderColumns) {
     if (!(node instanceof Project project)) {
       return sorted;
     }

@@ -1,3 +1,40 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.optimizer.cost.Cost;
+import dev.trivet.optimizer.cost.CostModel;
+import dev.trivet.optimizer.cost.CpuCosts;
+import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.cost.Work;
+import dev.trivet.optimizer.estimate.Estimator;
+import dev.trivet.optimizer.estimate.JoinEstimator;
+import dev.trivet.optimizer.estimate.JoinGraph;
+import dev.trivet.optimizer.estimate.RowSize;
+import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
+import dev.trivet.plan.PlanNode.Expand;
+import dev.trivet.plan.PlanNode.Filter;
+import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.ReadOutput;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.Shared;
+import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.Unary;
+import dev.trivet.plan.PlanNode.Union;
+import dev.trivet.plan.PlanNode.Values;
+import dev.trivet.plan.PlanNode.Window;
+import dev.trivet.plan.SortKey;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
 /** Finds the candidates for each node of a logical plan, bottom up. */
 final class RelationPlanner {
   private final SearchContext context;
@@ -28,7 +65,8 @@ final class RelationPlanner {
     if (input.distribution().isSingle()) {
       return addSort(input, sort.keys(), sort.offset(), sort.limit());
     }
-    long limit = sort.limit() > Sort.NO_LIMIT - sort.offset() ? Sort.NO_LIMIT : sort.offset() + sort.limit();
+    long limit =
+        sort.limit() > Sort.NO_LIMIT - sort.offset() ? Sort.NO_LIMIT : sort.offset() + sort.limit();
     return addSort(input, sort.keys(), 0, limit);
   }
 
@@ -38,17 +76,26 @@ final class RelationPlanner {
     }
     return switch (node) {
       case Scan scan -> createFrontier(scans.planScan(scan, 1));
-      case Values values -> createFrontier(createSource(values, estimator.estimateSize(values), model.getSingleLane(), Work.NONE));
+      case Values values ->
+          createFrontier(
+              createSource(
+                  values, estimator.estimateSize(values), model.getSingleLane(), Work.NONE));
       case Filter filter -> planFilter(filter, plan(filter.input(), colocatingKeys));
       case Project project ->
-          planProjections(project, List.of(project.expressions()), plan(project.input(), mapToInput(project, colocatingKeys)));
+          planProjections(
+              project,
+              List.of(project.expressions()),
+              plan(project.input(), mapToInput(project, colocatingKeys)));
       case Expand expand -> planProjections(expand, expand.projections(), plan(expand.input()));
-      case Aggregate aggregate -> new AggregatePlanner(context, aggregate).plan(plan(aggregate.input()), colocatingKeys);
+      case Aggregate aggregate ->
+          new AggregatePlanner(context, aggregate).plan(plan(aggregate.input()), colocatingKeys);
       case Window window -> plan(window.input()).map(candidate -> planWindow(window, candidate));
       case Sort sort -> plan(sort.input()).map(candidate -> planInnerSort(sort, candidate));
       case Union union -> createFrontier(planUnion(union));
       case Shared shared -> createFrontier(planShared(shared));
-      default -> throw new IllegalArgumentException("not a logical node: " + node.getClass().getSimpleName());
+      default ->
+          throw new IllegalArgumentException(
+              "not a logical node: " + node.getClass().getSimpleName());
     };
   }
 
@@ -65,7 +112,10 @@ final class RelationPlanner {
     }
     JoinSet joined = new JoinSearch(context, joins).search(inputs);
     return addProjections(
-        joined.frontier(), root, List.of(graph.outputExpressions()), node -> PlanNodes.createProject(node, root.outputs(), graph.outputExpressions()));
+        joined.frontier(),
+        root,
+        List.of(graph.outputExpressions()),
+        node -> PlanNodes.createProject(node, root.outputs(), graph.outputExpressions()));
   }
 
   private Frontier planFilter(Filter filter, Frontier inputs) {
@@ -76,17 +126,28 @@ final class RelationPlanner {
                 node -> PlanNodes.replaceInput(filter, node),
                 size,
                 input.distribution(),
-                CpuCosts.getExpressionNanos(input.size().rowCount(), countOperations(filter.predicate())) + CpuCosts.getCopyNanos(size)));
+                CpuCosts.getExpressionNanos(
+                        input.size().rowCount(), countOperations(filter.predicate()))
+                    + CpuCosts.getCopyNanos(size)));
   }
 
-  private Frontier planProjections(Unary node, List<List<Expression>> projections, Frontier inputs) {
+  private Frontier planProjections(
+      Unary node, List<List<Expression>> projections, Frontier inputs) {
     return addProjections(inputs, node, projections, input -> PlanNodes.replaceInput(node, input));
   }
 
   /** Adds an operator that computes the outputs of {@code node} by each of {@code projections}. */
-  private Frontier addProjections(Frontier inputs, PlanNode node, List<List<Expression>> projections, UnaryOperator<PlanNode> factory) {
+  private Frontier addProjections(
+      Frontier inputs,
+      PlanNode node,
+      List<List<Expression>> projections,
+      UnaryOperator<PlanNode> factory) {
     RowSize size = estimator.estimateSize(node);
-    long operationCount = projections.stream().flatMap(List::stream).mapToLong(RelationPlanner::countOperations).sum();
+    long operationCount =
+        projections.stream()
+            .flatMap(List::stream)
+            .mapToLong(RelationPlanner::countOperations)
+            .sum();
     return inputs.map(
         input ->
             input.addOperator(
@@ -96,12 +157,20 @@ final class RelationPlanner {
                 CpuCosts.getExpressionNanos(input.size().rowCount(), operationCount)));
   }
 
-  /** Returns the ids of the {@code outputs} that every projection copies from one of {@code inputIds}. */
-  private static BitSet findCopies(BitSet inputIds, List<Column> outputs, List<List<Expression>> projections) {
+  /**
+   * Returns the ids of the {@code outputs} that every projection copies from one of {@code
+   * inputIds}.
+   */
+  private static BitSet findCopies(
+      BitSet inputIds, List<Column> outputs, List<List<Expression>> projections) {
     BitSet outputIds = new BitSet();
     for (int index = 0; index < outputs.size(); index++) {
       int outputIndex = index;
-      if (projections.stream().allMatch(projection -> projection.get(outputIndex) instanceof Column column && inputIds.get(column.id()))) {
+      if (projections.stream()
+          .allMatch(
+              projection ->
+                  projection.get(outputIndex) instanceof Column column
+                      && inputIds.get(column.id()))) {
         outputIds.set(outputs.get(index).id());
       }
     }
@@ -109,16 +178,22 @@ final class RelationPlanner {
   }
 
   private static List<List<Column>> mapToInput(Project project, List<List<Column>> keyLists) {
-    Map<Column, Expression> definitions = PlanNodes.mapByIndex(project.outputs(), project.expressions());
+    Map<Column, Expression> definitions =
+        PlanNodes.mapByIndex(project.outputs(), project.expressions());
     return keyLists.stream()
         .filter(keys -> keys.stream().allMatch(key -> definitions.get(key) instanceof Column))
-        .map(keys -> keys.stream().map(key -> (Column) Expressions.substitute(key, definitions)).toList())
+        .map(
+            keys ->
+                keys.stream()
+                    .map(key -> (Column) Expressions.substitute(key, definitions))
+                    .toList())
         .toList();
   }
 
   private static long countOperations(Expression expression) {
     List<Expression> children = Expressions.getChildren(expression);
-    return (children.isEmpty() ? 0 : 1) + children.stream().mapToLong(RelationPlanner::countOperations).sum();
+    return (children.isEmpty() ? 0 : 1)
+        + children.stream().mapToLong(RelationPlanner::countOperations).sum();
   }
 
   private Candidate planWindow(Window window, Candidate input) {
@@ -129,7 +204,12 @@ final class RelationPlanner {
       partitioned = input.gather(model);
     } else if (!input.distribution().keepsGroupsTogether(keys)) {
       Lanes lanes = model.chooseReceivers(rows.getEncodedBytes(), rows.rowCount());
-      partitioned = input.repartition(keys, model.addSkew(lanes, 1 / estimator.estimate(window.input()).countKeyCombinations(keys)), model);
+      partitioned =
+          input.repartition(
+              keys,
+              model.addSkew(
+                  lanes, 1 / estimator.estimate(window.input()).countKeyCombinations(keys)),
+              model);
     }
     return partitioned.addBlockingOperator(
         node -> PlanNodes.replaceInput(window, node),
@@ -140,7 +220,10 @@ final class RelationPlanner {
         model);
   }
 
-  /** SQL guarantees no order for a subquery, so a sort that drops no rows is kept only where it is exact. */
+  /**
+   * SQL guarantees no order for a subquery, so a sort that drops no rows is kept only where it is
+   * exact.
+   */
   private Candidate planInnerSort(Sort sort, Candidate input) {
     if (input.distribution().isSingle()) {
       return sortEachLane(input, sort);
@@ -154,9 +237,15 @@ final class RelationPlanner {
 
   private Candidate addSort(Candidate input, List<SortKey> keys, long offset, long limit) {
     double rowCount = input.size().rowCount();
-    RowSize kept = input.size().withRowCount(Math.min(rowCount, (double) limit * input.getLanes().laneCount()));
+    RowSize kept =
+        input
+            .size()
+            .withRowCount(Math.min(rowCount, (double) limit * input.getLanes().laneCount()));
     return input.addBlockingOperator(
-        node -> keys.isEmpty() && offset == 0 && limit == Sort.NO_LIMIT ? node : new Sort(node, keys, offset, limit),
+        node ->
+            keys.isEmpty() && offset == 0 && limit == Sort.NO_LIMIT
+                ? node
+                : new Sort(node, keys, offset, limit),
         kept,
         input.distribution(),
         keys.isEmpty() ? 0 : CpuCosts.getSortNanos(rowCount, kept.rowCount()),
@@ -165,11 +254,21 @@ final class RelationPlanner {
   }
 
   private Candidate planUnion(Union union) {
-    List<Candidate> inputs = union.children().stream().map(child -> plan(child).getFastest()).toList();
+    List<Candidate> inputs =
+        union.children().stream().map(child -> plan(child).getFastest()).toList();
     // The widest input's lanes include lane 0, so the union is on one lane only if every input is.
-    Lanes lanes = inputs.stream().map(Candidate::getLanes).max(Comparator.comparingInt(Lanes::laneCount)).orElseThrow();
+    Lanes lanes =
+        inputs.stream()
+            .map(Candidate::getLanes)
+            .max(Comparator.comparingInt(Lanes::laneCount))
+            .orElseThrow();
     Cost cost = inputs.stream().map(Candidate::cost).reduce(Cost::combine).orElseThrow();
-    return new Candidate(new Step.Concatenate(inputs, union.outputs()), estimator.estimateSize(union), Distribution.ofLanes(lanes), cost, new BitSet());
+    return new Candidate(
+        new Step.Concatenate(inputs, union.outputs()),
+        estimator.estimateSize(union),
+        Distribution.ofLanes(lanes),
+        cost,
+        new BitSet());
   }
 
   /** The first use computes the input as a fragment. Every use reads that fragment's output. */
@@ -182,14 +281,21 @@ final class RelationPlanner {
       storedInputs.put(shared.id(), stored);
     }
     Candidate candidate = stored.candidate();
-    ReadOutput read = new ReadOutput(stored.read().fragmentId(), shared.outputs(), stored.read().domains());
+    ReadOutput read =
+        new ReadOutput(stored.read().fragmentId(), shared.outputs(), stored.read().domains());
     List<List<Expression>> renaming = List.of(List.copyOf(stored.read().outputs()));
     return createSource(read, candidate.size(), candidate.getLanes(), candidate.cost().sourceWork())
-        .withDistribution(candidate.distribution().mapKeys(ids -> findCopies(ids, shared.outputs(), renaming)));
+        .withDistribution(
+            candidate.distribution().mapKeys(ids -> findCopies(ids, shared.outputs(), renaming)));
   }
 
   private static Candidate createSource(PlanNode leaf, RowSize size, Lanes lanes, Work work) {
-    return new Candidate(new Step.Source(leaf), size, Distribution.ofLanes(lanes), Cost.ofSource(work), new BitSet());
+    return new Candidate(
+        new Step.Source(leaf),
+        size,
+        Distribution.ofLanes(lanes),
+        Cost.ofSource(work),
+        new BitSet());
   }
 
   private Frontier createFrontier(Candidate candidate) {

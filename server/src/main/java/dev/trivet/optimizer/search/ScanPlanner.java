@@ -1,3 +1,23 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.optimizer.cost.Cost;
+import dev.trivet.optimizer.cost.CpuCosts;
+import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.estimate.ColumnEstimate;
+import dev.trivet.optimizer.estimate.JoinEstimator;
+import dev.trivet.optimizer.estimate.JoinGraph;
+import dev.trivet.optimizer.estimate.ScanEstimator;
+import dev.trivet.optimizer.rewrite.ColumnClasses;
+import dev.trivet.optimizer.rewrite.Predicates;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.PlanNode.Scan;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
 /** Plans scans, and finds what their neighbors in a join graph let them skip or reuse. */
 final class ScanPlanner {
   /** Pages at the ends of a range are read whole, in every bucket. */
@@ -13,22 +33,28 @@ final class ScanPlanner {
   Candidate planScan(Scan scan, double joinPageFraction) {
     ScanEstimator estimator = context.estimator().getScanEstimator(scan);
     Lanes lanes = context.model().getScanLanes();
-    double pageFraction = Math.min(1, estimator.getPageFraction() * joinPageFraction + PAGE_FRACTION_SLACK);
+    double pageFraction =
+        Math.min(1, estimator.getPageFraction() * joinPageFraction + PAGE_FRACTION_SLACK);
     double storedBytes = estimator.getStoredBytes() * pageFraction;
     double readRowCount = estimator.getTable().statistics().rowCount() * pageFraction;
     double cpuNanos =
         CpuCosts.getScanNanos(readRowCount * scan.columns().size(), storedBytes)
-            + CpuCosts.getExpressionNanos(readRowCount, Expressions.splitConjuncts(scan.filter()).size());
+            + CpuCosts.getExpressionNanos(
+                readRowCount, Expressions.splitConjuncts(scan.filter()).size());
     List<Column> keys = findDistributionKeys(scan);
     return new Candidate(
         new Step.Source(scan),
         context.estimator().estimateSize(scan),
-        new Distribution(lanes, Distribution.createKeys(keys), false, !keys.isEmpty() && !lanes.isSingle()),
+        new Distribution(
+            lanes, Distribution.createKeys(keys), false, !keys.isEmpty() && !lanes.isSingle()),
         Cost.ofSource(lanes.getDiskWork(storedBytes).add(lanes.getCpuWork(cpuNanos))),
         Distribution.getIds(scan.outputs()));
   }
 
-  /** Returns the outputs by which the table is hashed to buckets, or none unless the scan emits all of them. */
+  /**
+   * Returns the outputs by which the table is hashed to buckets, or none unless the scan emits all
+   * of them.
+   */
   List<Column> findDistributionKeys(Scan scan) {
     ScanEstimator estimator = context.estimator().getScanEstimator(scan);
     List<Column> keys = new ArrayList<>();
@@ -42,7 +68,9 @@ final class ScanPlanner {
     return keys;
   }
 
-  /** Returns the part of the sort column's range that a join with a smaller, filtered input leaves. */
+  /**
+   * Returns the part of the sort column's range that a join with a smaller, filtered input leaves.
+   */
   double estimateJoinPageFraction(Scan scan, JoinEstimator joins) {
     ScanEstimator estimator = context.estimator().getScanEstimator(scan);
     Column sortColumn = estimator.findColumn(estimator.getTable().layout().sortIndex());
@@ -52,10 +80,14 @@ final class ScanPlanner {
     }
     JoinGraph graph = joins.getGraph();
     for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
-      for (Column member : keyClass.members().contains(sortColumn) ? keyClass.members() : List.<Column>of()) {
+      for (Column member :
+          keyClass.members().contains(sortColumn) ? keyClass.members() : List.<Column>of()) {
         ColumnEstimate.Range range = joins.describe(sortColumn).range();
         ColumnEstimate.Range memberRange = joins.describe(member).range();
-        if (range != null && memberRange != null && joins.estimateRowCount(graph.getMask(member)) < joins.estimateRowCount(graph.getMask(sortColumn))) {
+        if (range != null
+            && memberRange != null
+            && joins.estimateRowCount(graph.getMask(member))
+                < joins.estimateRowCount(graph.getMask(sortColumn))) {
           fraction = Math.min(fraction, range.getOverlapFraction(memberRange));
         }
       }
@@ -70,7 +102,9 @@ final class ScanPlanner {
   List<List<Column>> findColocatingKeys(JoinGraph graph, int inputIndex) {
     ColumnClasses classes = new ColumnClasses();
     for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
-      keyClass.members().forEach(member -> classes.addEquality(keyClass.members().getFirst(), member));
+      keyClass
+          .members()
+          .forEach(member -> classes.addEquality(keyClass.members().getFirst(), member));
     }
     graph.inputs().stream()
         .map(JoinGraph.Input::dependentJoin)
@@ -81,10 +115,15 @@ final class ScanPlanner {
         .forEach(columns -> classes.addEquality(columns.getFirst(), columns.getLast()));
     Set<List<Column>> keyLists = new LinkedHashSet<>();
     for (JoinGraph.Input other : graph.inputs()) {
-      List<Column> tableKeys = other.node() instanceof Scan scan ? findDistributionKeys(scan) : List.of();
+      List<Column> tableKeys =
+          other.node() instanceof Scan scan ? findDistributionKeys(scan) : List.of();
       List<Column> keys =
           tableKeys.stream()
-              .flatMap(key -> classes.getEqualColumns(key).stream().filter(column -> graph.getMask(column) == 1L << inputIndex).limit(1))
+              .flatMap(
+                  key ->
+                      classes.getEqualColumns(key).stream()
+                          .filter(column -> graph.getMask(column) == 1L << inputIndex)
+                          .limit(1))
               .toList();
       if (!keys.isEmpty() && keys.size() == tableKeys.size()) {
         keyLists.add(keys);
