@@ -55,7 +55,8 @@ public record JoinGraph(
         return equality;
       }
       return contains(mask, rightMask) && contains(otherMask, leftMask)
-          ? new Predicates.Equality(equality.right(), equality.left(), equality.nullSafe())
+          ? new Predicates.Equality(
+              /* left= */ equality.right(), /* right= */ equality.left(), equality.nullSafe())
           : null;
     }
   }
