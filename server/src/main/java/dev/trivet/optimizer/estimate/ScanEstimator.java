@@ -103,7 +103,7 @@ public final class ScanEstimator {
   private ColumnEstimate describeStoredColumn(ScanColumn column) {
     ColumnStatistics statistics = getStatistics(column);
     double rowCount = getTableRowCount();
-    double distinctCount = Math.clamp(statistics.getDistinctCount(), 1, rowCount);
+    double distinctCount = Math.clamp((double) statistics.getDistinctCount(), 1, rowCount);
     Domain domain = column.domain();
     ColumnEstimate.Range range = null;
     if (column.column().type().isOrderedLong()) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Computes wide DECIMAL expressions in longs wherever the columns' domains prove that they fit. */
@@ -56,6 +57,10 @@ final class ExpressionNarrowing {
         return new Call(call.function(), operands, call.type());
       }
     }
+    if (expression instanceof Cast cast
+        && findNarrowForm(cast.argument()) instanceof Expression argument) {
+      return new Cast(argument, cast.type());
+    }
     Expression narrow = expression instanceof Constant ? null : findNarrowForm(expression);
     return narrow == null
         ? Expressions.mapChildren(expression, this::narrowSubexpressions)
@@ -84,44 +89,44 @@ final class ExpressionNarrowing {
   }
 
   private @Nullable Expression retype(Expression expression, DataType type) {
-    switch (expression) {
-      case Constant constant -> {
-        if (constant.isNull()) {
-          return Constant.ofNull(type);
-        }
-        BigDecimal value = Constants.toDecimal(constant);
-        return value.precision() <= type.precision()
-            ? Constant.ofLong(type, value.unscaledValue().longValueExact())
-            : null;
-      }
-      case Cast cast
-          when cast.argument().type().isInteger()
-              || cast.argument().type().kind() == DataType.Kind.DECIMAL -> {
-        List<Expression> operand = narrowAll(List.of(cast.argument()));
-        return operand == null ? null : new Cast(operand.getFirst(), type);
-      }
-      case Call call when ARITHMETIC.contains(call.function()) -> {
-        List<Expression> operands = narrowAll(call.arguments());
-        return operands == null ? null : new Call(call.function(), operands, type);
-      }
-      case Coalesce coalesce -> {
-        List<Expression> arguments = narrowAll(coalesce.arguments());
-        return arguments == null ? null : new Coalesce(arguments);
-      }
-      case Case choice -> {
-        List<Expression> results =
-            narrowAll(PlanNodes.concat(choice.results(), List.of(choice.otherwise())));
-        List<Expression> conditions =
-            choice.conditions().stream().map(this::narrowSubexpressions).toList();
-        return results == null
-            ? null
-            : new Case(
-                conditions, List.copyOf(results.subList(0, conditions.size())), results.getLast());
-      }
-      default -> {
-        return null;
-      }
+    return switch (expression) {
+      case Constant constant -> retypeConstant(constant, type);
+      case Cast(Expression argument, DataType _)
+          when argument.type().isInteger() || argument.type().kind() == DataType.Kind.DECIMAL ->
+          rebuild(List.of(argument), operands -> new Cast(operands.getFirst(), type));
+      case Call call when ARITHMETIC.contains(call.function()) ->
+          rebuild(call.arguments(), operands -> new Call(call.function(), operands, type));
+      case Coalesce coalesce -> rebuild(coalesce.arguments(), Coalesce::new);
+      case Case choice ->
+          rebuild(
+              PlanNodes.concat(choice.results(), List.of(choice.otherwise())),
+              results ->
+                  new Case(
+                      choice.conditions().stream().map(this::narrowSubexpressions).toList(),
+                      List.copyOf(results.subList(0, choice.results().size())),
+                      results.getLast()));
+      default -> null;
+    };
+  }
+
+  private static @Nullable Expression retypeConstant(Constant constant, DataType type) {
+    if (constant.isNull()) {
+      return Constant.ofNull(type);
     }
+    BigDecimal value = Constants.toDecimal(constant);
+    return value.precision() <= type.precision()
+        ? Constant.ofLong(type, value.unscaledValue().longValueExact())
+        : null;
+  }
+
+  /**
+   * Applies {@code factory} to the narrow forms of {@code operands}, or returns null if one has
+   * none.
+   */
+  private @Nullable Expression rebuild(
+      List<Expression> operands, Function<List<Expression>, Expression> factory) {
+    List<Expression> narrowOperands = narrowAll(operands);
+    return narrowOperands == null ? null : factory.apply(narrowOperands);
   }
 
   private @Nullable List<Expression> narrowAll(List<Expression> operands) {

@@ -25,7 +25,6 @@ final class AggregatePlanner {
   /** A partial aggregate that keeps more of its rows costs more CPU than it saves. */
   private static final double MAX_PARTIAL_OUTPUT_FRACTION = 0.6;
 
-  private final SearchContext context;
   private final CostModel model;
   private final Aggregate aggregate;
   private final Estimate input;
@@ -34,7 +33,7 @@ final class AggregatePlanner {
   private final Frontier results;
 
   AggregatePlanner(SearchContext context, Aggregate aggregate) {
-    this.context = context;
+
     this.aggregate = aggregate;
     model = context.model();
     input = context.estimator().estimate(aggregate.input());
