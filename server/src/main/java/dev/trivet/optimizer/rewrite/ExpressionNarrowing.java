@@ -57,9 +57,10 @@ final class ExpressionNarrowing {
         return new Call(call.function(), operands, call.type());
       }
     }
-    if (expression instanceof Cast cast
-        && findNarrowForm(cast.argument()) instanceof Expression argument) {
-      return new Cast(argument, cast.type());
+    Expression castArgument =
+        expression instanceof Cast cast ? findNarrowForm(cast.argument()) : null;
+    if (castArgument != null) {
+      return new Cast(castArgument, expression.type());
     }
     Expression narrow = expression instanceof Constant ? null : findNarrowForm(expression);
     return narrow == null
