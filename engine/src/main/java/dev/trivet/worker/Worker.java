@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A running worker: stores buckets and runs fragments. Several can share one JVM. */
 public final class Worker implements AutoCloseable {
   private final Node node;
+  private final Storage storage;
   private final MemoryPool memoryPool;
   private final FragmentService fragments;
 
@@ -27,7 +28,7 @@ public final class Worker implements AutoCloseable {
     RateCalibrator calibrator =
         new RateCalibrator(transport, node.getDisks(), node.getClock(), config.laneCount());
     memoryPool = new MemoryPool(config.memoryBytes());
-    Storage storage =
+    storage =
         node.addService(
             new Storage(
                 transport,
@@ -78,6 +79,10 @@ public final class Worker implements AutoCloseable {
 
   public FragmentService getFragments() {
     return fragments;
+  }
+
+  public Storage getStorage() {
+    return storage;
   }
 
   @Override

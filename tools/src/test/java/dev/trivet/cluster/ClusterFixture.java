@@ -15,15 +15,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A cluster for each test, driven below SQL so that a fault can strike between any two steps. */
 @Timeout(120)
+@Execution(ExecutionMode.CONCURRENT)
 abstract class ClusterFixture {
   static final TableLayout LAYOUT =
       TableLayout.of(
@@ -98,21 +100,22 @@ abstract class ClusterFixture {
     Files.move(directory.resolve(nodeId + ".old"), directory.resolve(nodeId));
   }
 
-  /** Inverts one byte of each of the node's files that {@code pathPattern} matches. */
-  void flipBytes(String nodeId, String pathPattern, ToIntFunction<byte[]> chooseOffset)
-      throws IOException {
+  List<Path> listFiles(String nodeId, String pathPattern) throws IOException {
     try (Stream<Path> paths = Files.walk(directory.resolve(nodeId))) {
-      List<Path> files =
-          paths
-              .filter(path -> Files.isRegularFile(path) && path.toString().matches(pathPattern))
-              .toList();
-      assertThat(files).isNotEmpty();
-      for (Path file : files) {
-        byte[] bytes = Files.readAllBytes(file);
-        int offset = chooseOffset.applyAsInt(bytes);
-        bytes[offset] = (byte) ~bytes[offset];
-        Files.write(file, bytes);
-      }
+      return paths
+          .filter(path -> Files.isRegularFile(path) && path.toString().matches(pathPattern))
+          .toList();
+    }
+  }
+
+  /** Inverts one byte of each of the node's files that {@code pathPattern} matches. */
+  void flipBytes(String nodeId, String pathPattern, int offset) throws IOException {
+    List<Path> files = listFiles(nodeId, pathPattern);
+    assertThat(files).isNotEmpty();
+    for (Path file : files) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[offset] = (byte) ~bytes[offset];
+      Files.write(file, bytes);
     }
   }
 }

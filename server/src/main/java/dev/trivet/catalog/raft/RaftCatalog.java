@@ -17,9 +17,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.apache.ratis.protocol.exceptions.ChecksumException;
@@ -32,6 +34,9 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftCatalog.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
   private static final int ELECTION_TIMEOUTS_PER_FAILURE_TIMEOUT = 6;
+  private static final long LEADER_POLL_MILLIS = 50;
+
+  private record Attempt(String leaderId, long deadlineNanos) {}
 
   private final Transport transport;
   private final Clock clock;
@@ -80,7 +85,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     AtomicBoolean mayBeAppended = new AtomicBoolean();
     CatalogEntry.Outcome outcome;
     try {
-      outcome = retryOnLeader(leaderId -> submitEntry(leaderId, request, mayBeAppended));
+      outcome = retryOnLeader(attempt -> submitEntry(attempt, request, mayBeAppended));
     } catch (TrivetException e) {
       if (!mayBeAppended.get()) {
         throw e;
@@ -139,8 +144,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     return entry;
   }
 
-  private CatalogState readState(String leaderId) {
-    long version = callLeader(leaderId, new ReadVersion());
+  private CatalogState readState(Attempt attempt) {
+    long version = callLeader(attempt, new ReadVersion());
     if (!member.getStateMachine().awaitVersion(version, attemptTimeout)) {
       throw new TrivetException(
           SqlState.CANNOT_CONNECT_NOW, "it has not yet received catalog version " + version);
@@ -149,9 +154,9 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   }
 
   private CatalogEntry.Outcome submitEntry(
-      String leaderId, SubmitEntry request, AtomicBoolean mayBeAppended) {
+      Attempt attempt, SubmitEntry request, AtomicBoolean mayBeAppended) {
     try {
-      return callLeader(leaderId, request);
+      return callLeader(attempt, request);
     } catch (TrivetException e) {
       if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW
           && e.getSqlState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
@@ -161,26 +166,46 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     }
   }
 
-  private <R> R callLeader(String leaderId, Request<R> request) {
-    CompletableFuture<R> reply = transport.call(leaderId, request);
+  /** Never repeats a call to a leader that is only slow, which would add to its backlog. */
+  private <R> R callLeader(Attempt attempt, Request<R> request) {
+    CompletableFuture<R> reply = transport.call(attempt.leaderId, request);
     try {
-      return Futures.await(reply, attemptTimeout);
+      while (!awaitBriefly(reply)) {
+        if (hasPassed(attempt.deadlineNanos)
+            || !member.findLeaderId().equals(Optional.of(attempt.leaderId))) {
+          throw new TrivetException(
+              SqlState.CONNECTION_FAILURE, "leader " + attempt.leaderId + " does not answer");
+        }
+      }
+      return Futures.await(reply);
     } finally {
       reply.cancel(false);
     }
   }
 
-  private <R> R retryOnLeader(Function<String, R> attempt) {
+  private static boolean awaitBriefly(CompletableFuture<?> reply) {
+    return Futures.await(
+        reply
+            .handle((_, _) -> true)
+            .completeOnTimeout(false, LEADER_POLL_MILLIS, TimeUnit.MILLISECONDS));
+  }
+
+  private boolean hasPassed(long deadlineNanos) {
+    return clock.getNanoTime() - deadlineNanos >= 0;
+  }
+
+  private <R> R retryOnLeader(Function<Attempt, R> operation) {
     long deadlineNanos = clock.getNanoTime() + quorumTimeout.toNanos();
     while (true) {
       try {
-        return attempt.apply(member.findLeaderId().orElseThrow(this::createNoLeaderError));
+        String leaderId = member.findLeaderId().orElseThrow(this::createNoLeaderError);
+        return operation.apply(new Attempt(leaderId, deadlineNanos));
       } catch (TrivetException e) {
         if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW
             && e.getSqlState() != SqlState.CONNECTION_FAILURE) {
           throw e;
         }
-        if (clock.getNanoTime() - deadlineNanos >= 0) {
+        if (hasPassed(deadlineNanos)) {
           throw new TrivetException(
               SqlState.CANNOT_CONNECT_NOW,
               "coordinator %s has no quorum: %s".formatted(transport.getNodeId(), e.getMessage()),

@@ -151,8 +151,8 @@ final class RaftMember implements AutoCloseable {
             .setType(RaftClientRequest.writeRequestType())
             .build();
     try {
-      RaftClientReply reply =
-          Futures.await(server.submitClientRequestAsync(write).copy(), requestTimeout);
+      // Ratis fails the write when this leader steps down, as it does without a quorum.
+      RaftClientReply reply = Futures.await(server.submitClientRequestAsync(write));
       if (!reply.isSuccess()) {
         throw reply.getException();
       }

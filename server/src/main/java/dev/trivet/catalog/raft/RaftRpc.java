@@ -164,6 +164,10 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   }
 
   private byte[] handleMessage(RaftServer server, RaftMessage message) {
+    if (server.getLifeCycleState().isClosingOrClosed()) {
+      throw new TrivetException(
+          SqlState.CANNOT_CONNECT_NOW, transport.getNodeId() + " is stopping");
+    }
     try {
       return dispatchMessage(server, message).toByteArray();
     } catch (IOException e) {

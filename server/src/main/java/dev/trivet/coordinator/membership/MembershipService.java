@@ -43,6 +43,7 @@ public final class MembershipService implements AutoCloseable {
   private final PeriodicTask admissions;
   private final Set<WorkerDescription> calibrating = ConcurrentHashMap.newKeySet();
   private boolean hasAdmitted;
+  private volatile boolean closed;
 
   /** Starts accepting heartbeats from a cluster of {@code workerCount} workers. */
   public MembershipService(Transport transport, NodeConfig.Timing timing, int workerCount) {
@@ -53,7 +54,11 @@ public final class MembershipService implements AutoCloseable {
     admissions = new PeriodicTask("admission", timing.heartbeatInterval(), this::admitWorkers);
     monitor = new HeartbeatMonitor(transport, timing, workerCount, admissions::trigger);
     transport.addDisconnectListener(
-        (nodeId, error) -> monitor.acceptDisconnect(nodeId, error.getMessage()));
+        (nodeId, error) -> {
+          if (!closed) {
+            monitor.acceptDisconnect(nodeId, error.getMessage());
+          }
+        });
     transport.registerOnEventLoop(Ping.class, _ -> true);
     transport.registerOnEventLoop(Heartbeat.class, monitor::acceptHeartbeat);
     transport.registerAction(MeasureRates.class, _ -> measureRates());
@@ -75,6 +80,7 @@ public final class MembershipService implements AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     ticks.close();
     admissions.close();
   }

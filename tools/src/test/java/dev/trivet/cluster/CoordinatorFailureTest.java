@@ -1,0 +1,161 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.Table;
+import dev.trivet.catalog.raft.RestartGuard;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.io.Futures;
+import dev.trivet.io.NetworkFault;
+import dev.trivet.node.NodeState;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CoordinatorFailureTest extends ClusterFixture {
+  private String leaderId;
+  private String firstFollowerId;
+  private String secondFollowerId;
+
+  @BeforeEach
+  void startThreeCoordinators() {
+    startCluster(3, 2);
+    leaderId = cluster.waitForLeader();
+    firstFollowerId = getFollowerIds().getFirst();
+    secondFollowerId = getFollowerIds().getLast();
+  }
+
+  @Test
+  void everyCoordinatorSeesAnAcknowledgedCommitAtOnce() {
+    List<String> coordinatorIds = cluster.getCoordinatorIds();
+    for (int i = 0; i < 12; i++) {
+      createTable(coordinatorIds.get(i % 3), "t" + i);
+      assertThat(getTableNames(coordinatorIds.get((i + 1) % 3))).contains("t" + i);
+    }
+  }
+
+  @Test
+  void transactionOnFollowerSurvivesTheLeadersDeath() {
+    try (Transaction transaction = beginTransaction(firstFollowerId)) {
+      transaction.createTable("t", LAYOUT);
+      cluster.killNode(leaderId);
+      transaction.commit();
+    }
+    cluster.startNode(leaderId);
+    cluster.waitUntilReady();
+    assertThat(getTableNames(leaderId)).containsExactly("t");
+  }
+
+  @Test
+  void partitionedLeaderRefusesInsteadOfReadingAnOldSnapshot() {
+    assertThat(getTableNames(leaderId)).isEmpty();
+    cluster.partitionNodes(Set.of(leaderId));
+    assertFails(SqlState.CANNOT_CONNECT_NOW, "has no quorum", () -> openSnapshot(leaderId));
+    createTable(firstFollowerId, "t");
+    cluster.healNetwork();
+    cluster.waitUntilReady();
+    assertThat(getTableNames(leaderId)).containsExactly("t");
+  }
+
+  @Test
+  void commitThatMayStillApplyIsReportedAsUnknown() {
+    Catalog catalog = cluster.getCoordinator(firstFollowerId).getCatalog();
+    Set<String> otherIds = Set.of(leaderId, secondFollowerId);
+    cluster.setNetworkFault(firstFollowerId, new NetworkFault(Set.of(), otherIds, false, 0));
+    assertFails(
+        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+        "may or may not",
+        () -> catalog.commitChanges(List.of(new Change.CreateTable(1, "t", LAYOUT))));
+    assertThat(getTableNames(secondFollowerId)).containsExactly("t");
+  }
+
+  /** Only the leader and the first follower store the commit, and the latter then forgets it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void coordinatorThatLostEntriesElectsNoStaleLeader(boolean emptyDisk) throws IOException {
+    cluster.killNode(firstFollowerId);
+    saveDisks(firstFollowerId);
+    cluster.startNode(firstFollowerId);
+    cluster.waitUntilReady();
+    cluster.partitionNodes(Set.of(secondFollowerId));
+    createTable(firstFollowerId, "t");
+    cluster.killNode(leaderId);
+    cluster.killNode(firstFollowerId);
+    restoreDisks(firstFollowerId);
+    if (emptyDisk) {
+      eraseDisks(firstFollowerId);
+    }
+    cluster.healNetwork();
+    cluster.startNode(firstFollowerId);
+
+    assertFails(SqlState.CANNOT_CONNECT_NOW, "has no quorum", () -> openSnapshot(secondFollowerId));
+    assertThat(cluster.getCoordinator(firstFollowerId).getStatus().state())
+        .isEqualTo(NodeState.CATCHING_UP);
+    cluster.startNode(leaderId);
+    cluster.waitUntilReady();
+    assertThat(cluster.getCoordinatorIds())
+        .allSatisfy(nodeId -> assertThat(getTableNames(nodeId)).containsExactly("t"));
+  }
+
+  @Test
+  void emptyCoordinatorCatchesUpFromSnapshotOfPurgedLog() throws IOException {
+    createTable(leaderId, "t");
+    Catalog catalog = cluster.getCoordinator(leaderId).getCatalog();
+    // Large entries fill log segments, which are purged only as a whole.
+    List<Change> padding = List.of(new Change.AbortLoads(Collections.nCopies(3000, 1L << 40)));
+    for (int batch = 0; batch < 70; batch++) {
+      Futures.awaitAll(
+          Stream.generate(() -> Futures.supplyAsync(() -> catalog.commitChanges(padding)))
+              .limit(8)
+              .toList());
+    }
+    cluster.killNode(firstFollowerId);
+    eraseDisks(firstFollowerId);
+    cluster.startNode(firstFollowerId);
+    cluster.waitUntilReady();
+    assertThat(getTableNames(firstFollowerId)).containsExactly("t");
+    assertThat(directory.resolve(firstFollowerId))
+        .isDirectoryRecursivelyContaining("glob:**/snapshot.*");
+    assertThat(listFiles(firstFollowerId, ".*/log_(inprogress_)?0\\b.*")).isEmpty();
+  }
+
+  @Test
+  void coordinatorWithCorruptLogCopiesTheCatalogAgain() throws IOException {
+    createTable(firstFollowerId, "t");
+    assertThat(getTableNames(firstFollowerId)).containsExactly("t");
+    cluster.killNode(firstFollowerId);
+    flipBytes(firstFollowerId, ".*/log_.*", 300);
+    cluster.startNode(firstFollowerId);
+    cluster.waitUntilReady();
+    assertThat(getTableNames(firstFollowerId)).containsExactly("t");
+  }
+
+  @Test
+  void declaringCoordinatorGoneLetsTheOthersRestartWithoutIt() {
+    createTable(leaderId, "t");
+    cluster.killNode(leaderId);
+    cluster.killNode(firstFollowerId);
+    cluster.startNode(firstFollowerId);
+    assertFails(SqlState.CANNOT_CONNECT_NOW, "abstains", () -> openSnapshot(firstFollowerId));
+    RestartGuard.declareGone(cluster.getNode(firstFollowerId).getDisks().getFirst(), leaderId);
+    cluster.waitUntilReady();
+    createTable(firstFollowerId, "u");
+    assertThat(getTableNames(secondFollowerId)).containsExactly("t", "u");
+  }
+
+  private List<String> getTableNames(String coordinatorId) {
+    try (CatalogSnapshot snapshot = openSnapshot(coordinatorId)) {
+      return snapshot.getTables().stream().map(Table::name).toList();
+    }
+  }
+}
