@@ -1,0 +1,255 @@
+package dev.trivet.coordinator.query;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.coordinator.query.QueryProgress.Phase;
+import dev.trivet.execution.MemoryPool;
+import dev.trivet.execution.TaskGroup;
+import dev.trivet.io.Futures;
+import dev.trivet.node.QueryMessages.AbortAttempt;
+import dev.trivet.node.QueryMessages.EndQuery;
+import dev.trivet.node.QueryMessages.RunFragment;
+import dev.trivet.node.QueryMessages.StoredOutput;
+import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.plan.Fragment;
+import dev.trivet.plan.QueryPlan;
+import dev.trivet.plan.QueryStatistics;
+import dev.trivet.plan.QueryStatistics.FragmentRun;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one query on the workers, and restarts it when they fail. */
+final class DistributedQuery {
+  private static final Logger LOG = LoggerFactory.getLogger(DistributedQuery.class);
+  private static final int MAX_FAILURE_COUNT = 12;
+  private static final Duration ABORT_TIMEOUT = Duration.ofMillis(500);
+  private static final int MIN_FIRST_BLOCK_ROW_COUNT = 16;
+
+  private final QueryRunner runner;
+  private final QueryRequest request;
+  private final long queryId;
+  private final long startNanos;
+  private final WorkerSelector selector;
+  private final Set<String> contactedWorkerIds = new HashSet<>();
+  private final List<Long> releasedAttemptIds = new ArrayList<>();
+  private final Map<Integer, Integer> attemptCounts = new HashMap<>();
+  private final Map<Integer, FragmentRun> runs = new TreeMap<>();
+
+  private List<WorkerStatus> workers;
+  private OptimizedPlan optimized;
+  private FragmentScheduler scheduler;
+  private double planningSeconds;
+  private double queuedSeconds;
+
+  /** Plans the query. */
+  DistributedQuery(QueryRunner runner, QueryRequest request, long queryId) {
+    this.runner = runner;
+    this.request = request;
+    this.queryId = queryId;
+    startNanos = runner.clock.getNanoTime();
+    selector = new WorkerSelector(runner.membership);
+    workers = selectWorkers();
+    optimized = runner.optimize(request, workers);
+    scheduler = new FragmentScheduler(optimized.plan());
+    planningSeconds = runner.clock.getSecondsSince(startNanos);
+  }
+
+  QueryResult run() {
+    long memoryBytes = workers.stream().mapToLong(WorkerStatus::memoryBytes).min().orElseThrow();
+    double memoryFraction =
+        (double) optimized.plan().memoryBytes() / MemoryPool.getSpillableBytes(memoryBytes);
+    request.progress().setPhase(Phase.QUEUED);
+    try (AdmissionQueue.Ticket ticket =
+        runner.admission.enqueue(memoryFraction, optimized.prediction().seconds())) {
+      ticket.awaitAdmission();
+      queuedSeconds = runner.clock.getSecondsSince(startNanos) - planningSeconds;
+      request.progress().setPhase(Phase.RUNNING);
+      return runWithRestarts();
+    } finally {
+      runner.transport.callAll(contactedWorkerIds, new EndQuery(queryId));
+    }
+  }
+
+  private QueryResult runWithRestarts() {
+    for (int failureCount = 1; ; failureCount++) {
+      ResultSpool spool = new ResultSpool(optimized.plan(), runner.space, runner.memoryPool);
+      try {
+        runFragments(spool);
+        return new QueryResult(spool, optimized, publishStatistics(spool.getRowCount()));
+      } catch (RuntimeException e) {
+        spool.close();
+        Futures.checkInterrupted();
+        if (!(e instanceof NodeFailure failure) || failureCount == MAX_FAILURE_COUNT) {
+          throw e;
+        }
+        LOG.warn("query {} restarts after a failure of {}", queryId, failure.getMessage());
+        recover(failure);
+      }
+    }
+  }
+
+  /** Runs the remaining fragments on a thread that the failure of any worker interrupts. */
+  private void runFragments(ResultSpool spool) {
+    TaskGroup tasks = new TaskGroup();
+    Map<String, Long> incarnations = getIncarnations(workers);
+    try (Membership.Subscription _ =
+        runner.membership.addFailureListener(
+            worker -> {
+              if (incarnations.getOrDefault(worker.getNodeId(), 0L) == worker.incarnation()) {
+                tasks.fail(createLossError(worker.getNodeId()));
+              }
+            })) {
+      Predicate<String> intact = findIntactWorkers(runner.membership.getUpWorkers());
+      for (String nodeId : incarnations.keySet()) {
+        if (!intact.test(nodeId)) {
+          throw createLossError(nodeId);
+        }
+      }
+      TableVersions tables = new TableVersions(request.snapshot(), incarnations.keySet());
+      tasks.run(
+          () -> scheduler.getRemainingFragments().forEach(f -> runFragment(f, tables, spool)));
+    }
+  }
+
+  private void runFragment(Fragment fragment, TableVersions tables, ResultSpool spool) {
+    QueryPlan plan = optimized.plan();
+    boolean isLast = fragment.id() == plan.fragments().getLast().id();
+    releasedAttemptIds.addAll(scheduler.releaseUnusedOutputs());
+    double startSeconds = runner.clock.getSecondsSince(startNanos);
+    RunFragment call =
+        new RunFragment(
+            queryId,
+            runner.createId(),
+            fragment,
+            scheduler.getLayout(),
+            tables.find(fragment.root()),
+            scheduler.getInputs(fragment),
+            isLast ? List.of() : scheduler.chooseMirrors(fragment),
+            isLast ? getFirstBlockRowCount(plan) : 0,
+            List.copyOf(releasedAttemptIds),
+            Math.max(0, optimized.prediction().seconds() - (startSeconds - queuedSeconds)),
+            request.options());
+    AttemptRunner attempt = new AttemptRunner(runner.transport, call);
+    contactedWorkerIds.addAll(attempt.getWorkerIds());
+    int attemptCount = attemptCounts.merge(fragment.id(), 1, Integer::sum);
+    // Listed first, so that the next fragment or the restart drops it unless it commits.
+    releasedAttemptIds.add(call.attemptId());
+    StoredOutput output = attempt.run();
+    if (isLast) {
+      attempt.fetchResult(output, plan.resultOrder(), spool.openSink());
+    } else {
+      releasedAttemptIds.clear();
+      scheduler.commit(fragment, new CommittedOutput(output, call.mirrorNodeIds()));
+    }
+    double elapsedSeconds = runner.clock.getSecondsSince(startNanos) - startSeconds;
+    runs.put(
+        fragment.id(),
+        new FragmentRun(
+            fragment.id(), attemptCount, startSeconds, elapsedSeconds, attempt.getStatistics()));
+    publishStatistics(0);
+  }
+
+  private void recover(NodeFailure failure) {
+    selector.recordFailure(failure);
+    abortReleasedAttempts(failure.nodeId);
+    List<WorkerStatus> survivors = selectWorkers();
+    Predicate<String> intact = findIntactWorkers(survivors);
+    workers = survivors;
+    if (scheduler.canResume(intact)) {
+      releasedAttemptIds.addAll(scheduler.recover(intact));
+      return;
+    }
+    releasedAttemptIds.addAll(scheduler.getCommittedAttemptIds());
+    long replanStartNanos = runner.clock.getNanoTime();
+    optimized = runner.optimize(request, workers);
+    scheduler = new FragmentScheduler(optimized.plan());
+    planningSeconds += runner.clock.getSecondsSince(replanStartNanos);
+    runs.clear();
+  }
+
+  /** Waits briefly for the workers to free their memory; a frozen one never answers. */
+  private void abortReleasedAttempts(String failedNodeId) {
+    List<CompletableFuture<Void>> calls = new ArrayList<>();
+    for (long attemptId : releasedAttemptIds) {
+      runner
+          .transport
+          .callAll(contactedWorkerIds, new AbortAttempt(queryId, attemptId))
+          .forEach(
+              (nodeId, call) -> {
+                if (!nodeId.equals(failedNodeId)) {
+                  calls.add(call);
+                }
+              });
+    }
+    releasedAttemptIds.clear();
+    Futures.await(
+        CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
+            .handle((_, _) -> true)
+            .completeOnTimeout(false, ABORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  /** Returns workers that hold a replica of everything that the query scans. */
+  private List<WorkerStatus> selectWorkers() {
+    while (true) {
+      List<WorkerStatus> selected = selector.selectWorkers();
+      try {
+        new TableVersions(request.snapshot(), getIncarnations(selected).keySet())
+            .find(request.query().root());
+        QueryRunner.checkAnyWorker(selected);
+        return selected;
+      } catch (TrivetException e) {
+        if (!selector.forgetFailures()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Returns the test for a current worker that is still the same process in {@code survivors}. */
+  private Predicate<String> findIntactWorkers(List<WorkerStatus> survivors) {
+    Set<Map.Entry<String, Long>> common = new HashSet<>(getIncarnations(workers).entrySet());
+    common.retainAll(getIncarnations(survivors).entrySet());
+    return Set.copyOf(common.stream().map(Map.Entry::getKey).toList())::contains;
+  }
+
+  private QueryStatistics publishStatistics(long resultRowCount) {
+    QueryStatistics statistics =
+        new QueryStatistics(
+            planningSeconds,
+            queuedSeconds,
+            runner.clock.getSecondsSince(startNanos),
+            resultRowCount,
+            List.copyOf(runs.values()));
+    request.progress().setStatistics(statistics);
+    return statistics;
+  }
+
+  /** With a LIMIT, each lane first sends twice its even share, and more only on demand. */
+  private static int getFirstBlockRowCount(QueryPlan plan) {
+    double share = ((double) plan.offset() + plan.limit()) / plan.layout().getLaneCount();
+    return share > 1000 ? 0 : MIN_FIRST_BLOCK_ROW_COUNT + (int) (2 * share);
+  }
+
+  private static Map<String, Long> getIncarnations(List<WorkerStatus> workers) {
+    return workers.stream().collect(toMap(WorkerStatus::getNodeId, WorkerStatus::incarnation));
+  }
+
+  private static NodeFailure createLossError(String nodeId) {
+    return new NodeFailure(nodeId, List.of(), SqlState.CONNECTION_FAILURE, "it is no longer up");
+  }
+}

@@ -1,0 +1,97 @@
+package dev.trivet.coordinator.query;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.coordinator.query.QueryProgress.Phase;
+import dev.trivet.execution.ExecutionContext;
+import dev.trivet.execution.MemoryPool;
+import dev.trivet.execution.SpillFile;
+import dev.trivet.execution.TaskGroup;
+import dev.trivet.execution.pipeline.FragmentAnalysis;
+import dev.trivet.execution.pipeline.FragmentExecutor;
+import dev.trivet.execution.pipeline.FragmentInputs;
+import dev.trivet.io.IoAccount;
+import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Fragment;
+import dev.trivet.plan.PlanNode.ReadOutput;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.QueryPlan;
+import dev.trivet.plan.QueryStatistics;
+import dev.trivet.storage.ScanFilter;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Runs a query that scans no table on one lane of the coordinator, so it needs no worker. */
+final class LocalQuery implements FragmentInputs {
+  private final QueryRunner runner;
+  private final QueryRequest request;
+  private final Map<Integer, SpillFile> outputs = new ConcurrentHashMap<>();
+
+  LocalQuery(QueryRunner runner, QueryRequest request) {
+    this.runner = runner;
+    this.request = request;
+  }
+
+  QueryResult run() {
+    long startNanos = runner.clock.getNanoTime();
+    OptimizedPlan optimized = runner.explain(request);
+    double planningSeconds = runner.clock.getSecondsSince(startNanos);
+    request.progress().setPhase(Phase.RUNNING);
+    ResultSpool spool = new ResultSpool(optimized.plan(), runner.space, runner.memoryPool);
+    try {
+      runFragments(optimized.plan(), spool);
+      double elapsedSeconds = runner.clock.getSecondsSince(startNanos);
+      return new QueryResult(
+          spool,
+          optimized,
+          new QueryStatistics(planningSeconds, 0, elapsedSeconds, spool.getRowCount(), List.of()));
+    } catch (RuntimeException e) {
+      spool.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public BatchReader openOutput(ReadOutput node, int lane) {
+    return requireNonNull(outputs.get(node.fragmentId())).openReader();
+  }
+
+  @Override
+  public BatchReader openScan(Scan scan, int[] buckets, List<ScanFilter> filters) {
+    throw new IllegalStateException("a local plan scans table " + scan.tableName());
+  }
+
+  @Override
+  public BatchSink openSender(int exchangeId, int lane) {
+    throw new IllegalStateException("a local plan sends to exchange " + exchangeId);
+  }
+
+  @Override
+  public BatchReader openReceiver(int exchangeId, int lane) {
+    throw new IllegalStateException("a local plan receives from exchange " + exchangeId);
+  }
+
+  private void runFragments(QueryPlan plan, ResultSpool spool) {
+    MemoryPool grant = runner.memoryPool.createGrant(request.options().getGrantBytes());
+    int batchRowCount = request.options().batchRowCount();
+    try (ExecutionContext context =
+        new ExecutionContext(grant, runner.space, new IoAccount(), batchRowCount)) {
+      for (Fragment fragment : plan.fragments()) {
+        BatchSink sink =
+            fragment.id() == plan.fragments().getLast().id()
+                ? spool.openSink()
+                : outputs.computeIfAbsent(
+                    fragment.id(),
+                    _ -> context.createSpillFile(Column.getTypes(fragment.root().outputs())));
+        FragmentAnalysis analysis = new FragmentAnalysis(fragment.root());
+        String nodeId = runner.transport.getNodeId();
+        new FragmentExecutor(analysis, plan.layout(), nodeId, context, this, new TaskGroup())
+            .run(_ -> sink, () -> {});
+      }
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.trivet.coordinator.query;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.coordinator.query.QueryProgress.Phase;
+import dev.trivet.execution.MemoryPool;
+import dev.trivet.execution.TemporarySpace;
+import dev.trivet.io.Clock;
+import dev.trivet.io.Disk;
+import dev.trivet.io.Transport;
+import dev.trivet.node.QueryMessages.CheckQuery;
+import dev.trivet.optimizer.ClusterResources;
+import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.optimizer.Optimizer;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.Plans;
+import dev.trivet.sql.binder.BoundQuery;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Plans and runs a coordinator's queries. Interrupting the calling thread cancels one. */
+public final class QueryRunner {
+  /** The memory for result spools and for queries that scan no table. */
+  private static final long MEMORY_BYTES = 256L << 20;
+
+  final Transport transport;
+  final Clock clock;
+  final Membership membership;
+  final TemporarySpace space;
+  final MemoryPool memoryPool = new MemoryPool(MEMORY_BYTES);
+  final AdmissionQueue admission;
+
+  private final SecureRandom random = new SecureRandom();
+  private final Set<Long> runningQueryIds = ConcurrentHashMap.newKeySet();
+
+  /** Creates a runner that spools large results on {@code disk}. */
+  public QueryRunner(Transport transport, Clock clock, Membership membership, Disk disk) {
+    this.transport = transport;
+    this.clock = clock;
+    this.membership = membership;
+    space = new TemporarySpace(List.of(disk));
+    admission = new AdmissionQueue(clock);
+    transport.registerOnEventLoop(
+        CheckQuery.class, request -> runningQueryIds.contains(request.queryId()));
+  }
+
+  /** Returns the plan that {@link #run} would use now. */
+  public OptimizedPlan explain(QueryRequest request) {
+    return isLocal(request)
+        ? optimize(request, ClusterResources.ofSingleLane(transport.getNodeId(), MEMORY_BYTES))
+        : optimize(request, checkAnyWorker(membership.getUpWorkers()));
+  }
+
+  /** Returns the complete result, which the caller closes. */
+  public QueryResult run(QueryRequest request) {
+    long queryId = createId();
+    runningQueryIds.add(queryId);
+    try {
+      return isLocal(request)
+          ? new LocalQuery(this, request).run()
+          : new DistributedQuery(this, request, queryId).run();
+    } finally {
+      runningQueryIds.remove(queryId);
+      request.progress().setPhase(Phase.FINISHED);
+    }
+  }
+
+  /** Returns a positive identifier that is random, so unique across coordinators and restarts. */
+  long createId() {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
+
+  OptimizedPlan optimize(QueryRequest request, List<WorkerStatus> workers) {
+    long grantBytes = request.options().getGrantBytes();
+    return optimize(
+        request, new ClusterResources(workers.stream().map(w -> describe(w, grantBytes)).toList()));
+  }
+
+  static List<WorkerStatus> checkAnyWorker(List<WorkerStatus> workers) {
+    if (workers.isEmpty()) {
+      throw new TrivetException(SqlState.CANNOT_CONNECT_NOW, "no worker is up");
+    }
+    return workers;
+  }
+
+  private static OptimizedPlan optimize(QueryRequest request, ClusterResources resources) {
+    BoundQuery query = request.query();
+    OptimizedPlan plan =
+        Optimizer.optimize(
+            query.root(),
+            query.resultColumns(),
+            query.allocator(),
+            request.snapshot(),
+            resources,
+            request.settings());
+    request.progress().setPlan(plan);
+    return plan;
+  }
+
+  private static ClusterResources.Worker describe(WorkerStatus worker, long grantBytes) {
+    return new ClusterResources.Worker(
+        worker.getNodeId(),
+        worker.laneCount(),
+        worker.rates().getTotalDiskBytesPerSecond(),
+        worker.rates().linkBytesPerSecond(),
+        worker.rates().coreCount(),
+        Math.min(grantBytes, worker.memoryBytes()));
+  }
+
+  private static boolean isLocal(QueryRequest request) {
+    return Plans.findNodes(request.query().root(), Scan.class).isEmpty();
+  }
+}
