@@ -40,7 +40,8 @@ final class ArrayBinder {
           .map(element -> context.getTyping().castExplicitly(element, type))
           .toList();
     }
-    if (!(expressions.resolveUntyped(expressions.bind(array)) instanceof Constant text
+    Expression value = Parameters.replaceWithNulls(expressions.bind(array));
+    if (!(expressions.resolveUntyped(value) instanceof Constant text
         && text.type().isString())) {
       throw SqlException.unsupported(
           "an array that is not a constant or ARRAY[...]", array.position());

@@ -87,7 +87,8 @@ final class ExpressionBinder {
   }
 
   /** Returns the value of an expression that the plan needs as a constant. */
-  Constant evaluate(Expression expression, int position) {
+  Constant evaluate(Expression bound, int position) {
+    Expression expression = Parameters.replaceWithNulls(bound);
     if (!Expressions.findColumns(expression).isEmpty()) {
       throw SqlException.unsupported("a column or a subquery in " + clause, position);
     }

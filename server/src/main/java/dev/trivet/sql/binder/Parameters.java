@@ -46,8 +46,8 @@ public final class Parameters {
   }
 
   /**
-   * Replaces each cast of a parameter without a type by a NULL constant, and takes the cast's type
-   * for the parameter. Such a parameter is a column whose identifier is minus its number.
+   * Gives each parameter without a type the type to which {@code expression} casts it. A parameter
+   * without a value is a column whose identifier is minus its number.
    */
   Expression inferTypes(Expression expression) {
     if (values != null || !types.contains(DataType.UNKNOWN)) {
@@ -57,12 +57,20 @@ public final class Parameters {
   }
 
   private Expression replaceCasts(Expression expression) {
-    if (expression instanceof Expression.Cast(Column column, DataType type) && column.id() < 0) {
+    if (expression instanceof Expression.Cast(Column column, DataType type) && column.id() < 0 && Typing.isUntyped(column)) {
       boolean isDecimal = type.kind() == DataType.Kind.DECIMAL;
       types.set(-column.id() - 1, isDecimal ? DataType.NUMERIC : DataType.of(type.kind()));
-      return Constant.ofNull(type);
+      Expression typed = bindParameter(-column.id(), 0);
+      return typed.type().equals(type) ? typed : new Expression.Cast(typed, type);
     }
     return Expressions.mapChildren(expression, this::replaceCasts);
+  }
+
+  /** Replaces the parameters without a value, in an expression that must be a constant. */
+  static Expression replaceWithNulls(Expression expression) {
+    return expression instanceof Column column && column.id() < 0
+        ? Constant.ofNull(column.type())
+        : Expressions.mapChildren(expression, Parameters::replaceWithNulls);
   }
 
   Expression bindParameter(int number, int position) {
@@ -70,10 +78,7 @@ public final class Parameters {
       while (types.size() < number) {
         types.add(DataType.UNKNOWN);
       }
-      DataType type = types.get(number - 1);
-      return type.equals(DataType.UNKNOWN)
-          ? new Column(-number, "$" + number, type)
-          : Constant.ofNull(type);
+      return new Column(-number, "$" + number, types.get(number - 1));
     }
     if (number > values.size()) {
       throw new SqlException(

@@ -1,0 +1,84 @@
+package dev.trivet.sqltest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/** A private instance of Debian's PostgreSQL with the C collation, as the reference for results. */
+public final class PostgresServer implements AutoCloseable {
+  private static final Path INSTALLATIONS = Path.of("/usr/lib/postgresql");
+  private static final String USER = "postgres";
+  private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
+
+  private final Path directory;
+  private final int port;
+  private final String password = UUID.randomUUID().toString();
+
+  private PostgresServer(Path directory, int port) {
+    this.directory = directory;
+    this.port = port;
+  }
+
+  /** Starts a server in a new temporary directory, which {@link #close} deletes. */
+  public static PostgresServer start() throws IOException {
+    PostgresServer server = new PostgresServer(Files.createTempDirectory("postgres"), findFreePort());
+    server.initialize();
+    return server;
+  }
+
+  public Connection connect() throws SQLException {
+    return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + port + "/postgres", USER, password);
+  }
+
+  @Override
+  public void close() throws IOException {
+    runProgram("pg_ctl", "stop", "-D", "data", "-m", "immediate");
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private void initialize() throws IOException {
+    Files.writeString(directory.resolve("password"), password);
+    if (IS_ROOT) {
+      Files.setOwner(directory, directory.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(USER));
+    }
+    runProgram("initdb", "-D", "data", "-U", USER, "--auth=scram-sha-256", "--pwfile=password", "--locale=C", "-E", "UTF8", "--no-sync");
+    String options = "-h 127.0.0.1 -p %d -k '' -F -c jit=off".formatted(port);
+    runProgram("pg_ctl", "start", "-w", "-D", "data", "-l", "log", "-o", options);
+  }
+
+  private void runProgram(String program, String... arguments) throws IOException {
+    // PostgreSQL refuses to run as root.
+    List<String> command = new ArrayList<>(IS_ROOT ? List.of("runuser", "-u", USER, "--") : List.of());
+    try (Stream<Path> versions = Files.list(INSTALLATIONS)) {
+      command.add(versions.max(Comparator.naturalOrder()).orElseThrow().resolve("bin").resolve(program).toString());
+    }
+    command.addAll(List.of(arguments));
+    Process process = new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    if (process.onExit().join().exitValue() != 0) {
+      throw new IOException(command + " failed: " + output);
+    }
+  }
+
+  private static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+}

@@ -1,0 +1,63 @@
+-- Set operations, CTEs, VALUES, ORDER BY and LIMIT.
+CREATE TABLE a (n int, t text);
+CREATE TABLE b (n bigint, t varchar(5)) DISTRIBUTED RANDOMLY;
+INSERT INTO a VALUES (1, 'x'), (1, 'x'), (1, 'x'), (2, 'Y'), (3, NULL), (NULL, NULL), (NULL, NULL);
+INSERT INTO b VALUES (1, 'x'), (1, 'x'), (2, 'y'), (NULL, NULL);
+
+SELECT * FROM a UNION SELECT * FROM b ORDER BY n DESC, 2;
+SELECT * FROM a INTERSECT SELECT * FROM b;
+SELECT * FROM a INTERSECT ALL SELECT * FROM b;
+SELECT * FROM a EXCEPT SELECT * FROM b;
+SELECT * FROM a EXCEPT ALL SELECT * FROM b EXCEPT ALL VALUES (3, NULL);
+SELECT n FROM a UNION ALL SELECT n FROM b INTERSECT SELECT 2 EXCEPT SELECT 3;
+SELECT n, n FROM b UNION ALL SELECT NULL, '7' UNION ALL SELECT 1, 2;
+SELECT 1 UNION SELECT 2.5 UNION SELECT 1;
+(SELECT n FROM a ORDER BY n DESC NULLS LAST LIMIT 1) UNION ALL (SELECT n FROM b ORDER BY n LIMIT 2) ORDER BY 1 LIMIT 2 OFFSET 1;
+SELECT count(*) FROM (SELECT FROM a UNION SELECT FROM b) nothing;
+SELECT n FROM a UNION SELECT n, t FROM b;
+SELECT n FROM a UNION SELECT t FROM b;
+
+WITH counts (value, total) AS (SELECT n, count(*) FROM a GROUP BY n), most AS (SELECT max(total) FROM counts)
+SELECT x.value, y.value FROM counts x JOIN counts y ON x.total >= y.total AND y.value > 1 WHERE x.total < (TABLE most);
+WITH a AS (SELECT n + 10 AS n FROM a WHERE n > 1) SELECT * FROM a, (WITH a AS (SELECT n + 1 AS m FROM a) SELECT max(m) FROM a) x;
+WITH sample AS (SELECT random() AS r FROM a) SELECT count(*) FROM sample x JOIN sample y USING (r);
+WITH some_rows AS (SELECT n FROM a LIMIT 3) SELECT * FROM some_rows EXCEPT ALL SELECT * FROM some_rows;
+WITH unused AS (SELECT missing FROM a) SELECT 1;
+WITH w AS (SELECT 1), w AS (SELECT 2) SELECT 1;
+
+VALUES (2, 'b'), (1, NULL), (NULL, 'c') ORDER BY column1 DESC;
+SELECT * FROM (VALUES (1, '2026-01-01'), (2147483648, DATE '2026-01-02')) v (n, day) WHERE day > '2026-01-01';
+VALUES (1), (1, 2);
+SELECT count(*), sum(n), min(n), max(n) FROM generate_series(-5, 9000, 3) n;
+SELECT * FROM generate_series(5, 1, -2) WITH ORDINALITY;
+SELECT count(*) FROM generate_series(1, 0);
+SELECT * FROM generate_series(TIMESTAMP '2026-01-31', '2026-03-31', '1 month');
+SELECT * FROM generate_series(0.5, 2) halves;
+
+SELECT DISTINCT t FROM (SELECT t FROM a UNION ALL SELECT t FROM b) s ORDER BY t NULLS FIRST;
+SELECT -n AS n FROM a ORDER BY n LIMIT 3;
+SELECT -n AS n FROM a ORDER BY n + 0 LIMIT 3;
+SELECT t FROM a ORDER BY n DESC NULLS LAST, 1 OFFSET 1 ROW FETCH FIRST 2 ROWS ONLY;
+SELECT n FROM a ORDER BY n FETCH FIRST 2 ROWS WITH TIES;
+SELECT n FROM b ORDER BY n LIMIT ALL OFFSET 1 + 1;
+SELECT n FROM a LIMIT 0;
+SELECT n FROM (SELECT n FROM a WHERE n > 0 ORDER BY n DESC) sorted LIMIT 1;
+SELECT count(*) FROM (SELECT n FROM a LIMIT 5 OFFSET 4) page;
+SELECT n FROM (SELECT n FROM a ORDER BY n LIMIT 4) page WHERE n > 1;
+SELECT n FROM a LIMIT -1;
+SELECT n, t AS n FROM a ORDER BY n;
+SELECT n FROM a ORDER BY 'n';
+
+-- Names and predicates
+SELECT public.a.n, "a"."t", A.N FROM public.a WHERE n = 2;
+SELECT n, n BETWEEN SYMMETRIC 3 AND 2, n NOT IN (1, NULL), (n > 1) IS NOT TRUE, (n, t) IS NULL, (n, t) IS NOT NULL FROM a WHERE n IS DISTINCT FROM 1;
+SELECT n, (n, t) < (2, 'Z'), (n, t) >= (3, 'a'), (n, t) <> (2, 'Y'), (n, t) IN ((2, 'Y'), (3, 'x')) FROM a WHERE n IS DISTINCT FROM 1;
+SELECT count(*) FROM generate_series(1, 200) WHERE CASE floor(random() * 2) WHEN 0 THEN true WHEN 1 THEN true END;
+SELECT missing FROM a;
+SELECT a.missing FROM a;
+SELECT x.n FROM a;
+SELECT * FROM missing;
+SELECT * FROM a x (p, q, r);
+SELECT 1::missing;
+SELECT missing(n) FROM a;
+DROP TABLE a, b;
