@@ -33,13 +33,15 @@ public final class PostgresServer implements AutoCloseable {
 
   /** Starts a server in a new temporary directory, which {@link #close} deletes. */
   public static PostgresServer start() throws IOException {
-    PostgresServer server = new PostgresServer(Files.createTempDirectory("postgres"), findFreePort());
+    PostgresServer server =
+        new PostgresServer(Files.createTempDirectory("postgres"), findFreePort());
     server.initialize();
     return server;
   }
 
   public Connection connect() throws SQLException {
-    return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + port + "/postgres", USER, password);
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + port + "/postgres", USER, password);
   }
 
   @Override
@@ -55,21 +57,42 @@ public final class PostgresServer implements AutoCloseable {
   private void initialize() throws IOException {
     Files.writeString(directory.resolve("password"), password);
     if (IS_ROOT) {
-      Files.setOwner(directory, directory.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(USER));
+      Files.setOwner(
+          directory,
+          directory.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(USER));
     }
-    runProgram("initdb", "-D", "data", "-U", USER, "--auth=scram-sha-256", "--pwfile=password", "--locale=C", "-E", "UTF8", "--no-sync");
+    runProgram(
+        "initdb",
+        "-D",
+        "data",
+        "-U",
+        USER,
+        "--auth=scram-sha-256",
+        "--pwfile=password",
+        "--locale=C",
+        "-E",
+        "UTF8",
+        "--no-sync");
     String options = "-h 127.0.0.1 -p %d -k '' -F -c jit=off".formatted(port);
     runProgram("pg_ctl", "start", "-w", "-D", "data", "-l", "log", "-o", options);
   }
 
   private void runProgram(String program, String... arguments) throws IOException {
     // PostgreSQL refuses to run as root.
-    List<String> command = new ArrayList<>(IS_ROOT ? List.of("runuser", "-u", USER, "--") : List.of());
+    List<String> command =
+        new ArrayList<>(IS_ROOT ? List.of("runuser", "-u", USER, "--") : List.of());
     try (Stream<Path> versions = Files.list(INSTALLATIONS)) {
-      command.add(versions.max(Comparator.naturalOrder()).orElseThrow().resolve("bin").resolve(program).toString());
+      command.add(
+          versions
+              .max(Comparator.naturalOrder())
+              .orElseThrow()
+              .resolve("bin")
+              .resolve(program)
+              .toString());
     }
     command.addAll(List.of(arguments));
-    Process process = new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+    Process process =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     if (process.onExit().join().exitValue() != 0) {
       throw new IOException(command + " failed: " + output);

@@ -57,7 +57,8 @@ record SqlFile(Path path, List<Entry> entries) {
       if (error.getServerErrorMessage() == null) {
         throw error;
       }
-      return List.of("ERROR " + error.getSQLState() + ": " + error.getServerErrorMessage().getMessage());
+      return List.of(
+          "ERROR " + error.getSQLState() + ": " + error.getServerErrorMessage().getMessage());
     }
   }
 

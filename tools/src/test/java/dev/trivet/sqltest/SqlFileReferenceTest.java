@@ -21,7 +21,8 @@ final class SqlFileReferenceTest {
     try (PostgresServer server = PostgresServer.start();
         Connection connection = server.connect()) {
       for (SqlFile file : SqlFile.readAll()) {
-        SqlFile.execute(connection, "DROP SCHEMA public CASCADE; CREATE SCHEMA public; SET TIME ZONE 'UTC'");
+        SqlFile.execute(
+            connection, "DROP SCHEMA public CASCADE; CREATE SCHEMA public; SET TIME ZONE 'UTC'");
         List<SqlFile.Entry> actual = new ArrayList<>();
         for (SqlFile.Entry entry : file.entries()) {
           String sql = entry.getSql().replaceAll("(DISTRIBUTED|SORTED) (BY \\(.*?\\)|\\w+)", "");

@@ -41,8 +41,7 @@ final class ArrayBinder {
           .toList();
     }
     Expression value = Parameters.replaceWithNulls(expressions.bind(array));
-    if (!(expressions.resolveUntyped(value) instanceof Constant text
-        && text.type().isString())) {
+    if (!(expressions.resolveUntyped(value) instanceof Constant text && text.type().isString())) {
       throw SqlException.unsupported(
           "an array that is not a constant or ARRAY[...]", array.position());
     }

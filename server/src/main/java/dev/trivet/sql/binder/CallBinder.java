@@ -235,7 +235,9 @@ final class CallBinder {
         .anyMatch(column -> calls.isAggregate(column) || calls.windows().containsValue(column))) {
       throw new SqlException(
           SqlState.GROUPING_ERROR,
-          "aggregate function calls cannot contain aggregate or window function calls",
+          columns.stream().anyMatch(calls::isAggregate)
+              ? "aggregate function calls cannot be nested"
+              : "aggregate function calls cannot contain window function calls",
           position);
     }
     return calls;

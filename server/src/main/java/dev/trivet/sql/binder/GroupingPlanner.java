@@ -26,6 +26,11 @@ import java.util.function.Function;
 
 /** Adds a block's aggregation to its plan, and rewrites expressions to read the groups. */
 final class GroupingPlanner {
+  private static final String UNGROUPED =
+      "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function";
+  private static final String UNGROUPED_IN_SUBQUERY =
+      "subquery uses ungrouped column \"%s\" from outer query";
+
   private final PlanBuilder builder;
   private final Namespace namespace;
   private final BlockCalls calls;
@@ -85,18 +90,18 @@ final class GroupingPlanner {
     PlanContext context = builder.getContext();
     Subquery subquery = context.findSubquery(column);
     if (subquery != null) {
-      PlanNode plan = ColumnRenamer.rename(subquery.plan(), this::rewriteColumn);
+      PlanNode plan =
+          ColumnRenamer.rename(
+              subquery.plan(), outer -> rewriteColumn(outer, UNGROUPED_IN_SUBQUERY));
       context.replaceSubquery(
           column, new Subquery(subquery.kind(), plan, rewriteOperand(subquery.expression())));
     }
-    return rewriteColumn(column);
+    return rewriteColumn(column, UNGROUPED);
   }
 
-  private Column rewriteColumn(Column column) {
+  private Column rewriteColumn(Column column, String errorFormat) {
     if (inputColumns.contains(column) && !keyColumns.containsKey(column)) {
-      throw createError(
-          "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
-              .formatted(namespace.findName(column).orElse(column.name())));
+      throw createError(errorFormat.formatted(namespace.findName(column).orElse(column.name())));
     }
     return keyColumns.getOrDefault(column, column);
   }

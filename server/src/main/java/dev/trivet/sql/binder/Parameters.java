@@ -57,7 +57,9 @@ public final class Parameters {
   }
 
   private Expression replaceCasts(Expression expression) {
-    if (expression instanceof Expression.Cast(Column column, DataType type) && column.id() < 0 && Typing.isUntyped(column)) {
+    if (expression instanceof Expression.Cast(Column column, DataType type)
+        && column.id() < 0
+        && Typing.isUntyped(column)) {
       boolean isDecimal = type.kind() == DataType.Kind.DECIMAL;
       types.set(-column.id() - 1, isDecimal ? DataType.NUMERIC : DataType.of(type.kind()));
       Expression typed = bindParameter(-column.id(), 0);

@@ -26,7 +26,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Checks the shape of plans. The SQL files in module {@code tools} check their results. */
 final class BinderTest {
   private static final Path WORKLOAD = Path.of("..", "workload");
-  private static final Placement PLACEMENT = Placement.create(List.of(new Placement.Node("w0", "a", 1), new Placement.Node("w1", "b", 1)));
+  private static final Placement PLACEMENT =
+      Placement.create(List.of(new Placement.Node("w0", "a", 1), new Placement.Node("w1", "b", 1)));
   private static final CatalogSnapshot SNAPSHOT =
       createSnapshot(
           "CREATE TABLE t (a int, b bigint, c varchar(5), d numeric(9,2), e date);"
@@ -97,7 +98,8 @@ final class BinderTest {
         "SELECT a, a + 1, t.b::text, 1::int, count(*) OVER (), CASE WHEN true THEN 1 END,"
             + " (SELECT x FROM u), EXISTS (SELECT 1), trim(c), DATE '2020-01-01', a \"A b\" FROM t";
     assertThat(TestCatalogs.bindQuery(SNAPSHOT, sql).names())
-        .containsExactly("a", "?column?", "b", "int4", "count", "case", "x", "exists", "btrim", "date", "A b");
+        .containsExactly(
+            "a", "?column?", "b", "int4", "count", "case", "x", "exists", "btrim", "date", "A b");
   }
 
   @Test
@@ -110,7 +112,11 @@ final class BinderTest {
         List.of(
             "WITH w0 AS (SELECT 1)" + doublingTables + " SELECT * FROM w39",
             "SELECT 1 FROM t" + " UNION ALL SELECT 1 FROM t".repeat(300),
-            "SELECT " + "(".repeat(60) + "(a > 0)" + " BETWEEN true AND false)".repeat(60) + " FROM t",
+            "SELECT "
+                + "(".repeat(60)
+                + "(a > 0)"
+                + " BETWEEN true AND false)".repeat(60)
+                + " FROM t",
             "SELECT " + "nullif(".repeat(60) + "a" + ", b)".repeat(60) + " FROM t",
             "SELECT 1 FROM t GROUP BY CUBE (" + "a, ".repeat(20) + "b)")) {
       TrivetException error =
@@ -124,11 +130,13 @@ final class BinderTest {
   }
 
   private static Stream<PlanNode> streamNodes(PlanNode plan) {
-    return Stream.concat(Stream.of(plan), plan.children().stream().flatMap(BinderTest::streamNodes));
+    return Stream.concat(
+        Stream.of(plan), plan.children().stream().flatMap(BinderTest::streamNodes));
   }
 
   private static String describeJoins(PlanNode plan) {
-    String children = plan.children().stream().map(BinderTest::describeJoins).collect(Collectors.joining(", "));
+    String children =
+        plan.children().stream().map(BinderTest::describeJoins).collect(Collectors.joining(", "));
     return switch (plan) {
       case PlanNode.Scan scan -> scan.tableName();
       case PlanNode.Join join -> join.type() + "(" + children + ")";

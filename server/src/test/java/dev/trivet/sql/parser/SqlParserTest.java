@@ -110,7 +110,8 @@ final class SqlParserTest {
         .isEqualTo(new Statement.SetSetting("datestyle", "iso, mdy", false, false));
     assertThat(parseOne("SHOW TRANSACTION ISOLATION LEVEL"))
         .isEqualTo(new Statement.Show("transaction_isolation"));
-    assertThat(parseOne("FETCH FORWARD 10 FROM \"C\"")).isEqualTo(new Statement.Fetch("C", 10, false));
+    assertThat(parseOne("FETCH FORWARD 10 FROM \"C\""))
+        .isEqualTo(new Statement.Fetch("C", 10, false));
     assertThat(parseOne("ALTER USER ann PASSWORD 'x' READ ONLY"))
         .isEqualTo(new Statement.AlterUser("ann", new Statement.UserOptions("x", true, null)));
   }
@@ -200,7 +201,8 @@ final class SqlParserTest {
   void longFlatListsAreAccepted() {
     int count = 20_000;
     assertThat(SqlParser.parse("SELECT " + "a = 1 OR ".repeat(count) + "b")).hasSize(1);
-    assertThat(SqlParser.parse("INSERT INTO t VALUES " + "(1, 'a'), ".repeat(count) + "(1, 'a')")).hasSize(1);
+    assertThat(SqlParser.parse("INSERT INTO t VALUES " + "(1, 'a'), ".repeat(count) + "(1, 'a')"))
+        .hasSize(1);
   }
 
   @Test
@@ -227,7 +229,11 @@ final class SqlParserTest {
             .mapToObj(
                 _ ->
                     words.stream()
-                        .map(word -> random.nextInt(40) == 0 ? words.get(random.nextInt(words.size())) : word)
+                        .map(
+                            word ->
+                                random.nextInt(40) == 0
+                                    ? words.get(random.nextInt(words.size()))
+                                    : word)
                         .collect(Collectors.joining(" ")))
             .map(SqlParserTest::parseInvalid)
             .filter(Objects::nonNull)
