@@ -1,8 +1,8 @@
 package dev.trivet.node;
 
-import dev.trivet.io.Disk;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Transport;
+import dev.trivet.io.Usage;
 import dev.trivet.node.NodeMessages.CalibrateWorker;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.HeartbeatReply;
@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's side of membership: heartbeats to every coordinator, addresses, and calibration. */
@@ -105,8 +106,10 @@ public final class MembershipAgent implements AutoCloseable {
       tracker =
           new RateTracker(
               measureRates.apply(request.peerNodeId()),
-              node.getDisks().stream().map(Disk::getBucket).toList(),
-              transport.getLink().getSendBucket());
+              node.getDisks().stream()
+                  .<Supplier<Usage>>map(disk -> disk.getBucket()::getUsage)
+                  .toList(),
+              transport.getLink().getSendBucket()::getUsage);
       rateTracker = tracker;
       heartbeats.trigger();
       // After calibration, whose CPU measurement the handshakes would disturb.

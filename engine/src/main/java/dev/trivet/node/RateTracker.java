@@ -1,9 +1,9 @@
 package dev.trivet.node;
 
 import dev.trivet.io.NodeRates;
-import dev.trivet.io.TokenBucket;
 import dev.trivet.io.Usage;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Keeps calibrated rates current, from the bytes and busy time of the work that follows. */
@@ -17,12 +17,12 @@ final class RateTracker {
   private final Estimate link;
   private final double coreCount;
 
-  RateTracker(NodeRates calibrated, List<TokenBucket> diskBuckets, TokenBucket linkBucket) {
+  RateTracker(NodeRates calibrated, List<Supplier<Usage>> diskMeters, Supplier<Usage> linkMeter) {
     disks =
-        IntStream.range(0, diskBuckets.size())
-            .mapToObj(i -> new Estimate(diskBuckets.get(i), calibrated.diskBytesPerSecond().get(i)))
+        IntStream.range(0, diskMeters.size())
+            .mapToObj(i -> new Estimate(diskMeters.get(i), calibrated.diskBytesPerSecond().get(i)))
             .toList();
-    link = new Estimate(linkBucket, calibrated.linkBytesPerSecond());
+    link = new Estimate(linkMeter, calibrated.linkBytesPerSecond());
     coreCount = calibrated.coreCount();
   }
 
@@ -32,18 +32,18 @@ final class RateTracker {
   }
 
   private static final class Estimate {
-    private final TokenBucket bucket;
+    private final Supplier<Usage> meter;
     private Usage sampleStart;
     private double bytesPerSecond;
 
-    Estimate(TokenBucket bucket, double bytesPerSecond) {
-      this.bucket = bucket;
+    Estimate(Supplier<Usage> meter, double bytesPerSecond) {
+      this.meter = meter;
       this.bytesPerSecond = bytesPerSecond;
-      sampleStart = bucket.getUsage();
+      sampleStart = meter.get();
     }
 
     double updateRate() {
-      Usage total = bucket.getUsage();
+      Usage total = meter.get();
       Usage sample = total.subtract(sampleStart);
       if (sample.busySeconds() >= MIN_SAMPLE_SECONDS && sample.bytes() > 0) {
         // Averaging the time per byte follows a slowdown within a few samples, however large it is.

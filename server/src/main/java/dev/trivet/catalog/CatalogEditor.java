@@ -5,7 +5,6 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StoredLoad;
-import dev.trivet.storage.TableStatistics;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -68,7 +67,7 @@ final class CatalogEditor {
       case Change.DropUser drop -> dropUser(drop.name());
       case Change.BeginLoad begin -> runningLoads.put(version, begin.load().withId(version));
       case Change.AbortLoads abort -> abort.loadIds().forEach(this::abortLoad);
-      case Change.CommitLoad commit -> commitLoad(commit);
+      case Change.CommitLoads commit -> commitLoads(commit);
       case Change.MoveReplicas move -> moveReplicas(move);
       case Change.CompactLoads compact -> compactLoads(compact);
     }
@@ -222,22 +221,25 @@ final class CatalogEditor {
     }
   }
 
-  private void commitLoad(Change.CommitLoad commit) {
-    StoredLoad load = commit.load();
-    Table table = getTable(tables, commit.record().tableId());
-    LoadRecord record = commit.record().withOutcome(LoadRecord.State.COMMITTED, load.rowCount());
-    if (!claimLabel(record)) {
-      abortLoad(record.loadId());
-      return;
+  private void commitLoads(Change.CommitLoads commit) {
+    Table table = getTable(tables, commit.records().getFirst().tableId());
+    List<StoredLoad> loads = new ArrayList<>(table.loads());
+    for (int i = 0; i < commit.loads().size(); i++) {
+      StoredLoad load = commit.loads().get(i);
+      LoadRecord record =
+          commit.records().get(i).withOutcome(LoadRecord.State.COMMITTED, load.rowCount());
+      if (!claimLabel(record)) {
+        commit.loads().forEach(duplicate -> abortLoad(duplicate.loadId()));
+        return;
+      }
+      runningLoads.remove(load.loadId());
+      loadHistory.add(record);
+      if (load.rowCount() > 0) {
+        loads.add(load);
+      }
     }
-    runningLoads.remove(record.loadId());
-    loadHistory.add(record);
-    if (load.rowCount() > 0) {
-      List<StoredLoad> loads = new ArrayList<>(table.loads());
-      loads.add(load);
-      TableStatistics statistics = table.statistics().merge(commit.statistics());
-      putLoads(table.withLoads(loads, statistics), commit.replicas());
-    }
+    commit.replicaMaps().forEach(map -> replicaMaps.putIfAbsent(map.id(), map));
+    putTable(table.withLoads(loads, table.statistics().merge(commit.statistics())));
   }
 
   /** Returns false if an earlier entry owns the label. The loads of one entry may share one. */

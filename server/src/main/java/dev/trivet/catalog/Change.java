@@ -45,9 +45,19 @@ public sealed interface Change {
   /** Aborts those of the loads that still run. */
   record AbortLoads(List<Long> loadIds) implements Change {}
 
-  /** Makes a load visible, or aborts it if an earlier entry has committed its label. */
-  record CommitLoad(
-      LoadRecord record, StoredLoad load, ReplicaMap replicas, TableStatistics statistics)
+  /**
+   * Makes loads of one table and label visible, or aborts them if an earlier entry has committed
+   * the label.
+   *
+   * @param records one for each of {@code loads}
+   * @param replicaMaps the maps that {@code loads} refer to
+   * @param statistics merged over {@code loads}
+   */
+  record CommitLoads(
+      List<LoadRecord> records,
+      List<StoredLoad> loads,
+      List<ReplicaMap> replicaMaps,
+      TableStatistics statistics)
       implements Change {}
 
   /** Records that a load's replicas have moved, unless its map is no longer {@code oldMapId}. */

@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       NodeCommand.CoordinatorCommand.class,
       NodeCommand.WorkerCommand.class,
+      DeclareGoneCommand.class,
     })
 public final class TrivetCommand {
   @Option(

@@ -14,6 +14,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +25,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import org.apache.ratis.protocol.exceptions.ChecksumException;
-import org.apache.ratis.protocol.exceptions.RaftException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -243,15 +242,18 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     }
   }
 
+  /** Ratis reports bad bytes by many exception types, so this rules out the other causes. */
   private static boolean isCorruption(Throwable error) {
     for (Throwable cause = error; cause != null; cause = cause.getCause()) {
-      if (cause instanceof ChecksumException
-          || cause instanceof RaftException
-          || (cause instanceof TrivetException known
-              && known.getSqlState() == SqlState.DATA_CORRUPTED)) {
-        return true;
+      if (cause instanceof Error
+          || cause instanceof FileSystemException
+          || cause.toString().contains("No space left")) {
+        return false;
+      }
+      if (cause instanceof TrivetException known) {
+        return known.getSqlState() == SqlState.DATA_CORRUPTED;
       }
     }
-    return false;
+    return true;
   }
 }

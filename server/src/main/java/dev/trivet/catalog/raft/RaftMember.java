@@ -16,9 +16,12 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -74,6 +77,7 @@ final class RaftMember implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(GROUP_ID);
+      checkMembers(memberIds);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -128,6 +132,19 @@ final class RaftMember implements AutoCloseable {
         .setParameters(parameters)
         .setOption(RaftStorage.StartupOption.RECOVER)
         .build();
+  }
+
+  private void checkMembers(List<String> memberIds) {
+    Set<String> storedIds =
+        division.getRaftConf().getCurrentPeers().stream()
+            .map(peer -> peer.getId().toString())
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (!storedIds.equals(Set.copyOf(memberIds))) {
+      throw new TrivetException(
+          SqlState.CONFIG_FILE_ERROR,
+          "coordinators = %s; expected %s, with which the catalog was created"
+              .formatted(memberIds, storedIds));
+    }
   }
 
   private LogPosition getLogPosition(GetLogPosition request) {

@@ -1,46 +1,37 @@
 package dev.trivet.coordinator.transaction;
 
-import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
-import dev.trivet.io.Futures;
 import dev.trivet.storage.LoadTarget;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableStatistics;
 import dev.trivet.storage.WriteSummary;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** One load of a {@link Transaction}: write to {@link #getTarget}, then call {@link #finish}. */
+/**
+ * One load of a {@link Transaction}: write to {@link #getTarget}, then call {@link #finish}. A load
+ * that is not finished is aborted when its transaction ends.
+ */
 public final class Load {
-  /** How long a rollback waits, so that {@code system.loads} normally shows the abort at once. */
-  private static final long ABORT_WAIT_MILLIS = 250;
-
-  private enum State {
-    WRITING,
-    STAGED,
-    COMMITTED,
-    RELEASED
-  }
-
-  private final Transactions transactions;
   private final Placement placement;
-  private final Consumer<Supplier<Change>> stageChange;
+  private final BiConsumer<Load, TableStatistics> stageLoad;
   private final LoadRecord record;
   private final LoadReplicas replicas;
-  private State state = State.WRITING;
+  private @Nullable StoredLoad storedLoad;
 
   Load(
       Transactions transactions,
       Table table,
       Placement placement,
       @Nullable String label,
-      Consumer<Supplier<Change>> stageChange) {
-    this.transactions = transactions;
+      BiConsumer<Load, TableStatistics> stageLoad) {
     this.placement = placement;
-    this.stageChange = stageChange;
+    this.stageLoad = stageLoad;
     List<List<String>> nodeIds =
         LoadReplicas.chooseNodes(transactions.getMembership(), placement, table.name());
     record = transactions.registerLoad(table, label, false);
@@ -63,59 +54,33 @@ public final class Load {
    * @param summary merged over all writers, each of which has finished
    */
   public void finish(WriteSummary summary) {
-    if (state != State.WRITING) {
-      throw new IllegalStateException("load " + record.loadId() + " is " + state);
+    if (isStaged()) {
+      throw new IllegalStateException("load " + record.loadId() + " is already finished");
     }
     replicas.sealRows(summary);
-    replicas.restoreCopies(placement);
-    state = State.STAGED;
-    stageChange.accept(
-        () ->
-            new Change.CommitLoad(
-                record,
-                replicas.getStoredLoad(),
-                replicas.getReplicaMap(),
-                summary.statistics().withStoredBytes(replicas.getColumnBytes())));
+    restoreCopies(placement);
+    stageLoad.accept(this, summary.statistics().withStoredBytes(replicas.getColumnBytes()));
   }
 
-  /** Gives up a load that has not finished; otherwise does nothing. Never throws. */
-  public void abort() {
-    if (state == State.WRITING) {
-      release();
-    }
-  }
-
-  /** Replaces the copies on workers that failed since the seal, and returns the commit's fences. */
-  List<Change> prepareCommit(Placement currentPlacement) {
-    if (state != State.STAGED) {
-      return List.of();
-    }
+  /** Replaces the copies on workers that have failed. */
+  void restoreCopies(Placement currentPlacement) {
     replicas.restoreCopies(currentPlacement);
-    return List.of(
-        new Change.RequireEpoch(currentPlacement.epoch()),
-        new Change.RequireRunning(record.loadId()));
+    storedLoad = replicas.getStoredLoad();
   }
 
-  void markCommitted() {
-    if (state == State.STAGED) {
-      state = State.COMMITTED;
-    }
+  boolean isStaged() {
+    return storedLoad != null;
   }
 
-  /**
-   * Aborts the load unless it is known to have committed. The abort is an entry like the commit, so
-   * after an unknown outcome the log's order decides, and only the collector deletes files.
-   */
-  void release() {
-    if (state != State.COMMITTED && state != State.RELEASED) {
-      List<Change> abort = List.of(new Change.AbortLoads(List.of(record.loadId())));
-      var _ =
-          Futures.supplyAsync(() -> transactions.getCatalog().commitChanges(abort))
-              .exceptionally(_ -> 0L)
-              .completeOnTimeout(0L, ABORT_WAIT_MILLIS, TimeUnit.MILLISECONDS)
-              .join();
-    }
-    state = State.RELEASED;
-    transactions.releaseLoad(record.loadId());
+  LoadRecord getRecord() {
+    return record;
+  }
+
+  StoredLoad getStoredLoad() {
+    return Objects.requireNonNull(storedLoad);
+  }
+
+  ReplicaMap getReplicaMap() {
+    return replicas.getReplicaMap();
   }
 }

@@ -48,6 +48,7 @@ public final class LoadReplicas {
   private final Membership membership;
   private final LoadTarget target;
   private final List<List<String>> replicas;
+  private ReplicaMap replicaMap;
   private final Map<Integer, SectionSummary> sections = new TreeMap<>();
 
   /** For each bucket with rows, the incarnation of each worker that has synced its section. */
@@ -65,7 +66,8 @@ public final class LoadReplicas {
     this.transport = transport;
     this.membership = membership;
     replicas = new ArrayList<>(nodeIds);
-    target = new LoadTarget(loadId, table.id(), table.name(), table.layout(), getReplicaMap());
+    replicaMap = ReplicaMaps.createMap(replicas);
+    target = new LoadTarget(loadId, table.id(), table.name(), table.layout(), replicaMap);
   }
 
   /** Returns the placement's replicas, with a substitute for each worker that is not up. */
@@ -89,7 +91,7 @@ public final class LoadReplicas {
   }
 
   public ReplicaMap getReplicaMap() {
-    return ReplicaMaps.createMap(replicas);
+    return replicaMap;
   }
 
   public StoredLoad getStoredLoad() {
@@ -161,6 +163,7 @@ public final class LoadReplicas {
         }
       }
       if (requests.isEmpty()) {
+        replicaMap = ReplicaMaps.createMap(replicas);
         return;
       }
       callWorkers(requests, incarnations);

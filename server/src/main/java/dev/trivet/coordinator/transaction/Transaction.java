@@ -11,8 +11,11 @@ import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.TableStatistics;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +24,17 @@ import org.jspecify.annotations.Nullable;
  * transaction fails the next statement or the commit. One thread uses it at a time.
  */
 public final class Transaction implements AutoCloseable {
+  private record GroupKey(long tableId, @Nullable String label) {}
+
   private final Transactions transactions;
   private final Catalog catalog;
   private final boolean repeatableRead;
 
-  /** Suppliers, because a load's replicas can change until the commit. */
+  /** Suppliers, because a group grows, and its replicas can change, until the commit. */
   private final List<Supplier<Change>> stagedChanges = new ArrayList<>();
+
+  /** The groups that later loads may join: those staged since the last DDL. */
+  private final Map<GroupKey, LoadGroup> openGroups = new HashMap<>();
 
   private final List<Load> loads = new ArrayList<>();
   private @Nullable CatalogSnapshot firstSnapshot;
@@ -103,7 +111,8 @@ public final class Transaction implements AutoCloseable {
               snapshot.getTable(tableId),
               snapshot.getPlacement(),
               label,
-              stagedChanges::add);
+              (finished, statistics) ->
+                  stageLoad(new GroupKey(tableId, label), finished, statistics));
       loads.add(load);
       return load;
     }
@@ -119,7 +128,10 @@ public final class Transaction implements AutoCloseable {
     try {
       if (!stagedChanges.isEmpty()) {
         commitEntry();
-        loads.forEach(Load::markCommitted);
+        loads.stream()
+            .filter(Load::isStaged)
+            .forEach(load -> transactions.releaseLoad(load.getRecord().loadId()));
+        loads.removeIf(Load::isStaged);
       }
     } finally {
       rollback();
@@ -130,7 +142,7 @@ public final class Transaction implements AutoCloseable {
   public void rollback() {
     ended = true;
     stagedChanges.clear();
-    loads.forEach(Load::release);
+    transactions.abortLoads(loads.stream().map(load -> load.getRecord().loadId()).toList());
     loads.clear();
     if (firstSnapshot != null) {
       firstSnapshot.close();
@@ -148,8 +160,12 @@ public final class Transaction implements AutoCloseable {
     while (true) {
       List<Change> entry = new ArrayList<>();
       for (Load load : loads) {
-        entry.addAll(load.prepareCommit(placement));
+        if (load.isStaged()) {
+          load.restoreCopies(placement);
+          entry.add(new Change.RequireRunning(load.getRecord().loadId()));
+        }
       }
+      entry.add(new Change.RequireEpoch(placement.epoch()));
       entry.addAll(getChanges());
       try {
         catalog.commitChanges(entry);
@@ -179,6 +195,19 @@ public final class Transaction implements AutoCloseable {
       CatalogState _ = snapshot.getState().applyChanges(List.of(change));
     }
     stagedChanges.add(() -> change);
+    openGroups.clear();
+  }
+
+  private void stageLoad(GroupKey key, Load load, TableStatistics statistics) {
+    checkOpen();
+    LoadGroup group = openGroups.get(key);
+    if (group == null) {
+      group = new LoadGroup(load, statistics);
+      openGroups.put(key, group);
+      stagedChanges.add(group::createChange);
+    } else {
+      group.addLoad(load, statistics);
+    }
   }
 
   private List<Change> getChanges() {

@@ -13,11 +13,15 @@ import dev.trivet.io.Transport;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Starts transactions on one coordinator, and knows which loads they still drive. */
 public final class Transactions {
+  /** How long a rollback waits, so that {@code system.loads} normally shows the abort at once. */
+  private static final long ABORT_WAIT_MILLIS = 250;
+
   private final Catalog catalog;
   private final Membership membership;
   private final Transport transport;
@@ -76,6 +80,21 @@ public final class Transactions {
   /** Leaves the load to the leader, which aborts it unless it has committed. */
   public void releaseLoad(long loadId) {
     activeLoadIds.remove(loadId);
+  }
+
+  /**
+   * Aborts those of the loads that have not committed, and never throws. The abort is an entry like
+   * the commit, so after an unknown outcome the log's order decides.
+   */
+  void abortLoads(List<Long> loadIds) {
+    if (!loadIds.isEmpty()) {
+      var _ =
+          Futures.supplyAsync(() -> catalog.commitChanges(List.of(new Change.AbortLoads(loadIds))))
+              .exceptionally(_ -> 0L)
+              .completeOnTimeout(0L, ABORT_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+              .join();
+      loadIds.forEach(this::releaseLoad);
+    }
   }
 
   /** Commits an entry that no client can see, and returns its version as a new id. */

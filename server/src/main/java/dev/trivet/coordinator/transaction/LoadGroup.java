@@ -1,0 +1,38 @@
+package dev.trivet.coordinator.transaction;
+
+import dev.trivet.catalog.Change;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.TableStatistics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A transaction's finished loads of one table and label. Each statement applies the staged changes
+ * again, so without groups a batch of n INSERTs would merge statistics n squared times.
+ */
+final class LoadGroup {
+  private final List<Load> loads = new ArrayList<>();
+  private TableStatistics statistics;
+
+  LoadGroup(Load firstLoad, TableStatistics statistics) {
+    loads.add(firstLoad);
+    this.statistics = statistics;
+  }
+
+  void addLoad(Load load, TableStatistics loadStatistics) {
+    loads.add(load);
+    statistics = statistics.merge(loadStatistics);
+  }
+
+  Change createChange() {
+    Map<Long, ReplicaMap> replicaMaps = new TreeMap<>();
+    loads.forEach(load -> replicaMaps.put(load.getReplicaMap().id(), load.getReplicaMap()));
+    return new Change.CommitLoads(
+        loads.stream().map(Load::getRecord).toList(),
+        loads.stream().map(Load::getStoredLoad).toList(),
+        List.copyOf(replicaMaps.values()),
+        statistics);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.trivet.coordinator.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.io.NodeRates;
+import dev.trivet.io.Transport;
+import dev.trivet.io.TransportConfig;
+import dev.trivet.node.NodeAddress;
+import dev.trivet.node.NodeConfig;
+import dev.trivet.node.NodeMessages.Heartbeat;
+import dev.trivet.node.NodeMessages.HeartbeatReply;
+import dev.trivet.node.NodeMessages.WorkerDescription;
+import dev.trivet.node.NodeState;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HeartbeatMonitorTest {
+  private static final int TIMEOUT_TICKS = 6;
+  private static final WorkerDescription WORKER = describeWorker("w", 1);
+
+  @AutoClose
+  private final Transport transport = new Transport(TransportConfig.forLoopback("c", "secret"));
+
+  private final HeartbeatMonitor monitor =
+      new HeartbeatMonitor(transport, NodeConfig.Timing.DEFAULT, 1, () -> {});
+  private final List<WorkerStatus> failures = new ArrayList<>();
+  private long sequence;
+
+  @BeforeEach
+  void admitWorker() {
+    var _ = monitor.addFailureListener(failures::add);
+    admitWorker(WORKER, 1);
+  }
+
+  @Test
+  void silenceIsCountedInTicks() {
+    for (int tick = 0; tick < TIMEOUT_TICKS; tick++) {
+      monitor.advanceTick();
+    }
+    assertThat(getState()).isEqualTo(NodeState.READY);
+    monitor.advanceTick();
+    assertThat(getState()).isEqualTo(NodeState.UNREACHABLE);
+    assertThat(failures).hasSize(1);
+  }
+
+  @Test
+  void heartbeatsWithoutFreshEchoAreSilence() {
+    HeartbeatReply oldReply = sendHeartbeat(WORKER, null);
+    for (int tick = 0; tick <= TIMEOUT_TICKS; tick++) {
+      monitor.advanceTick();
+      sendHeartbeat(WORKER, oldReply);
+    }
+    assertThat(getState()).isEqualTo(NodeState.UNREACHABLE);
+  }
+
+  @Test
+  void newIncarnationEndsTheOldOneWithinOneTick() {
+    sendHeartbeat(describeWorker("w", 2), null);
+    assertThat(failures).extracting(WorkerStatus::incarnation).containsExactly(1L);
+    assertThat(getState().isUp()).isFalse();
+  }
+
+  @Test
+  void repeatedSuspicionExcludesForLonger() {
+    assertThat(List.of(countExcludedTicks(), countExcludedTicks()))
+        .containsExactly(2 * TIMEOUT_TICKS, 4 * TIMEOUT_TICKS);
+    assertThat(failures).hasSize(2);
+  }
+
+  @Test
+  void workersOfOneHostGetItsMedianCpuShare() {
+    admitWorker(describeWorker("x", 1), 0.1);
+    admitWorker(describeWorker("y", 1), 0.2);
+    assertThat(monitor.getUpWorkers())
+        .extracting(worker -> worker.rates().coreCount())
+        .containsExactly(0.2, 0.2, 0.2);
+  }
+
+  private int countExcludedTicks() {
+    monitor.reportSuspect("w", "its data path is cut");
+    int tickCount = 0;
+    for (; !getState().isUp(); tickCount++) {
+      monitor.advanceTick();
+      sendHeartbeat(WORKER, sendHeartbeat(WORKER, null));
+    }
+    return tickCount;
+  }
+
+  private void admitWorker(WorkerDescription worker, double coreCount) {
+    sendHeartbeat(worker, sendHeartbeat(worker, null));
+    monitor.admitWorker(worker, new NodeRates(List.of(1.0), 1, coreCount));
+  }
+
+  private HeartbeatReply sendHeartbeat(WorkerDescription worker, HeartbeatReply lastReply) {
+    return monitor.acceptHeartbeat(new Heartbeat(worker, ++sequence, null, true, lastReply));
+  }
+
+  private NodeState getState() {
+    return monitor.findWorker("w").orElseThrow().state();
+  }
+
+  private static WorkerDescription describeWorker(String nodeId, long incarnation) {
+    return new WorkerDescription(new NodeAddress(nodeId, "127.0.0.1", 0), incarnation, 1, 1, 1);
+  }
+}
