@@ -6,7 +6,6 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
-import dev.trivet.storage.ReadAhead.LoadedSlice;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,16 +26,12 @@ final class PageCursor {
     decodedColumns = new Vector[types.size()];
   }
 
-  void startSlice(LoadedSlice loaded) {
-    Slice slice = loaded.slice();
+  void startSlice(SliceRead read) {
+    Slice slice = read.getUncached();
     rowGroup = slice.rowGroup();
     blocks = slice.blocks();
     nextBlockIndex = blocks[0] == ChunkIndex.HEADER_BLOCK ? 1 : 0;
-    int offset = loaded.offset();
-    for (int column : slice.columns()) {
-      getReader(column).startSlice(rowGroup.getChunk(column), blocks, loaded.data(), offset);
-      offset += slice.getColumnLength(column);
-    }
+    read.getColumnBlocks().forEach((column, inputs) -> getReader(column).startSlice(inputs));
   }
 
   /** Moves to the slice's next page; returns false if it has none. */

@@ -1,11 +1,10 @@
 package dev.trivet.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
-import dev.trivet.storage.ScanSections.ScanSection;
-import dev.trivet.storage.SlicePlanner.PlannedSlice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -32,19 +31,17 @@ final class ReadAhead implements AutoCloseable {
   private static final int SLICE_OVERHEAD_BYTES = 1024;
 
   /** What all scans of a worker share. */
-  record Resources(SectionStore store, ReplicaReader replicas, AtomicLong bufferedBytes) {}
+  record Resources(
+      SectionStore store, ReplicaReader replicas, BufferCache cache, AtomicLong bufferedBytes) {}
 
-  /** A slice whose bytes start at {@code data[offset]}. */
-  record LoadedSlice(Slice slice, byte[] data, int offset) {}
-
-  /** Slices that are read together; {@code data} waits for their concatenated bytes. */
-  private record Window(List<PlannedSlice> slices, int bufferBytes, Supplier<byte[]> data) {}
+  /** Slices that are read together; {@code completion} waits for their bytes and adds them. */
+  private record Window(List<SliceRead> reads, int bufferBytes, Runnable completion) {}
 
   private final Resources resources;
   private final SlicePlanner planner;
   private final IoAccount account;
   private final Deque<Window> windows = new ArrayDeque<>();
-  private final Deque<LoadedSlice> loadedSlices = new ArrayDeque<>();
+  private final Deque<SliceRead> completedReads = new ArrayDeque<>();
   private long bufferedBytes;
   private int currentWindowBytes;
 
@@ -56,11 +53,11 @@ final class ReadAhead implements AutoCloseable {
   }
 
   /** Returns the next slice, which replaces the previous one, or null at the end. */
-  @Nullable LoadedSlice takeSlice() {
-    if (loadedSlices.isEmpty()) {
+  @Nullable SliceRead takeSlice() {
+    if (completedReads.isEmpty()) {
       addBufferedBytes(-currentWindowBytes);
       currentWindowBytes = 0;
-      PlannedSlice required = windows.isEmpty() ? planner.peekNext(true) : null;
+      SliceRead required = windows.isEmpty() ? planner.peekNext(true) : null;
       if (required != null) {
         startWindow(required);
       }
@@ -68,23 +65,24 @@ final class ReadAhead implements AutoCloseable {
       Window window = windows.poll();
       if (window != null) {
         currentWindowBytes = window.bufferBytes;
-        loadWindow(window);
+        window.completion.run();
+        completedReads.addAll(window.reads);
       }
     }
-    return loadedSlices.poll();
+    return completedReads.poll();
   }
 
   @Override
   public void close() {
     windows.clear();
-    loadedSlices.clear();
+    completedReads.clear();
     addBufferedBytes(-bufferedBytes);
     currentWindowBytes = 0;
   }
 
   private void startReads() {
-    PlannedSlice next;
-    while ((next = planner.peekNext(false)) != null && hasRoom(next.slice().getLength())) {
+    SliceRead next;
+    while ((next = planner.peekNext(false)) != null && hasRoom(next.getUncached().getLength())) {
       startWindow(next);
     }
   }
@@ -94,74 +92,73 @@ final class ReadAhead implements AutoCloseable {
         && resources.bufferedBytes.get() + length <= WORKER_BUFFER_BYTES;
   }
 
-  private void startWindow(PlannedSlice first) {
-    Section local = first.section().local();
-    List<PlannedSlice> slices = new ArrayList<>();
+  private void startWindow(SliceRead first) {
+    Section local = first.getSection().local();
+    List<SliceRead> reads = new ArrayList<>();
     int bufferBytes = 0;
-    PlannedSlice next = first;
+    SliceRead next = first;
     do {
       planner.removeNext();
-      slices.add(next);
-      bufferBytes += next.slice().getLength() + SLICE_OVERHEAD_BYTES;
+      reads.add(next);
+      bufferBytes += next.getUncached().getLength() + SLICE_OVERHEAD_BYTES;
       next = bufferBytes < MIN_WINDOW_BYTES ? planner.peekNext(false) : null;
-    } while (next != null && isInSameFile(local, next.section().local()));
-    Supplier<byte[]> data = local == null ? startRemoteRead(first) : startLocalRead(local, slices);
+    } while (next != null && isInSameFile(local, next.getSection().local()));
+    Runnable completion = local == null ? startRemoteRead(first) : startLocalRead(local, reads);
     addBufferedBytes(bufferBytes);
-    windows.add(new Window(slices, bufferBytes, data));
+    windows.add(new Window(reads, bufferBytes, completion));
   }
 
   private static boolean isInSameFile(@Nullable Section first, @Nullable Section second) {
     return first != null && second != null && first.file().fileId() == second.file().fileId();
   }
 
-  private Supplier<byte[]> startRemoteRead(PlannedSlice planned) {
-    // The row group's entries are parsed by now, so the other thread only reads them.
-    CompletableFuture<byte[]> data = Futures.supplyAsync(() -> readFromReplica(planned));
-    return () -> Futures.await(data);
+  private Runnable startRemoteRead(SliceRead read) {
+    // The chunks' index entries are parsed by now, so the other thread only reads them.
+    CompletableFuture<byte[]> data = Futures.supplyAsync(() -> readFromReplica(read));
+    return () -> read.complete(Futures.await(data), 0);
   }
 
-  /** A failed read yields zeros, which {@link #loadWindow} then handles as wrong checksums. */
-  private Supplier<byte[]> startLocalRead(Section first, List<PlannedSlice> slices) {
+  private Runnable startLocalRead(Section first, List<SliceRead> reads) {
     List<ByteRange> ranges = new ArrayList<>();
-    for (PlannedSlice planned : slices) {
-      Section local = planned.section().local();
-      if (local != null) {
-        planned.slice().addRanges(local.offset(), ranges);
-      }
+    for (SliceRead read : reads) {
+      read.getUncached().addRanges(getLocalSection(read).offset(), ranges);
     }
     try {
-      return first.file().startRead(ranges, account);
+      Supplier<byte[]> data = first.file().startRead(ranges, account);
+      return () -> completeReads(reads, data.get());
     } catch (TrivetException e) {
       PeerCalls.checkNotCanceled(e);
-      slices.forEach(planned -> markCorrupt(planned.section(), e));
-      int length = ranges.stream().mapToInt(ByteRange::getLength).sum();
-      return () -> new byte[length + ByteInput.PADDING_BYTES];
+      return () -> reads.forEach(read -> recoverRead(read, e));
     }
   }
 
-  private void loadWindow(Window window) {
-    byte[] data = window.data.get();
+  private void completeReads(List<SliceRead> reads, byte[] data) {
     int offset = 0;
-    for (PlannedSlice planned : window.slices) {
+    for (SliceRead read : reads) {
       try {
-        planned.slice().verify(data, offset);
-        loadedSlices.add(new LoadedSlice(planned.slice(), data, offset));
+        read.getUncached().verify(data, offset);
+        read.complete(data, offset);
       } catch (TrivetException e) {
-        markCorrupt(planned.section(), e);
-        loadedSlices.add(new LoadedSlice(planned.slice(), readFromReplica(planned), 0));
+        recoverRead(read, e);
       }
-      offset += planned.slice().getLength();
+      offset += read.getUncached().getLength();
     }
   }
 
-  private byte[] readFromReplica(PlannedSlice planned) {
-    return resources.replicas.readSlice(planned.section().location(), planned.slice(), account);
+  private void recoverRead(SliceRead read, TrivetException error) {
+    resources.store.markCorrupt(getLocalSection(read), error.getMessage());
+    read.complete(readFromReplica(read), 0);
   }
 
-  private void markCorrupt(ScanSection section, TrivetException error) {
-    if (section.local() != null) {
-      resources.store.markCorrupt(section.local(), error.getMessage());
-    }
+  private byte[] readFromReplica(SliceRead read) {
+    Slice slice = read.getUncached();
+    return slice.columns().length == 0
+        ? new byte[0]
+        : resources.replicas.readSlice(read.getSection().location(), slice, account);
+  }
+
+  private static Section getLocalSection(SliceRead read) {
+    return requireNonNull(read.getSection().local());
   }
 
   private void addBufferedBytes(long bytes) {

@@ -15,16 +15,10 @@ record Slice(RowGroupIndex rowGroup, int[] columns, int[] blocks) {
   int getLength() {
     int length = 0;
     for (int column : columns) {
-      length += getColumnLength(column);
-    }
-    return length;
-  }
-
-  int getColumnLength(int column) {
-    ChunkIndex chunk = rowGroup.getChunk(column);
-    int length = 0;
-    for (int block : blocks) {
-      length += chunk.getBlockLength(block);
+      ChunkIndex chunk = rowGroup.getChunk(column);
+      for (int block : blocks) {
+        length += chunk.getBlockLength(block);
+      }
     }
     return length;
   }

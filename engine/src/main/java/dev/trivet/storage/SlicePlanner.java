@@ -13,15 +13,14 @@ final class SlicePlanner {
   /** Each slice costs a seek per column and disk, and waits whole in the read-ahead buffer. */
   private static final int MAX_SLICE_BYTES = 1 << 20;
 
-  /** A slice of a section. Only a row group's first slice has the chunk headers. */
-  record PlannedSlice(ScanSection section, Slice slice) {}
-
   private final ScanSections sections;
   private final FilterChain filters;
+  private final @Nullable BufferCache cache;
   private final BitSet usedColumns = new BitSet();
-  private final Deque<PlannedSlice> slices = new ArrayDeque<>();
+  private final Deque<SliceRead> slices = new ArrayDeque<>();
 
-  SlicePlanner(ScanRequest request, ScanSections sections, FilterChain filters) {
+  SlicePlanner(ScanRequest request, ScanSections sections, FilterChain filters, BufferCache cache) {
+    this.cache = request.usesCache() ? cache : null;
     this.sections = sections;
     this.filters = filters;
     IntStream.concat(
@@ -35,7 +34,7 @@ final class SlicePlanner {
    * Returns the next slice without removing it, or null at the end. Unless {@code mayBlock}, also
    * returns null while the next section's index has not arrived.
    */
-  @Nullable PlannedSlice peekNext(boolean mayBlock) {
+  @Nullable SliceRead peekNext(boolean mayBlock) {
     while (slices.isEmpty() && sections.hasNext() && (mayBlock || sections.isNextReady())) {
       ScanSection section = sections.takeNext();
       section.index().readRowGroups().forEach(rowGroup -> planRowGroup(section, rowGroup));
@@ -62,11 +61,12 @@ final class SlicePlanner {
     int[] columns = findColumns(rowGroup);
     int length = new Slice(rowGroup, columns, Arrays.copyOf(blocks, blockCount)).getLength();
     int sliceCount = Math.clamp(Math.ceilDiv(length, MAX_SLICE_BYTES), 1, pageCount);
+    // Only the first slice has the chunk headers.
     for (int i = 0; i < sliceCount; i++) {
       int start = i == 0 ? 0 : 1 + pageCount * i / sliceCount;
       int end = 1 + pageCount * (i + 1) / sliceCount;
       Slice slice = new Slice(rowGroup, columns, Arrays.copyOfRange(blocks, start, end));
-      slices.add(new PlannedSlice(section, slice));
+      slices.add(new SliceRead(section, slice, cache));
     }
   }
 

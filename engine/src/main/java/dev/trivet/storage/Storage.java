@@ -32,7 +32,11 @@ public final class Storage implements AutoCloseable {
    * @param resizeReservation sets storage's share of the pool, or returns false if it has no room
    */
   public Storage(
-      Transport transport, List<Disk> disks, long memoryBytes, LongPredicate resizeReservation) {
+      Transport transport,
+      List<Disk> disks,
+      long memoryBytes,
+      LongPredicate resizeReservation,
+      BufferCache cache) {
     DiskSet diskSet = new DiskSet(disks);
     StorageMemory memory = new StorageMemory(memoryBytes, resizeReservation);
     IoAccount loadAccount = BackgroundAccounts.createForLoads();
@@ -40,7 +44,7 @@ public final class Storage implements AutoCloseable {
     store = new SectionStore(diskSet, memory);
     staging = new StagingArea(diskSet, memory, loadAccount);
     ReplicaReader replicas = new ReplicaReader(transport, store);
-    scanResources = new ReadAhead.Resources(store, replicas, new AtomicLong());
+    scanResources = new ReadAhead.Resources(store, replicas, cache, new AtomicLong());
     LoadSealer sealer = new LoadSealer(staging, store, memory, loadAccount);
     transport.registerForTokens(AppendRows.class, this::appendRows);
     transport.register(SealLoad.class, sealer::seal);
@@ -86,5 +90,6 @@ public final class Storage implements AutoCloseable {
   private void deleteLoad(long loadId) {
     staging.closeLoad(loadId);
     store.deleteSections(loadId, _ -> true);
+    scanResources.cache().removeLoad(loadId);
   }
 }

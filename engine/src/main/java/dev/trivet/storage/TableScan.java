@@ -3,7 +3,6 @@ package dev.trivet.storage;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.io.Futures;
-import dev.trivet.storage.ReadAhead.LoadedSlice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,10 @@ final class TableScan implements BatchReader {
     output = new ScanOutput(outputColumns.length);
     ScanSections sections = new ScanSections(request, resources.store(), resources.replicas());
     readAhead =
-        new ReadAhead(resources, new SlicePlanner(request, sections, filters), request.account());
+        new ReadAhead(
+            resources,
+            new SlicePlanner(request, sections, filters, resources.cache()),
+            request.account());
   }
 
   @Override
@@ -72,7 +74,7 @@ final class TableScan implements BatchReader {
 
   private boolean startNextSlice() {
     Futures.checkInterrupted();
-    LoadedSlice slice = readAhead.takeSlice();
+    SliceRead slice = readAhead.takeSlice();
     if (slice != null) {
       cursor.startSlice(slice);
     }

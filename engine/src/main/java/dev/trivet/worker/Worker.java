@@ -11,6 +11,7 @@ import dev.trivet.node.MembershipAgent;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeProcess;
+import dev.trivet.storage.BufferCache;
 import dev.trivet.storage.Storage;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +29,16 @@ public final class Worker implements AutoCloseable {
     RateCalibrator calibrator =
         new RateCalibrator(transport, node.getDisks(), node.getClock(), config.laneCount());
     memoryPool = new MemoryPool(config.memoryBytes());
+    BufferCache cache = new BufferCache(node.getClock(), memoryPool.createReservation()::tryResize);
+    memoryPool.setReclaimer(cache::evictBytes);
     storage =
         node.addService(
             new Storage(
                 transport,
                 node.getDisks(),
                 config.memoryBytes(),
-                memoryPool.createReservation()::tryResize));
+                memoryPool.createReservation()::tryResize,
+                cache));
     fragments =
         node.addService(
             new FragmentService(

@@ -117,6 +117,25 @@ class ScanTest {
   }
 
   @Test
+  void readsOnlyTheColumnsAndPagesThatTheCacheLacks() {
+    int[] outputs = {VARIANT, COLOR};
+    List<ScanFilter> days = List.of(new RangeFilter(DAY, 0, 49));
+    ScanRequest uncached = createScan(table, outputs, List.of(), 2048, false);
+    long uncachedBytes = measureDiskBytes(uncached);
+    measureDiskBytes(createScan(table, new int[] {COLOR}, days, 2048, true));
+    assertThat(measureDiskBytes(createScan(table, new int[] {COLOR}, days, 2048, true))).isZero();
+    measureDiskBytes(createScan(table, new int[] {ITEM}, List.of(), 2048, true));
+    assertThat(measureDiskBytes(createScan(table, outputs, List.of(), 2048, true)))
+        .isBetween(1L, uncachedBytes / 2);
+    ScanRequest cached = createScan(table, outputs, List.of(), 2048, true);
+    assertThat(countRows(cluster.scanRows("a", cached)))
+        .isEqualTo(countRows(selectRows(_ -> true, outputs)));
+    assertThat(cached.account().getDiskBytes()).isZero();
+    assertThat(measureDiskBytes(createScan(table, outputs, List.of(), 2048, false)))
+        .isEqualTo(uncachedBytes);
+  }
+
+  @Test
   void countsRowsWithoutReading() {
     ScanRequest scan = createScan(table, new int[0], List.of(), 2048, false);
     assertThat(cluster.scanRows("a", scan)).hasSize(ROW_COUNT);

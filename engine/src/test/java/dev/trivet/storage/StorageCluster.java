@@ -3,6 +3,7 @@ package dev.trivet.storage;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.encoding.RandomColumns;
+import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
@@ -102,7 +103,8 @@ final class StorageCluster implements AutoCloseable {
               bytes -> {
                 reservedBytes.set(bytes);
                 return bytes <= MEMORY_BYTES;
-              });
+              },
+              new BufferCache(Clock.getSystemClock(), bytes -> bytes <= MEMORY_BYTES));
       nodes.put(nodeId, new Node(transport, disks, storage, reservedBytes));
     } catch (RuntimeException e) {
       transport.close();
