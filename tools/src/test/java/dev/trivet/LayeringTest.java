@@ -28,6 +28,8 @@ class LayeringTest {
           "sql",
           "optimizer",
           "coordinator",
+          "copy",
+          "pgcatalog",
           "session",
           "pgwire",
           "web",

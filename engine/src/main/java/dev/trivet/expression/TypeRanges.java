@@ -40,12 +40,12 @@ public final class TypeRanges {
     };
   }
 
-  static boolean contains(DataType type, long value) {
+  public static boolean contains(DataType type, long value) {
     return value >= getMinimum(type) && value <= getMaximum(type);
   }
 
   /** Returns {@code value}, or throws PostgreSQL's range error for {@code type}. */
-  static long check(DataType type, long value) {
+  public static long check(DataType type, long value) {
     if (!contains(type, value)) {
       throw Errors.createOutOfRange(type);
     }

@@ -9,6 +9,7 @@ import dev.trivet.coordinator.maintenance.Maintenance;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.MembershipService;
 import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.coordinator.query.QueryRunner;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.io.Transport;
 import dev.trivet.node.Node;
@@ -18,7 +19,11 @@ import dev.trivet.node.NodeMessages.ClusterStatus;
 import dev.trivet.node.NodeMessages.GetStatus;
 import dev.trivet.node.NodeProcess;
 import dev.trivet.node.NodeState;
+import dev.trivet.pgwire.PgServer;
 import dev.trivet.session.PasswordVerifier;
+import dev.trivet.session.Services;
+import dev.trivet.session.SessionManager;
+import java.net.InetSocketAddress;
 import java.util.stream.Collectors;
 
 /** A running coordinator: a member of the catalog that serves clients. Several can share a JVM. */
@@ -59,7 +64,14 @@ public final class Coordinator implements AutoCloseable {
                     PasswordVerifier.create(adminPassword).format(),
                     true,
                     false)));
-    sqlPort = options.sqlPort();
+    QueryRunner queryRunner =
+        new QueryRunner(transport, node.getClock(), membership, node.getDisks().getFirst());
+    SessionManager sessions =
+        node.addService(
+            new SessionManager(
+                new Services(catalog, transactions, queryRunner, membership, transport)));
+    InetSocketAddress sqlAddress = new InetSocketAddress(config.listenHost(), options.sqlPort());
+    sqlPort = node.addService(new PgServer(sqlAddress, sessions, null)).getPort();
     transport.register(GetStatus.class, _ -> getStatus());
   }
 

@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
     },
     subcommands = {
       ClusterCommand.class,
+      LoadCommand.class,
       NodeCommand.CoordinatorCommand.class,
       NodeCommand.WorkerCommand.class,
       DeclareGoneCommand.class,

@@ -1,0 +1,23 @@
+package dev.trivet.pgcatalog;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A row of a system table, as text by column name. A column that is not set has its default. */
+public final class CatalogRow {
+  private final Map<String, String> values = new HashMap<>();
+
+  /** Sets a column to the value that the text of {@code value} denotes. Null has no effect. */
+  public CatalogRow setValue(String columnName, @Nullable Object value) {
+    if (value != null) {
+      values.put(columnName, value.toString());
+    }
+    return this;
+  }
+
+  Optional<String> findValue(String columnName) {
+    return Optional.ofNullable(values.get(columnName));
+  }
+}

@@ -1,0 +1,22 @@
+package dev.trivet.pgcatalog;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.View;
+import dev.trivet.columnar.DataType;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** What the system tables show of one statement's snapshot and session. */
+public interface CatalogSource {
+  CatalogSnapshot getSnapshot();
+
+  String getDatabaseName();
+
+  Map<String, String> getSettings();
+
+  List<DataType> getViewTypes(View view);
+
+  /** Returns the rows of a table in schema {@code system}. */
+  Stream<CatalogRow> getSystemRows(String tableName);
+}

@@ -1,0 +1,69 @@
+package dev.trivet.pgwire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.session.Session;
+import dev.trivet.session.SessionManager;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.Optional;
+
+/** The start of a connection: a login that opens a session, or a cancel request. */
+record Handshake(MessageQueue queue, MessageWriter writer, SessionManager sessions) {
+  /** Returns the session of an authenticated client, or nothing if no reply is expected. */
+  Optional<Session> run() {
+    return switch (queue.take()) {
+      case FrontendMessage.Startup startup -> logIn(startup);
+      case FrontendMessage.CancelRequest(int processId, int secretKey) -> {
+        sessions.cancelStatement(processId, secretKey);
+        yield Optional.empty();
+      }
+      case FrontendMessage.Fatal(TrivetException error) -> throw error;
+      default -> Optional.empty();
+    };
+  }
+
+  private Optional<Session> logIn(FrontendMessage.Startup startup) {
+    List<String> protocolOptions =
+        startup.parameters().keySet().stream().filter(name -> name.startsWith("_pq_.")).toList();
+    if (startup.minorVersion() > 0 || !protocolOptions.isEmpty()) {
+      writer.sendNegotiateProtocolVersion(protocolOptions);
+    }
+    StartupParameters parameters = StartupParameters.parse(startup.parameters());
+    authenticate(parameters.userName());
+    return Optional.of(
+        sessions.openSession(
+            parameters.userName(), parameters.databaseName(), parameters.settings(), writer));
+  }
+
+  private void authenticate(String userName) {
+    writer.sendSaslMechanism(ScramExchange.MECHANISM);
+    MessageParser initialResponse = new MessageParser(Unpooled.wrappedBuffer(takeSaslResponse()));
+    String mechanism = initialResponse.readString();
+    if (!mechanism.equals(ScramExchange.MECHANISM)) {
+      throw new TrivetException(
+          SqlState.PROTOCOL_VIOLATION, "SASL mechanism \"" + mechanism + "\" was not offered");
+    }
+    String clientFirst = new String(initialResponse.readBytes(initialResponse.readInt()), UTF_8);
+    ScramExchange exchange = new ScramExchange(sessions.getVerifier(userName), clientFirst);
+    writer.sendSaslChallenge(exchange.getServerFirstMessage());
+    writer.sendSaslSuccess(
+        exchange
+            .verifyProof(new String(takeSaslResponse(), UTF_8))
+            .orElseThrow(
+                () ->
+                    new TrivetException(
+                        SqlState.INVALID_PASSWORD,
+                        "password authentication failed for user \"" + userName + "\"")));
+  }
+
+  private byte[] takeSaslResponse() {
+    return switch (queue.take()) {
+      case FrontendMessage.SaslResponse(byte[] body) -> body;
+      case FrontendMessage.Fatal(TrivetException error) -> throw error;
+      default -> throw new TrivetException(SqlState.PROTOCOL_VIOLATION, "expected a SASL response");
+    };
+  }
+}

@@ -1,0 +1,72 @@
+package dev.trivet.pgwire;
+
+import dev.trivet.io.Futures;
+import io.netty.channel.Channel;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Passes messages from the event loop to the connection's thread. Reading from the socket pauses
+ * while the queue is full, so a fast client cannot fill the heap.
+ */
+final class MessageQueue {
+  private static final int CAPACITY_BYTES = 1 << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+  private record Entry(FrontendMessage message, int sizeBytes) {}
+
+  private final Channel channel;
+  private final Queue<Entry> entries = new ArrayDeque<>();
+  private long queuedBytes;
+  private boolean terminated;
+  private Runnable disconnectListener = () -> {};
+
+  MessageQueue(Channel channel) {
+    this.channel = channel;
+  }
+
+  /** Sets what runs if the connection closes without a Terminate message. */
+  synchronized void setDisconnectListener(Runnable listener) {
+    disconnectListener = listener;
+  }
+
+  synchronized void add(FrontendMessage message, int bodyBytes) {
+    Entry entry = new Entry(message, bodyBytes + ENTRY_OVERHEAD_BYTES);
+    entries.add(entry);
+    queuedBytes += entry.sizeBytes();
+    terminated |= message instanceof FrontendMessage.Terminate;
+    if (queuedBytes > CAPACITY_BYTES) {
+      channel.config().setAutoRead(false);
+    }
+    notifyAll();
+  }
+
+  /** Drops the queued messages, unless the client ended the session in order with Terminate. */
+  synchronized void markDisconnected() {
+    if (!terminated) {
+      entries.removeIf(entry -> !(entry.message() instanceof FrontendMessage.CancelRequest));
+      add(new FrontendMessage.Terminate(), 0);
+      disconnectListener.run();
+    }
+  }
+
+  /** Waits for the next message. One that ends the connection is returned by every later call. */
+  synchronized FrontendMessage take() {
+    try {
+      while (entries.isEmpty()) {
+        wait();
+      }
+    } catch (InterruptedException error) {
+      throw Futures.restoreInterrupt(error);
+    }
+    FrontendMessage message = entries.element().message();
+    if (!(message instanceof FrontendMessage.Terminate
+        || message instanceof FrontendMessage.Fatal)) {
+      queuedBytes -= entries.remove().sizeBytes();
+    }
+    if (queuedBytes <= CAPACITY_BYTES / 2) {
+      channel.config().setAutoRead(true);
+    }
+    return message;
+  }
+}

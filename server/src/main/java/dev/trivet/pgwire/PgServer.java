@@ -1,0 +1,128 @@
+package dev.trivet.pgwire;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.session.Session;
+import dev.trivet.session.SessionManager;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Listens for PostgreSQL clients and gives each connection a virtual thread. */
+public final class PgServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PgServer.class);
+  private static final int EVENT_LOOP_COUNT = 2;
+  private static final int MAX_HANDSHAKE_COUNT = 1000;
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final SessionManager sessions;
+  private final @Nullable SslContext sslContext;
+  private final Semaphore handshakePermits = new Semaphore(MAX_HANDSHAKE_COUNT);
+  private final EventLoopGroup eventLoops =
+      new MultiThreadIoEventLoopGroup(
+          EVENT_LOOP_COUNT, new DefaultThreadFactory("pgwire", true), NioIoHandler.newFactory());
+  private final Channel listener;
+
+  /** Starts listening. With an {@code sslContext}, clients must use TLS. */
+  public PgServer(
+      InetSocketAddress address, SessionManager sessions, @Nullable SslContext sslContext) {
+    this.sessions = sessions;
+    this.sslContext = sslContext;
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptConnection(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    listener = binding.channel();
+    if (!binding.isSuccess()) {
+      close();
+      throw new TrivetException(
+          SqlState.SYSTEM_ERROR,
+          "cannot listen for SQL clients on " + address + ": " + binding.cause().getMessage(),
+          binding.cause());
+    }
+  }
+
+  public int getPort() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  /** Closes every connection, which cancels its statement and rolls its transaction back. */
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows a failed close.
+  private void acceptConnection(Channel channel) {
+    if (!handshakePermits.tryAcquire()) {
+      channel.close();
+      return;
+    }
+    MessageQueue queue = new MessageQueue(channel);
+    MessageDecoder decoder = new MessageDecoder(queue, sslContext);
+    channel.pipeline().addLast(decoder);
+    Runnable closeChannel = channel::close;
+    Future<?> timeout =
+        channel.eventLoop().schedule(closeChannel, HANDSHAKE_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    Thread.ofVirtual()
+        .name("client-" + channel.remoteAddress())
+        .start(() -> serveConnection(channel, queue, decoder, timeout));
+  }
+
+  private void serveConnection(
+      Channel channel, MessageQueue queue, MessageDecoder decoder, Future<?> handshakeTimeout) {
+    MessageWriter writer = new MessageWriter(new MessageBuffer(channel), queue);
+    try {
+      Optional<Session> login;
+      try {
+        login = new Handshake(queue, writer, sessions).run();
+      } finally {
+        handshakePermits.release();
+        handshakeTimeout.cancel(false);
+      }
+      if (login.isPresent()) {
+        try (Session session = login.get()) {
+          decoder.allowLargeMessages();
+          queue.setDisconnectListener(session::terminate);
+          new Connection(queue, writer, session).run();
+        }
+      }
+    } catch (RuntimeException failure) {
+      TrivetException error = TrivetException.from(failure);
+      if (channel.isActive()) {
+        LOG.info("Closing the connection from {}: {}", channel.remoteAddress(), error.getMessage());
+        writer.sendError("FATAL", error);
+      }
+    } finally {
+      writer.close();
+    }
+  }
+}

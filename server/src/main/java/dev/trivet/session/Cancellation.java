@@ -1,0 +1,111 @@
+package dev.trivet.session;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cancels a session's running statement by interrupting its thread. The interrupt is delivered and
+ * cleared under one lock, so it never reaches a later statement or the cleanup after this one.
+ */
+final class Cancellation {
+  enum Reason {
+    USER_REQUEST("user request"),
+    TIMEOUT("statement timeout"),
+    DISCONNECT("client disconnect");
+
+    private final String description;
+
+    Reason(String description) {
+      this.description = description;
+    }
+  }
+
+  /** One run of a statement. Its identity keeps a late timer from canceling the next run. */
+  private static final class Run {
+    final Thread thread = Thread.currentThread();
+    @Nullable Reason reason;
+  }
+
+  private final ScheduledExecutorService timer;
+  private @Nullable Run current;
+  private boolean disconnected;
+
+  Cancellation(ScheduledExecutorService timer) {
+    this.timer = timer;
+  }
+
+  /** Runs {@code action} so that it can be canceled. A {@code timeout} of zero means none. */
+  void runStatement(Duration timeout, Runnable action) {
+    Run run = beginRun();
+    Future<?> deadline =
+        timeout.isZero()
+            ? null
+            : timer.schedule(
+                () -> interruptRun(run, Reason.TIMEOUT), timeout.toMillis(), TimeUnit.MILLISECONDS);
+    try {
+      action.run();
+    } catch (RuntimeException failure) {
+      throw explainFailure(failure);
+    } finally {
+      endRun();
+      if (deadline != null) {
+        deadline.cancel(false);
+      }
+    }
+  }
+
+  /** Cancels the running statement, if any. After a disconnect, no other statement starts. */
+  synchronized void cancel(Reason reason) {
+    disconnected |= reason == Reason.DISCONNECT;
+    if (current != null) {
+      interruptRun(current, reason);
+    }
+  }
+
+  private synchronized Run beginRun() {
+    if (disconnected) {
+      throw createError(Reason.DISCONNECT);
+    }
+    current = new Run();
+    return current;
+  }
+
+  /** Returns what cancels the running statement, and no later one. */
+  synchronized Runnable getCanceller() {
+    Run run = Objects.requireNonNull(current);
+    return () -> interruptRun(run, Reason.USER_REQUEST);
+  }
+
+  /** Makes the rest of the running statement immune to cancellation. */
+  synchronized void endRun() {
+    current = null;
+    Thread.interrupted();
+  }
+
+  private synchronized void interruptRun(Run run, Reason reason) {
+    if (run.equals(current) && run.reason == null) {
+      run.reason = reason;
+      run.thread.interrupt();
+    }
+  }
+
+  /** Returns the client's error for a failure of the running statement. */
+  synchronized TrivetException explainFailure(Throwable failure) {
+    TrivetException error = TrivetException.from(failure);
+    Reason reason = current == null ? null : current.reason;
+    return reason != null && error.getSqlState() == SqlState.QUERY_CANCELED
+        ? createError(reason)
+        : error;
+  }
+
+  private static TrivetException createError(Reason reason) {
+    return new TrivetException(
+        SqlState.QUERY_CANCELED, "canceling statement due to " + reason.description);
+  }
+}

@@ -1,0 +1,124 @@
+package dev.trivet.session;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.query.QueryRequest;
+import dev.trivet.coordinator.query.QueryResult;
+import dev.trivet.coordinator.query.QueryRunner;
+import dev.trivet.copy.CopyFormat;
+import dev.trivet.copy.RecordFormatter;
+import dev.trivet.expression.TextFormat;
+import dev.trivet.node.ExecutionOptions;
+import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.optimizer.explain.Explain;
+import dev.trivet.pgcatalog.PgType;
+import dev.trivet.plan.QueryStatistics;
+import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.ast.Statement;
+import dev.trivet.sql.binder.Binder;
+import dev.trivet.sql.binder.BoundQuery;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The statements that run a query and return its rows or its plan. */
+record QueryCommands(StatementContext context, QueryRecord record) {
+  static List<ResultColumn> getColumns(BoundQuery query) {
+    return IntStream.range(0, query.names().size())
+        .mapToObj(i -> ResultColumn.of(query.names().get(i), query.resultColumns().get(i).type()))
+        .toList();
+  }
+
+  static List<ResultColumn> getExplainColumns(Statement.Explain explain) {
+    return List.of(
+        new ResultColumn("QUERY PLAN", DataType.TEXT, explain.json() ? PgType.JSON : PgType.TEXT));
+  }
+
+  RowCursor openCursor(Query query) {
+    record.publish();
+    BoundQuery bound = context.createBinder().bindQuery(query);
+    return new RowCursor(getColumns(bound), runQuery(bound));
+  }
+
+  /** Runs a query to its end. No error of the query can follow the result's first row. */
+  QueryResult runQuery(BoundQuery query) {
+    record.publish();
+    QueryResult result = getRunner().run(createRequest(query));
+    record.setRowCount(result.getRowCount());
+    return result;
+  }
+
+  Result explain(Statement.Explain explain) {
+    BoundQuery query = bindExplained(explain);
+    if (!explain.analyze()) {
+      return formatPlan(explain, getRunner().explain(createRequest(query)), null);
+    }
+    try (QueryResult result = runQuery(query)) {
+      return formatPlan(explain, result.getPlan(), result.getStatistics());
+    }
+  }
+
+  Result copyTo(Statement.CopyTo copy) {
+    CopyFormat format = CopyFormat.parse(copy.options());
+    Client client = context.getSession().client();
+    ZoneId zone = context.getSession().settings().getZone();
+    try (RowCursor rows = openCursor(copy.query())) {
+      List<ResultColumn> columns = rows.getColumns();
+      RecordFormatter formatter =
+          new RecordFormatter(
+              format,
+              columns.stream().map(column -> new TextFormat(column.type(), zone)).toList(),
+              client::sendCopyData);
+      client.beginCopyOut(columns.size());
+      if (format.header()) {
+        formatter.writeHeader(columns.stream().map(ResultColumn::name).toList());
+      }
+      long rowCount = rows.transferRows(Long.MAX_VALUE, formatter::writeRows);
+      client.endCopyOut();
+      return Result.ofTag("COPY " + rowCount);
+    }
+  }
+
+  private BoundQuery bindExplained(Statement.Explain explain) {
+    Binder binder = context.createBinder();
+    return switch (explain.statement()) {
+      case Statement.Select select -> binder.bindQuery(select.query());
+      case Statement.Insert insert when !explain.analyze() -> binder.bindInsert(insert).query();
+      case Statement.CreateTableAs create when !explain.analyze() ->
+          binder.bindQuery(create.query());
+      default ->
+          throw new TrivetException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "EXPLAIN ANALYZE of a statement that writes is not supported");
+    };
+  }
+
+  private static Result formatPlan(
+      Statement.Explain explain, OptimizedPlan plan, @Nullable QueryStatistics statistics) {
+    List<String> lines =
+        explain.json()
+            ? List.of(Explain.toJson(plan, statistics))
+            : Explain.toText(plan, statistics);
+    return Result.ofStrings(
+        "EXPLAIN", getExplainColumns(explain), lines.stream().map(List::of).toList());
+  }
+
+  private QueryRunner getRunner() {
+    return context.getSession().getServices().queryRunner();
+  }
+
+  private QueryRequest createRequest(BoundQuery query) {
+    Settings settings = context.getSession().settings();
+    return new QueryRequest(
+        query,
+        context.getSnapshot(),
+        settings.getPlannerSettings(),
+        new ExecutionOptions(
+            Integer.parseInt(settings.getValue(SettingDefinitions.BATCH_ROW_COUNT)),
+            Long.parseLong(settings.getValue(SettingDefinitions.QUERY_MEMORY_BYTES)),
+            settings.isOn(SettingDefinitions.BUFFER_CACHE)),
+        record.getProgress());
+  }
+}

@@ -1,0 +1,56 @@
+package dev.trivet.session;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+
+/** The running and the most recent queries and loads of one coordinator. Thread-safe. */
+public final class QueryLog {
+  private static final int HISTORY_LENGTH = 200;
+
+  private final Set<QueryRecord> active = new HashSet<>();
+  private final Queue<QueryRecord> history = new ArrayDeque<>();
+  private final Map<QueryRecord.State, Long> endedCounts = new EnumMap<>(QueryRecord.State.class);
+  private double endedSeconds;
+  private long lastQueryId;
+
+  /** Returns the records in order of their start. */
+  public synchronized List<QueryRecord> getRecords() {
+    List<QueryRecord> records = new ArrayList<>(history);
+    records.addAll(active);
+    records.sort(Comparator.comparingLong(QueryRecord::getId));
+    return records;
+  }
+
+  /** Returns how many queries have ended in {@code state} since the process started. */
+  public synchronized long getEndedCount(QueryRecord.State state) {
+    return endedCounts.getOrDefault(state, 0L);
+  }
+
+  /** Returns the total elapsed time of all queries that have ended. */
+  public synchronized double getEndedSeconds() {
+    return endedSeconds;
+  }
+
+  synchronized void addRecord(QueryRecord record) {
+    record.setId(++lastQueryId);
+    active.add(record);
+  }
+
+  synchronized void endRecord(QueryRecord record) {
+    if (active.remove(record)) {
+      endedCounts.merge(record.getState(), 1L, Long::sum);
+      endedSeconds += record.getElapsedSeconds();
+      history.add(record);
+      if (history.size() > HISTORY_LENGTH) {
+        history.remove();
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package dev.trivet.session;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchBuilder;
+import dev.trivet.columnar.BatchReader;
+import dev.trivet.io.Futures;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A position in the rows of a result. It holds one batch at a time. */
+final class RowCursor implements AutoCloseable {
+  private final List<ResultColumn> columns;
+  private final BatchReader reader;
+  private final BatchBuilder slice;
+  private @Nullable Batch current;
+  private int position;
+  private boolean closed;
+
+  RowCursor(List<ResultColumn> columns, BatchReader reader) {
+    this.columns = columns;
+    this.reader = reader;
+    slice = new BatchBuilder(columns.stream().map(ResultColumn::type).toList());
+  }
+
+  static RowCursor ofBatch(List<ResultColumn> columns, Batch batch) {
+    Queue<Batch> batches = new ArrayDeque<>(batch.rowCount() == 0 ? List.of() : List.of(batch));
+    return new RowCursor(columns, batches::poll);
+  }
+
+  List<ResultColumn> getColumns() {
+    return columns;
+  }
+
+  /** Passes up to {@code rowLimit} rows to {@code consumer}, and returns how many there were. */
+  long transferRows(long rowLimit, Consumer<Batch> consumer) {
+    long rowCount = 0;
+    for (Batch batch; (batch = readBatch(rowLimit - rowCount)) != null; ) {
+      consumer.accept(batch);
+      rowCount += batch.rowCount();
+    }
+    return rowCount;
+  }
+
+  /** Returns a cursor that takes up to {@code rowLimit} rows from this one. */
+  RowCursor limitRows(long rowLimit) {
+    return new RowCursor(
+        columns,
+        new BatchReader() {
+          private long remaining = rowLimit;
+
+          @Override
+          public @Nullable Batch read() {
+            Batch batch = readBatch(remaining);
+            remaining -= batch == null ? 0 : batch.rowCount();
+            return batch;
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      reader.close();
+    }
+  }
+
+  private @Nullable Batch readBatch(long rowLimit) {
+    Futures.checkInterrupted();
+    if (closed || rowLimit == 0) {
+      return null;
+    }
+    if (current == null || position == current.rowCount()) {
+      current = reader.read();
+      position = 0;
+    }
+    if (current == null) {
+      close();
+      return null;
+    }
+    int start = position;
+    position += (int) Math.min(rowLimit, current.rowCount() - start);
+    if (position - start == current.rowCount()) {
+      return current;
+    }
+    slice.clear();
+    slice.appendRange(current, start, position);
+    return slice.build();
+  }
+}

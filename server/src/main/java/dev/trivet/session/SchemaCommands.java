@@ -1,0 +1,104 @@
+package dev.trivet.session;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.sql.ast.QualifiedName;
+import dev.trivet.sql.ast.Statement;
+import dev.trivet.sql.binder.Binder;
+import dev.trivet.sql.binder.BoundQuery;
+import dev.trivet.sql.binder.TableDefinition;
+import dev.trivet.sql.binder.TableDefinitions;
+import java.util.List;
+
+/** The statements that define tables and views. */
+record SchemaCommands(StatementContext context) {
+  Result createTable(Statement.CreateTable create) {
+    Transaction transaction = context.beginWrite("CREATE TABLE");
+    if (!skipsExisting(create.table(), create.ifNotExists())) {
+      TableDefinition definition = TableDefinitions.define(create);
+      transaction.createTable(definition.name(), definition.layout());
+    }
+    return Result.ofTag("CREATE TABLE");
+  }
+
+  Result createView(Statement.CreateView create) {
+    Transaction transaction = context.beginWrite("CREATE VIEW");
+    BoundQuery query = context.createBinder().bindQuery(create.query());
+    transaction.createView(TableDefinitions.define(create, query), create.orReplace());
+    return Result.ofTag("CREATE VIEW");
+  }
+
+  Result dropTables(Statement.DropTable drop) {
+    Transaction transaction = context.beginWrite("DROP TABLE");
+    selectExisting(drop.tables(), drop.ifExists(), "table")
+        .forEach(name -> transaction.dropTable(getTableId(name), drop.cascade()));
+    return Result.ofTag("DROP TABLE");
+  }
+
+  Result dropViews(Statement.DropView drop) {
+    Transaction transaction = context.beginWrite("DROP VIEW");
+    selectExisting(drop.views(), drop.ifExists(), "view")
+        .forEach(name -> transaction.dropView(name, drop.cascade()));
+    return Result.ofTag("DROP VIEW");
+  }
+
+  Result truncateTables(Statement.Truncate truncate) {
+    Transaction transaction = context.beginWrite("TRUNCATE");
+    Binder binder = context.createBinder();
+    truncate.tables().forEach(name -> transaction.truncateTable(binder.resolveTable(name).id()));
+    return Result.ofTag("TRUNCATE TABLE");
+  }
+
+  /** Only checks the names: each load leaves statistics, and no table has dead rows. */
+  Result analyzeTables(Statement.Analyze analyze) {
+    analyze.tables().forEach(context.createBinder()::resolveTable);
+    return Result.ofTag(analyze.command());
+  }
+
+  /** Returns whether IF NOT EXISTS applies, and if so tells the client. */
+  boolean skipsExisting(QualifiedName relation, boolean ifNotExists) {
+    String name = TableDefinitions.getName(relation);
+    boolean skips = ifNotExists && hasRelation(name);
+    if (skips) {
+      sendNotice("relation \"" + name + "\" already exists, skipping");
+    }
+    return skips;
+  }
+
+  private List<String> selectExisting(
+      List<QualifiedName> relations, boolean ifExists, String kind) {
+    List<String> names = relations.stream().map(TableDefinitions::getName).distinct().toList();
+    for (String name : names) {
+      if (!hasRelation(name)) {
+        String message = "%s \"%s\" does not exist".formatted(kind, name);
+        if (!ifExists) {
+          throw new TrivetException(SqlState.UNDEFINED_TABLE, message);
+        }
+        sendNotice(message + ", skipping");
+      }
+    }
+    return names.stream().filter(this::hasRelation).toList();
+  }
+
+  private long getTableId(String name) {
+    return context
+        .getSnapshot()
+        .findTable(name)
+        .orElseThrow(
+            () ->
+                new TrivetException(
+                    SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table: use DROP VIEW"))
+        .id();
+  }
+
+  private boolean hasRelation(String name) {
+    CatalogSnapshot snapshot = context.getSnapshot();
+    return snapshot.findTable(name).isPresent() || snapshot.findView(name).isPresent();
+  }
+
+  private void sendNotice(String message) {
+    context.getSession().client().sendNotice(message);
+  }
+}

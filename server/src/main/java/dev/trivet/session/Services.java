@@ -1,0 +1,15 @@
+package dev.trivet.session;
+
+import dev.trivet.catalog.Catalog;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.query.QueryRunner;
+import dev.trivet.coordinator.transaction.Transactions;
+import dev.trivet.io.Transport;
+
+/** The parts of a coordinator that sessions use. */
+public record Services(
+    Catalog catalog,
+    Transactions transactions,
+    QueryRunner queryRunner,
+    Membership membership,
+    Transport transport) {}

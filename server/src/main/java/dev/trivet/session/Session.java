@@ -1,0 +1,240 @@
+package dev.trivet.session;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.pgcatalog.ParameterType;
+import dev.trivet.pgcatalog.PgType;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.sql.ast.Statement;
+import dev.trivet.sql.parser.ParsedStatement;
+import dev.trivet.sql.parser.SqlParser;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's session, with an operation for each message of the simple and extended protocols.
+ * After any of them throws, the caller calls {@link #abortTransaction}.
+ */
+public final class Session implements AutoCloseable {
+  private final SessionState state;
+  private final int secretKey;
+  private final Cancellation cancellation;
+  private final StatementExecutor executor;
+
+  Session(SessionState state, int secretKey) {
+    this.state = state;
+    this.secretKey = secretKey;
+    cancellation = new Cancellation(state.manager().getTimer());
+    executor = new StatementExecutor(state);
+  }
+
+  public int getProcessId() {
+    return state.processId();
+  }
+
+  public int getSecretKey() {
+    return secretKey;
+  }
+
+  public TransactionStatus getTransactionStatus() {
+    return state.transaction().getStatus();
+  }
+
+  public ZoneId getZone() {
+    return state.settings().getZone();
+  }
+
+  /** Returns the settings whose values the protocol keeps the client informed of. */
+  public Map<String, String> getReportedSettings() {
+    return state.settings().getValues(Setting::reported);
+  }
+
+  /** Runs the statements of a Query message. The last one's reply follows their commit. */
+  public void executeScript(String sql) {
+    closePreparedStatement("");
+    List<ParsedStatement> statements = new ArrayList<>();
+    runCancellable(() -> statements.addAll(SqlParser.parse(sql)));
+    if (statements.isEmpty()) {
+      state.client().sendEmptyQueryResponse();
+    }
+    for (int i = 0; i < statements.size(); i++) {
+      ParsedStatement statement = statements.get(i);
+      boolean isLast = i == statements.size() - 1;
+      runCancellable(() -> executeSimple(statement, isLast));
+    }
+  }
+
+  /** Parses and describes {@code sql}. A parameter of type UNKNOWN has its type inferred. */
+  public void prepare(String name, String sql, List<ParameterType> declaredTypes) {
+    runCancellable(
+        () -> {
+          List<ParsedStatement> statements = SqlParser.parse(sql);
+          if (statements.size() > 1) {
+            throw new TrivetException(
+                SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+          }
+          state
+              .objects()
+              .addStatement(
+                  name,
+                  statements.isEmpty()
+                      ? new PreparedStatement(null, declaredTypes, null)
+                      : executor.prepare(statements.getFirst(), declaredTypes));
+        });
+  }
+
+  public PreparedStatement getPreparedStatement(String name) {
+    return state.objects().getStatement(name);
+  }
+
+  public void closePreparedStatement(String name) {
+    state.objects().closeStatement(name);
+  }
+
+  /** Creates a portal. {@code binaryFormats} gives each column's format from the column count. */
+  public void bindPortal(
+      String name,
+      PreparedStatement statement,
+      List<Constant> parameters,
+      IntFunction<boolean[]> binaryFormats) {
+    List<ResultColumn> columns = executor.getCurrentColumns(statement);
+    RowFormat format =
+        columns == null
+            ? null
+            : new RowFormat(columns, binaryFormats.apply(columns.size()), getZone());
+    state.objects().addPortal(name, new Portal(statement.parsed(), parameters, format));
+  }
+
+  /** Returns the format of a portal's rows, or null if it returns none. */
+  public @Nullable RowFormat describePortal(String name) {
+    return state.objects().getPortal(name).format;
+  }
+
+  /** Runs a portal if it has not run yet, and sends up to {@code rowLimit} more of its rows. */
+  public void executePortal(String name, long rowLimit) {
+    Portal portal = state.objects().getPortal(name);
+    runCancellable(() -> advancePortal(portal, rowLimit));
+  }
+
+  public void closePortal(String name) {
+    state.objects().closePortal(name);
+  }
+
+  /** Handles a Sync message: outside a block, commits the statements since the previous one. */
+  public void commitImplicitTransaction() {
+    runCancellable(this::commitUnlessInBlock);
+  }
+
+  public void abortTransaction() {
+    state.transaction().abort();
+  }
+
+  /** Cancels the running statement and every later one. Any thread may call it. */
+  public void terminate() {
+    cancellation.cancel(Cancellation.Reason.DISCONNECT);
+  }
+
+  @Override
+  public void close() {
+    try {
+      state.objects().closePortals();
+      state.transaction().rollback();
+    } finally {
+      state.manager().removeSession(state.processId());
+    }
+  }
+
+  void cancelStatement() {
+    cancellation.cancel(Cancellation.Reason.USER_REQUEST);
+  }
+
+  private void runCancellable(Runnable action) {
+    cancellation.runStatement(state.settings().getStatementTimeout(), action);
+  }
+
+  private void executeSimple(ParsedStatement statement, boolean isLast) {
+    Result result = executeLogged(statement, List.of());
+    long rowCount = 0;
+    try (RowCursor rows = result.rows()) {
+      if (rows != null) {
+        boolean[] binary =
+            statement.statement() instanceof Statement.Fetch fetch
+                ? executor.getCursorFormat(fetch.name()).binary()
+                : new boolean[rows.getColumns().size()];
+        RowFormat format = new RowFormat(rows.getColumns(), binary, getZone());
+        state.client().sendRowDescription(format);
+        rowCount = sendRows(rows, format, Long.MAX_VALUE);
+      }
+    }
+    if (isLast) {
+      commitUnlessInBlock();
+      // A cancel request that came too late must not turn the acknowledgment into an error.
+      cancellation.endRun();
+    }
+    state.client().sendCommandComplete(result.getCompletionTag(rowCount));
+  }
+
+  private void advancePortal(Portal portal, long rowLimit) {
+    ParsedStatement statement = portal.statement;
+    if (statement == null) {
+      state.client().sendEmptyQueryResponse();
+      return;
+    }
+    executor.checkTransactionStatus(statement.statement());
+    if (portal.result == null) {
+      portal.result = executeLogged(statement, portal.parameters);
+    }
+    Result result = portal.result;
+    RowCursor rows = result.rows();
+    if (rows == null) {
+      cancellation.endRun();
+      state.client().sendCommandComplete(result.tag());
+      return;
+    }
+    long rowCount = sendRows(rows, matchFormat(portal.format, rows.getColumns()), rowLimit);
+    if (rowCount == rowLimit) {
+      state.client().sendPortalSuspended();
+    } else {
+      state.client().sendCommandComplete(result.getCompletionTag(rowCount));
+    }
+  }
+
+  private Result executeLogged(ParsedStatement statement, List<Constant> parameters) {
+    QueryRecord record = new QueryRecord(state, statement, cancellation.getCanceller());
+    try {
+      Result result = executor.execute(statement, parameters, record);
+      record.finish(null);
+      return result;
+    } catch (RuntimeException | StackOverflowError failure) {
+      record.finish(cancellation.explainFailure(failure));
+      throw failure;
+    }
+  }
+
+  private long sendRows(RowCursor rows, RowFormat format, long rowLimit) {
+    return rows.transferRows(rowLimit, batch -> state.client().sendRows(format, batch));
+  }
+
+  private void commitUnlessInBlock() {
+    if (getTransactionStatus() == TransactionStatus.IDLE) {
+      state.transaction().commit();
+    }
+  }
+
+  /** Checks that the rows have the types that the client was told, which DDL may have changed. */
+  private RowFormat matchFormat(@Nullable RowFormat described, List<ResultColumn> actual) {
+    if (described == null || !getPgTypes(described.columns()).equals(getPgTypes(actual))) {
+      throw new TrivetException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+    }
+    return new RowFormat(actual, described.binary(), getZone());
+  }
+
+  private static List<PgType> getPgTypes(List<ResultColumn> columns) {
+    return columns.stream().map(ResultColumn::pgType).toList();
+  }
+}

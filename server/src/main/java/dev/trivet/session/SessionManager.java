@@ -1,0 +1,104 @@
+package dev.trivet.session;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.PasswordVerifier;
+import dev.trivet.catalog.User;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+
+/** The open sessions of one coordinator. Thread-safe. */
+public final class SessionManager implements AutoCloseable {
+  public static final String DATABASE_NAME = "trivet";
+  public static final int MAX_SESSION_COUNT = 300;
+
+  private final Services services;
+  private final QueryLog queryLog = new QueryLog();
+  private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
+  private final SecureRandom random = new SecureRandom();
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(1, Thread.ofVirtual().name("statement-timer").factory());
+  private int lastProcessId;
+
+  public SessionManager(Services services) {
+    this.services = services;
+    timer.setRemoveOnCancelPolicy(true);
+  }
+
+  public Services getServices() {
+    return services;
+  }
+
+  public QueryLog getQueryLog() {
+    return queryLog;
+  }
+
+  public int getSessionCount() {
+    return sessions.size();
+  }
+
+  public Optional<User> findUser(String userName) {
+    try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
+      return snapshot.findUser(userName);
+    }
+  }
+
+  /** Returns the verifier of a user's password. For an unknown user, no password matches it. */
+  public PasswordVerifier getVerifier(String userName) {
+    return findUser(userName)
+        .flatMap(user -> PasswordVerifier.parse(user.verifier()))
+        .orElseGet(() -> PasswordVerifier.createUnmatchable(userName));
+  }
+
+  /** Opens a session for an authenticated user. */
+  public Session openSession(
+      String userName, String databaseName, Map<String, String> settingValues, Client client) {
+    if (!databaseName.equals(DATABASE_NAME)) {
+      throw new TrivetException(
+          SqlState.INVALID_CATALOG_NAME,
+          "database \"%s\" does not exist: the only database is \"%s\""
+              .formatted(databaseName, DATABASE_NAME));
+    }
+    User user = findUser(userName).orElseThrow(() -> UserCommands.createUnknownUser(userName));
+    return registerSession(new Settings(user, settingValues), client);
+  }
+
+  /** Handles a cancel request of the protocol. A wrong {@code secretKey} has no effect. */
+  public void cancelStatement(int processId, int secretKey) {
+    Session session = sessions.get(processId);
+    if (session != null && session.getSecretKey() == secretKey) {
+      session.cancelStatement();
+    }
+  }
+
+  @Override
+  public void close() {
+    sessions.values().forEach(Session::terminate);
+    timer.shutdownNow();
+  }
+
+  ScheduledExecutorService getTimer() {
+    return timer;
+  }
+
+  void removeSession(int processId) {
+    sessions.remove(processId);
+  }
+
+  private synchronized Session registerSession(Settings settings, Client client) {
+    if (sessions.size() >= MAX_SESSION_COUNT) {
+      throw new TrivetException(
+          SqlState.TOO_MANY_CONNECTIONS,
+          "too many clients: the limit is " + MAX_SESSION_COUNT + " on each coordinator");
+    }
+    Session session =
+        new Session(SessionState.create(this, ++lastProcessId, settings, client), random.nextInt());
+    sessions.put(lastProcessId, session);
+    return session;
+  }
+}

@@ -1,0 +1,27 @@
+package dev.trivet.session;
+
+/** The parts of one session, which its commands share. */
+record SessionState(
+    SessionManager manager,
+    int processId,
+    Client client,
+    Settings settings,
+    NamedObjects objects,
+    TransactionState transaction) {
+  static SessionState create(
+      SessionManager manager, int processId, Settings settings, Client client) {
+    NamedObjects objects = new NamedObjects();
+    TransactionState transaction =
+        new TransactionState(
+            manager.getServices().transactions(), settings, objects::endTransaction);
+    return new SessionState(manager, processId, client, settings, objects, transaction);
+  }
+
+  Services getServices() {
+    return manager.getServices();
+  }
+
+  String getUserName() {
+    return settings.getValue(SettingDefinitions.SESSION_USER);
+  }
+}

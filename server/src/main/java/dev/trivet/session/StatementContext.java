@@ -1,0 +1,109 @@
+package dev.trivet.session;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.User;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.pgcatalog.PgCatalog;
+import dev.trivet.sql.binder.Binder;
+import dev.trivet.sql.binder.Parameters;
+import dev.trivet.sql.binder.SessionContext;
+import dev.trivet.sql.binder.VirtualTables;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What one statement sees: its parameters and one snapshot, which is opened at first use. */
+final class StatementContext implements SessionContext, AutoCloseable {
+  private final SessionState session;
+  private final Parameters parameters;
+  private @Nullable CatalogSnapshot snapshot;
+
+  StatementContext(SessionState session, Parameters parameters) {
+    this.session = session;
+    this.parameters = parameters;
+  }
+
+  SessionState getSession() {
+    return session;
+  }
+
+  /** Returns the committed catalog plus the transaction's own writes. */
+  CatalogSnapshot getSnapshot() {
+    if (snapshot == null) {
+      snapshot = session.transaction().getTransaction().openSnapshot();
+      getUser();
+    }
+    return snapshot;
+  }
+
+  /** Returns the user as of the snapshot, so that a change of rights reaches open sessions. */
+  User getUser() {
+    return getSnapshot()
+        .findUser(getUserName())
+        .orElseThrow(() -> UserCommands.createUnknownUser(getUserName()));
+  }
+
+  Binder createBinder() {
+    return new Binder(getSnapshot(), this, parameters);
+  }
+
+  /** Returns the transaction, if the user may change tables with {@code command}. */
+  Transaction beginWrite(String command) {
+    if (getUser().readOnly()) {
+      throw new TrivetException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for %s: user \"%s\" is read-only".formatted(command, getUserName()));
+    }
+    return session.transaction().beginWrite(command);
+  }
+
+  @Override
+  public String getUserName() {
+    return session.getUserName();
+  }
+
+  @Override
+  public String getDatabaseName() {
+    return SessionManager.DATABASE_NAME;
+  }
+
+  @Override
+  public String getVersion() {
+    return "PostgreSQL " + SettingDefinitions.SERVER_VERSION + " (Trivet)";
+  }
+
+  @Override
+  public int getProcessId() {
+    return session.processId();
+  }
+
+  @Override
+  public Instant getTransactionStartTime() {
+    return session.transaction().getStartTime();
+  }
+
+  @Override
+  public ZoneId getTimeZone() {
+    return session.settings().getZone();
+  }
+
+  @Override
+  public Optional<String> findSetting(String name) {
+    return SettingDefinitions.findSetting(name).map(session.settings()::getValue);
+  }
+
+  @Override
+  public VirtualTables getVirtualTables() {
+    return new PgCatalog(new SystemTables(this));
+  }
+
+  @Override
+  public void close() {
+    if (snapshot != null) {
+      snapshot.close();
+    }
+  }
+}

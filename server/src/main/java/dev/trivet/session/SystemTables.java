@@ -1,0 +1,123 @@
+package dev.trivet.session;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.Table;
+import dev.trivet.catalog.User;
+import dev.trivet.catalog.View;
+import dev.trivet.columnar.DataType;
+import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.pgcatalog.CatalogRow;
+import dev.trivet.pgcatalog.CatalogSource;
+import dev.trivet.plan.Column;
+import dev.trivet.sql.ast.Statement;
+import dev.trivet.sql.parser.SqlParser;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableLayout;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Supplies the system tables with one statement's view of the session and the cluster. */
+record SystemTables(StatementContext context) implements CatalogSource {
+  @Override
+  public CatalogSnapshot getSnapshot() {
+    return context.getSnapshot();
+  }
+
+  @Override
+  public String getDatabaseName() {
+    return context.getDatabaseName();
+  }
+
+  @Override
+  public Map<String, String> getSettings() {
+    return context.getSession().settings().getValues(_ -> true);
+  }
+
+  @Override
+  public List<DataType> getViewTypes(View view) {
+    Statement.Select select = (Statement.Select) SqlParser.parse(view.sql()).getFirst().statement();
+    return Column.getTypes(context.createBinder().bindQuery(select.query()).resultColumns());
+  }
+
+  @Override
+  public Stream<CatalogRow> getSystemRows(String tableName) {
+    SessionState session = context.getSession();
+    User user = context.getUser();
+    return switch (tableName) {
+      case "nodes" ->
+          session.getServices().membership().getWorkers().stream()
+              .map(SystemTables::describeWorker);
+      case "queries" ->
+          session.manager().getQueryLog().getRecords().stream()
+              .filter(query -> query.isVisibleTo(user))
+              .map(SystemTables::describeQuery);
+      case "loads" -> getSnapshot().getLoadRecords().stream().map(SystemTables::describeLoad);
+      case "tables" -> getSnapshot().getTables().stream().map(SystemTables::describeTable);
+      default -> throw new IllegalArgumentException("no system table " + tableName);
+    };
+  }
+
+  private static CatalogRow describeWorker(WorkerStatus worker) {
+    return new CatalogRow()
+        .setValue("node_id", worker.getNodeId())
+        .setValue("role", "worker")
+        .setValue("host", worker.address().host())
+        .setValue("port", worker.address().port())
+        .setValue("state", formatName(worker.state()))
+        .setValue("lane_count", worker.laneCount())
+        .setValue("disk_count", worker.diskCount())
+        .setValue("memory_bytes", worker.memoryBytes())
+        .setValue("disk_bytes_per_second", worker.rates().getTotalDiskBytesPerSecond())
+        .setValue("link_bytes_per_second", worker.rates().linkBytesPerSecond());
+  }
+
+  private static CatalogRow describeQuery(QueryRecord query) {
+    return new CatalogRow()
+        .setValue("query_id", query.getId())
+        .setValue("pid", query.getProcessId())
+        .setValue("user_name", query.getUserName())
+        .setValue("state", query.getState())
+        .setValue("start_time", query.getStartTime())
+        .setValue("elapsed_seconds", query.getElapsedSeconds())
+        .setValue("row_count", query.getRowCount())
+        .setValue("query", query.getText())
+        .setValue("error", query.getError());
+  }
+
+  private static CatalogRow describeLoad(LoadRecord load) {
+    return new CatalogRow()
+        .setValue("load_id", load.loadId())
+        .setValue("table_name", load.tableName())
+        .setValue("label", load.label())
+        .setValue("state", formatName(load.state()))
+        .setValue("row_count", load.rowCount())
+        .setValue("start_time", Instant.ofEpochMilli(load.startMillis()))
+        .setValue("coordinator_id", load.coordinatorId());
+  }
+
+  private static CatalogRow describeTable(Table table) {
+    TableLayout layout = table.layout();
+    List<String> names = table.getColumnNames();
+    return new CatalogRow()
+        .setValue("table_name", table.name())
+        .setValue("distribution", formatName(layout.distribution()))
+        .setValue(
+            "distribution_key",
+            layout.keyIndexes().stream().map(names::get).collect(Collectors.joining(", ")))
+        .setValue(
+            "sort_column",
+            layout.sortIndex() == TableLayout.UNSORTED ? null : names.get(layout.sortIndex()))
+        .setValue("row_count", table.getRowCount())
+        .setValue("load_count", table.loads().size())
+        .setValue("stored_bytes", table.loads().stream().mapToLong(StoredLoad::storedBytes).sum());
+  }
+
+  private static String formatName(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}

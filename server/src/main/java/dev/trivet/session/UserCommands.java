@@ -1,0 +1,97 @@
+package dev.trivet.session;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.trivet.catalog.PasswordVerifier;
+import dev.trivet.catalog.User;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.sql.ast.Statement;
+
+/**
+ * The statements that manage logins. They need a superuser, except to change one's own password.
+ */
+record UserCommands(StatementContext context) {
+  static TrivetException createUnknownUser(String name) {
+    return new TrivetException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist");
+  }
+
+  Result createUser(Statement.CreateUser create) {
+    Transaction transaction = beginWrite("CREATE ROLE", true);
+    if (context.getSnapshot().findUser(create.name()).isPresent()) {
+      throw new TrivetException(
+          SqlState.DUPLICATE_OBJECT, "role \"" + create.name() + "\" already exists");
+    }
+    if (create.options().password() == null) {
+      throw new TrivetException(SqlState.INVALID_PARAMETER_VALUE, "CREATE USER needs a PASSWORD");
+    }
+    transaction.putUser(
+        applyOptions(new User(create.name(), "", false, false), create.options()), false);
+    return Result.ofTag("CREATE ROLE");
+  }
+
+  Result alterUser(Statement.AlterUser alter) {
+    Statement.UserOptions options = alter.options();
+    boolean isSelf = alter.name().equals(context.getUserName());
+    boolean changesRights = options.readOnly() != null || options.superuser() != null;
+    Transaction transaction = beginWrite("ALTER ROLE", !isSelf || changesRights);
+    if (isSelf && Boolean.FALSE.equals(options.superuser())) {
+      throw createSelfError("remove SUPERUSER from");
+    }
+    User user =
+        context
+            .getSnapshot()
+            .findUser(alter.name())
+            .orElseThrow(() -> createUnknownUser(alter.name()));
+    transaction.putUser(applyOptions(user, options), true);
+    return Result.ofTag("ALTER ROLE");
+  }
+
+  Result dropUsers(Statement.DropUser drop) {
+    Transaction transaction = beginWrite("DROP ROLE", true);
+    for (String name : drop.names()) {
+      if (name.equals(context.getUserName())) {
+        throw createSelfError("drop");
+      } else if (context.getSnapshot().findUser(name).isPresent()) {
+        transaction.dropUser(name);
+      } else if (!drop.ifExists()) {
+        throw createUnknownUser(name);
+      }
+    }
+    return Result.ofTag("DROP ROLE");
+  }
+
+  private Transaction beginWrite(String command, boolean needsSuperuser) {
+    if (needsSuperuser && !context.getUser().superuser()) {
+      throw new TrivetException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for " + command + ": it needs a superuser");
+    }
+    return context.getSession().transaction().beginWrite(command);
+  }
+
+  private static User applyOptions(User user, Statement.UserOptions options) {
+    return new User(
+        user.name(),
+        options.password() == null ? user.verifier() : createVerifier(options.password()),
+        requireNonNullElse(options.superuser(), user.superuser()),
+        requireNonNullElse(options.readOnly(), user.readOnly()));
+  }
+
+  /** psql's {@code \password} sends a verifier, so that the password never leaves the client. */
+  private static String createVerifier(String password) {
+    if (password.isEmpty()) {
+      throw new TrivetException(SqlState.INVALID_PARAMETER_VALUE, "the password is empty");
+    }
+    return PasswordVerifier.parse(password)
+        .orElseGet(() -> PasswordVerifier.create(password))
+        .format();
+  }
+
+  /** The refusal keeps the cluster from losing its last superuser by accident. */
+  private static TrivetException createSelfError(String action) {
+    return new TrivetException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot " + action + " the current user");
+  }
+}

@@ -1,0 +1,24 @@
+package dev.trivet.loader;
+
+import dev.trivet.columnar.BatchReader;
+import dev.trivet.storage.TableLayout.ColumnLayout;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+
+/** An input file in one format. Errors need not name the file: the caller adds its path. */
+interface DataFile {
+  Path path();
+
+  /** Returns the columns of a table that can hold the file. */
+  List<ColumnLayout> inferColumns() throws IOException;
+
+  /** Matches the file's columns with {@code columns}, and cuts its rows into disjoint splits. */
+  List<Split> createSplits(List<ColumnLayout> columns) throws IOException;
+
+  /**
+   * A part of a file that one thread reads. {@code opener} gives batches of the table's columns.
+   */
+  record Split(Path file, long sizeBytes, Callable<BatchReader> opener) {}
+}

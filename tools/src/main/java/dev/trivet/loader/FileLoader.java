@@ -1,0 +1,58 @@
+package dev.trivet.loader;
+
+import dev.hardwood.HardwoodContext;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.loader.DataFile.Split;
+import dev.trivet.session.LoadTicket;
+import dev.trivet.storage.WriteSummary;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.postgresql.util.PSQLException;
+
+/** Loads files into one table, all or nothing. */
+public final class FileLoader {
+  private FileLoader() {}
+
+  public static LoadResult load(LoadRequest request) {
+    return load(request, LoadListener.NONE);
+  }
+
+  /** Returns once the load is acknowledged. */
+  public static LoadResult load(LoadRequest request, LoadListener listener) {
+    try (HardwoodContext context = HardwoodContext.create(request.threadCount())) {
+      InputFiles files = InputFiles.open(request, listener, context);
+      try (LoadSession session = new LoadSession(request)) {
+        if (request.createTable() && !session.hasTable()) {
+          listener.reportNotice(session.createTable(files.inferColumns()));
+        }
+        Optional<LoadTicket> ticket = session.beginLoad();
+        if (ticket.isEmpty()) {
+          return new LoadResult(0, files.getFileCount(), true);
+        }
+        List<Split> splits = files.createSplits(ticket.get().target().layout().columns());
+        listener.reportTotal(splits.stream().mapToLong(Split::sizeBytes).sum());
+        WriteSummary summary = SplitWriter.writeAll(ticket.get(), splits, request.threadCount());
+        session.commitLoad(summary);
+        return new LoadResult(summary.getRowCount(), files.getFileCount(), false);
+      }
+    } catch (SQLException error) {
+      throw translateError(error);
+    }
+  }
+
+  private static TrivetException translateError(SQLException error) {
+    SqlState state =
+        Arrays.stream(SqlState.values())
+            .filter(candidate -> candidate.getCode().equals(error.getSQLState()))
+            .findAny()
+            .orElse(SqlState.CONNECTION_FAILURE);
+    String message =
+        error instanceof PSQLException reported && reported.getServerErrorMessage() != null
+            ? reported.getServerErrorMessage().getMessage()
+            : error.getMessage();
+    return new TrivetException(state, String.valueOf(message), error);
+  }
+}

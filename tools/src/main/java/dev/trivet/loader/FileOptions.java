@@ -1,0 +1,35 @@
+package dev.trivet.loader;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.charset.Charset;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How files are read. All options but {@code skipUnknownColumns} concern delimited text only.
+ *
+ * @param header whether a row names the columns; if not, fields are in the table's column order
+ * @param delimiter null to detect it
+ * @param charset the encoding of a file without a byte-order mark
+ * @param dateOrder null to refuse a date such as 01/02/2024
+ * @param decimalSeparator null to refuse a number such as 1,234
+ * @param keepBlankRows whether a row of empty fields is data
+ */
+public record FileOptions(
+    boolean header,
+    @Nullable Character delimiter,
+    String nullText,
+    Charset charset,
+    @Nullable DateOrder dateOrder,
+    @Nullable Character decimalSeparator,
+    boolean keepBlankRows,
+    boolean skipUnknownColumns) {
+  public static final FileOptions DEFAULT =
+      new FileOptions(true, null, "", UTF_8, null, null, false, false);
+
+  /** The order of day and month in a date that ends with its year. */
+  public enum DateOrder {
+    DMY,
+    MDY
+  }
+}

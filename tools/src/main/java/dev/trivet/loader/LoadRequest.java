@@ -1,0 +1,34 @@
+package dev.trivet.loader;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One atomic load.
+ *
+ * @param table the name as SQL writes it: folded to lower case unless it is in double quotes
+ * @param paths files, and directories that stand for the files below them
+ * @param label if a load with this label is already committed, nothing is loaded
+ * @param createTable whether a missing table is created from the files' columns
+ */
+public record LoadRequest(
+    String url,
+    String table,
+    List<Path> paths,
+    @Nullable String label,
+    boolean createTable,
+    FileOptions options,
+    int threadCount) {
+  public static LoadRequest of(String url, String table, List<Path> paths) {
+    return new LoadRequest(
+        url, table, paths, null, false, FileOptions.DEFAULT, getDefaultThreadCount());
+  }
+
+  /** Returns one thread per core, as far as the heap holds their buffers. */
+  public static int getDefaultThreadCount() {
+    Runtime runtime = Runtime.getRuntime();
+    return Math.clamp(
+        runtime.maxMemory() / SplitWriter.THREAD_MEMORY_BYTES, 1, runtime.availableProcessors());
+  }
+}

@@ -1,0 +1,111 @@
+package dev.trivet.loader;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Serialization;
+import dev.trivet.session.LoadTicket;
+import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.WriteSummary;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.postgresql.PGConnection;
+
+/** The SQL side of a load: one transaction, which rolls back unless {@link #commitLoad} returns. */
+final class LoadSession implements AutoCloseable {
+  private final LoadRequest request;
+  private final Connection connection;
+  private final String tableName;
+
+  LoadSession(LoadRequest request) throws SQLException {
+    this.request = request;
+    String table = request.table().replaceFirst("(?i)^public\\.", "");
+    tableName =
+        table.matches("\".+\"")
+            ? table.substring(1, table.length() - 1).replace("\"\"", "\"")
+            : table.toLowerCase(Locale.ROOT);
+    connection = SqlUrl.parse(request.url()).connect();
+    connection.setAutoCommit(false);
+  }
+
+  boolean hasTable() throws SQLException {
+    return selectString("SELECT tablename FROM pg_catalog.pg_tables WHERE tablename = ?", tableName)
+        .isPresent();
+  }
+
+  /** Creates the table, and returns the statement that did it. */
+  String createTable(List<ColumnLayout> columns) throws SQLException {
+    String sql =
+        columns.stream()
+            .map(
+                column ->
+                    quoteName(ColumnMatcher.normalizeName(column.name())) + " " + column.type())
+            .collect(
+                Collectors.joining(
+                    ", ", "CREATE TABLE " + quoteName(tableName) + " (", ") DISTRIBUTED RANDOMLY"));
+    executeSql(sql);
+    return sql;
+  }
+
+  /** Returns nothing if the request's label is already committed. */
+  Optional<LoadTicket> beginLoad() throws SQLException {
+    if (request.label() != null) {
+      String label = connection.unwrap(PGConnection.class).escapeLiteral(request.label());
+      executeSql("SET LOCAL trivet.load_label = '" + label + "'");
+    }
+    return selectString("CALL trivet.begin_load(?)", tableName)
+        .map(text -> Serialization.fromBytes(Base64.getDecoder().decode(text), LoadTicket.class));
+  }
+
+  void commitLoad(WriteSummary summary) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement("CALL trivet.finish_load(?)")) {
+      statement.setString(1, Base64.getEncoder().encodeToString(Serialization.toBytes(summary)));
+      statement.execute();
+    }
+    try {
+      connection.commit();
+    } catch (SQLException error) {
+      if (!String.valueOf(error.getSQLState()).startsWith("08")) {
+        throw error;
+      }
+      throw new TrivetException(
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+          "the outcome of the commit is unknown (%s): see system.loads%s"
+              .formatted(
+                  error.getMessage(),
+                  request.label() == null ? "" : ", or load again with the same label"),
+          error);
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+
+  private Optional<String> selectString(String sql, String parameter) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.setString(1, parameter);
+      try (ResultSet rows = statement.executeQuery()) {
+        return rows.next() ? Optional.of(rows.getString(1)) : Optional.empty();
+      }
+    }
+  }
+
+  private void executeSql(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  private static String quoteName(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+}

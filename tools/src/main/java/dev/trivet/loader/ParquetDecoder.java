@@ -1,0 +1,180 @@
+package dev.trivet.loader;
+
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.ColumnReader;
+import dev.hardwood.reader.Validity;
+import dev.hardwood.schema.ColumnSchema;
+import dev.trivet.columnar.BytesVector;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Interval;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
+import dev.trivet.columnar.VectorBuilder;
+import dev.trivet.expression.Constants;
+import dev.trivet.plan.Expression.Constant;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a batch of one Parquet column into a vector of the type that {@link ParquetTypes} gives it.
+ * Common types take one loop over primitive arrays; rare ones take a constant per value.
+ */
+final class ParquetDecoder {
+  private static final long JULIAN_DAY_OF_1970 = 2_440_588;
+
+  private final ColumnSchema schema;
+  private final DataType type;
+  private final VectorBuilder builder;
+  private long[] values = new long[0];
+  private boolean[] nullFlags = new boolean[0];
+
+  ParquetDecoder(ColumnSchema schema) {
+    this.schema = schema;
+    type = ParquetTypes.getType(schema);
+    builder = VectorBuilder.create(type);
+  }
+
+  DataType getType() {
+    return type;
+  }
+
+  /** Returns the reader's current batch. The result is valid until the next call. */
+  Vector decode(ColumnReader reader, int rowCount) {
+    if (values.length < rowCount) {
+      values = new long[rowCount];
+      nullFlags = new boolean[rowCount];
+    }
+    boolean[] nulls = decodeNulls(reader.getLeafValidity(), rowCount);
+    if (schema.logicalType() instanceof LogicalType.NullType) {
+      return buildVector(rowCount, nulls, _ -> Constant.ofNull(type));
+    }
+    return switch (schema.type()) {
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY, INT96 ->
+          decodeBinary(
+              new BytesVector(reader.getBinaryValues(), reader.getBinaryOffsets(), nulls),
+              rowCount);
+      default -> {
+        copyPrimitives(reader, rowCount);
+        yield type.isLong()
+            ? new LongVector(values, nulls)
+            : buildVector(
+                rowCount, nulls, row -> Constants.ofDecimal(type, widenLong(values[row])));
+      }
+    };
+  }
+
+  private boolean @Nullable [] decodeNulls(Validity validity, int rowCount) {
+    if (!validity.hasNulls()) {
+      return null;
+    }
+    for (int row = 0; row < rowCount; row++) {
+      nullFlags[row] = validity.isNull(row);
+    }
+    return nullFlags;
+  }
+
+  private void copyPrimitives(ColumnReader reader, int rowCount) {
+    switch (schema.type()) {
+      case INT32 -> {
+        int[] input = reader.getInts();
+        long mask = isUnsigned() ? 0xFFFF_FFFFL : -1L;
+        for (int row = 0; row < rowCount; row++) {
+          values[row] = input[row] & mask;
+        }
+      }
+      case FLOAT -> {
+        float[] input = reader.getFloats();
+        for (int row = 0; row < rowCount; row++) {
+          values[row] = Double.doubleToLongBits(input[row]);
+        }
+      }
+      case DOUBLE -> {
+        double[] input = reader.getDoubles();
+        for (int row = 0; row < rowCount; row++) {
+          values[row] = Double.doubleToLongBits(input[row]);
+        }
+      }
+      case BOOLEAN -> {
+        boolean[] input = reader.getBooleans();
+        for (int row = 0; row < rowCount; row++) {
+          values[row] = input[row] ? 1 : 0;
+        }
+      }
+      default -> {
+        System.arraycopy(reader.getLongs(), 0, values, 0, rowCount);
+        if (schema.logicalType() instanceof LogicalType.TimestampType timestamp) {
+          convertToMicroseconds(timestamp.unit(), rowCount);
+        }
+      }
+    }
+  }
+
+  private void convertToMicroseconds(LogicalType.TimeUnit unit, int rowCount) {
+    for (int row = 0; unit != LogicalType.TimeUnit.MICROS && row < rowCount; row++) {
+      values[row] =
+          unit == LogicalType.TimeUnit.MILLIS
+              ? TimeUnit.MILLISECONDS.toMicros(values[row])
+              : Math.floorDiv(values[row], 1000);
+    }
+  }
+
+  private Vector decodeBinary(BytesVector input, int rowCount) {
+    if (type.isString() && !(schema.logicalType() instanceof LogicalType.UuidType)) {
+      return input;
+    }
+    return buildVector(rowCount, input.nulls(), row -> decodeValue(input.copyValue(row)));
+  }
+
+  private Constant decodeValue(byte[] value) {
+    ByteBuffer bytes = ByteBuffer.wrap(value);
+    if (schema.logicalType() instanceof LogicalType.DecimalType decimal) {
+
+      return Constants.ofDecimal(type, new BigDecimal(new BigInteger(value), decimal.scale()));
+    }
+    if (schema.logicalType() instanceof LogicalType.UuidType) {
+      return Constant.ofString(type, new UUID(bytes.getLong(), bytes.getLong()).toString());
+    }
+    bytes.order(ByteOrder.LITTLE_ENDIAN);
+    if (schema.type() == PhysicalType.INT96) {
+      long timeMicros = bytes.getLong() / 1000;
+      return Constant.ofLong(
+          type, TimeUnit.DAYS.toMicros(bytes.getInt() - JULIAN_DAY_OF_1970) + timeMicros);
+    }
+    if (schema.logicalType() instanceof LogicalType.IntervalType) {
+      return Constants.ofInterval(
+          new Interval(
+              bytes.getInt(), bytes.getInt(), Integer.toUnsignedLong(bytes.getInt()) * 1000));
+    }
+    return Constant.ofLong(type, Double.doubleToLongBits(Float.float16ToFloat(bytes.getShort())));
+  }
+
+  private Vector buildVector(
+      int rowCount, boolean @Nullable [] nulls, IntFunction<Constant> valueAtRow) {
+    builder.clear();
+    for (int row = 0; row < rowCount; row++) {
+      if (nulls != null && nulls[row]) {
+        builder.appendNull();
+      } else {
+        Constants.append(valueAtRow.apply(row), builder);
+      }
+    }
+    return builder.build();
+  }
+
+  private BigDecimal widenLong(long value) {
+    return isUnsigned()
+        ? new BigDecimal(Long.toUnsignedString(value))
+        : BigDecimal.valueOf(value, type.scale());
+  }
+
+  private boolean isUnsigned() {
+    return schema.logicalType() instanceof LogicalType.IntType integer && !integer.isSigned();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.trivet.loader;
+
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.schema.ColumnSchema;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+
+/** Maps a Parquet column to the narrowest type that holds all its values. */
+final class ParquetTypes {
+  private static final int UNSIGNED_LONG_DIGITS = 20;
+
+  private ParquetTypes() {}
+
+  static DataType getType(ColumnSchema column) {
+    if (column.maxRepetitionLevel() > 0 || column.fieldPath().elements().size() > 1) {
+      throw createUnsupported(column, "a nested type");
+    }
+    return switch (column.logicalType()) {
+      case null -> getPhysicalType(column);
+      case LogicalType.IntType(int bitWidth, boolean signed) -> getIntegerType(bitWidth, signed);
+      case LogicalType.DecimalType decimal ->
+          decimal.precision() > DataType.MAX_PRECISION
+              ? DataType.NUMERIC
+              : DataType.decimal(decimal.precision(), decimal.scale());
+      case LogicalType.DateType _ -> DataType.DATE;
+      case LogicalType.TimestampType timestamp ->
+          timestamp.isAdjustedToUTC() ? DataType.TIMESTAMPTZ : DataType.TIMESTAMP;
+      case LogicalType.IntervalType _ -> DataType.INTERVAL;
+      case LogicalType.Float16Type _ -> DataType.REAL;
+      case LogicalType.StringType _,
+          LogicalType.EnumType _,
+          LogicalType.JsonType _,
+          LogicalType.UuidType _,
+          LogicalType.NullType _ ->
+          DataType.TEXT;
+      default -> throw createUnsupported(column, column.logicalType().getClass().getSimpleName());
+    };
+  }
+
+  private static DataType getPhysicalType(ColumnSchema column) {
+    PhysicalType type = column.type();
+    return switch (type) {
+      case BOOLEAN -> DataType.BOOLEAN;
+      case INT32 -> DataType.INTEGER;
+      case INT64 -> DataType.BIGINT;
+      case INT96 -> DataType.TIMESTAMP;
+      case FLOAT -> DataType.REAL;
+      case DOUBLE -> DataType.DOUBLE;
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> DataType.TEXT;
+    };
+  }
+
+  private static DataType getIntegerType(int bitWidth, boolean signed) {
+    int signedBits = signed ? bitWidth : bitWidth + 1;
+    if (signedBits > Long.SIZE) {
+      return DataType.decimal(UNSIGNED_LONG_DIGITS, 0);
+    }
+    if (signedBits > Integer.SIZE) {
+      return DataType.BIGINT;
+    }
+    return signedBits > Short.SIZE ? DataType.INTEGER : DataType.SMALLINT;
+  }
+
+  private static TrivetException createUnsupported(ColumnSchema column, String typeName) {
+    return new TrivetException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "column \"%s\" has %s, which is not supported".formatted(column.fieldPath(), typeName));
+  }
+}
