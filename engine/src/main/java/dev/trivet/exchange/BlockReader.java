@@ -17,14 +17,15 @@ final class BlockReader implements BatchReader {
   private static final int MAX_BATCH_STRING_BYTES = 256 << 10;
 
   private final RowLayout layout;
-  private final int rowBits;
+  private final int rowBytes;
   private final int batchRowCount;
   private final Inbox inbox;
   private final RowUnpacker unpacker;
   private final long[][] words;
   private final BytesVectorBuilder[] strings;
   private ByteBuffer payload = ByteBuffer.allocate(0);
-  private long[] blockWords = new long[0];
+  private byte[] payloadBytes = new byte[0];
+  private int rowOffset;
   private int blockRowCount;
   private int blockRow;
   private int batchStringBytes;
@@ -33,7 +34,7 @@ final class BlockReader implements BatchReader {
     this.layout = layout;
     this.batchRowCount = batchRowCount;
     this.inbox = inbox;
-    rowBits = Blocks.getRowBits(layout);
+    rowBytes = Blocks.getRowBytes(layout);
     unpacker = new RowUnpacker(layout);
     words = new long[layout.getWordCount()][0];
     strings = new BytesVectorBuilder[layout.getStringCount()];
@@ -68,22 +69,18 @@ final class BlockReader implements BatchReader {
       if (next == null) {
         return false;
       }
+      payloadBytes = next;
       payload = Blocks.wrap(next);
     }
     blockRowCount = Blocks.getRowCount(payload, payload.position());
     blockRow = 0;
-    int longCount = Math.ceilDiv(blockRowCount * rowBits, Long.SIZE);
-    if (blockWords.length <= longCount) {
-      blockWords = new long[Math.max(longCount + 1, blockWords.length * 2)];
-    }
-    int wordOffset = payload.position() + Blocks.HEADER_BYTES;
-    payload.position(wordOffset).asLongBuffer().get(blockWords, 0, longCount);
-    payload.position(wordOffset + longCount * Long.BYTES);
+    rowOffset = payload.position() + Blocks.HEADER_BYTES;
+    payload.position(rowOffset + blockRowCount * rowBytes + Blocks.PADDING_BYTES);
     return true;
   }
 
   private void decodeRows(int firstRow, int count) {
-    int firstBit = blockRow * rowBits;
+    int firstBit = 0;
     for (int word = 0; word < words.length; word++) {
       if (words[word].length < firstRow + count) {
         words[word] = Arrays.copyOf(words[word], Math.min(batchRowCount, 4 * (firstRow + count)));
@@ -100,15 +97,19 @@ final class BlockReader implements BatchReader {
     }
     batchStringBytes += payload.position() - stringOffset;
     blockRow += count;
+    rowOffset += count * rowBytes;
   }
 
+  /** Reads the word that starts {@code firstBit} bits into each row. It may span nine bytes. */
   private void gatherWord(int firstBit, long mask, long[] output, int start, int end) {
-    long[] input = blockWords;
-    int stride = rowBits;
-    int bit = firstBit;
-    for (int row = start; row < end; row++, bit += stride) {
-      int index = bit >>> 6;
-      output[row] = ((input[index] >>> bit) | ((input[index + 1] << 1) << ~bit)) & mask;
+    byte[] input = payloadBytes;
+    int stride = rowBytes;
+    int shift = firstBit % Byte.SIZE;
+    int offset = rowOffset + firstBit / Byte.SIZE;
+    for (int row = start; row < end; row++, offset += stride) {
+      long low = (long) Blocks.LONG_VIEW.get(input, offset);
+      long high = (long) Blocks.LONG_VIEW.get(input, offset + 1);
+      output[row] = ((low >>> shift) | (high << (Byte.SIZE - shift))) & mask;
     }
   }
 

@@ -2,17 +2,15 @@ package dev.trivet.exchange;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.ByteStringVector;
-import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.RowLayout;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.function.IntSupplier;
 
 /**
  * Scatters packed rows into one {@link Blocks block} per target, and emits each when it is full.
  *
- * <p>All blocks are regions of one array, so the scatter loop has no indirection. The regions start
- * small, because most exchanges are tiny, and then follow the size that the budget allows.
+ * <p>All blocks are regions of one array, and rows start on whole bytes, so the scatter loop only
+ * stores. The regions start small, because most exchanges are tiny, and then follow the size that
+ * the budget allows.
  */
 final class BlockWriter {
   private static final int GROWTH_FACTOR = 16;
@@ -22,22 +20,23 @@ final class BlockWriter {
   }
 
   private final RowLayout layout;
-  private final int rowBits;
+  private final int rowBytes;
   private final int origin;
   private final IntSupplier blockBytesLimit;
   private final Output output;
+  private final WordCompactor compactor;
   private final StringBuffers strings;
 
-  /** For each target, the bit of {@link #words} at which its next row starts. */
+  /** For each target, the offset in {@link #regions} at which its next row starts. */
   private final int[] cursors;
 
   /** For each target, the cursor at which its block is full. Strings lower it. */
   private final int[] limits;
 
-  private long[] words = new long[0];
+  private byte[] regions = new byte[0];
   private int[] positions = new int[0];
   private int blockBytes;
-  private int regionLongs;
+  private int regionBytes;
 
   BlockWriter(
       RowLayout layout, int targetCount, int origin, IntSupplier blockBytesLimit, Output output) {
@@ -45,7 +44,8 @@ final class BlockWriter {
     this.origin = origin;
     this.blockBytesLimit = blockBytesLimit;
     this.output = output;
-    rowBits = Blocks.getRowBits(layout);
+    rowBytes = Blocks.getRowBytes(layout);
+    compactor = new WordCompactor(layout);
     strings = new StringBuffers(targetCount);
     cursors = new int[targetCount];
     limits = new int[targetCount];
@@ -60,15 +60,15 @@ final class BlockWriter {
     if (positions.length < rowCount) {
       positions = new int[Math.max(rowCount, positions.length * 2)];
     }
+    long[][] words = compactor.compactWords(packed);
     for (int start = 0, end; start < rowCount; start = end) {
       end =
           layout.getStringCount() == 0
               ? assignPositions(targets, start, rowCount)
               : assignPositionsWithStrings(packed, targets, start);
-      for (int word = 0, bitOffset = 0; word < layout.getWordCount(); word++) {
-        long[] values = ((LongVector) packed.getColumn(word)).values();
-        scatterWord(values, positions, bitOffset, words, start, end);
-        bitOffset += layout.getWordBits(word);
+      // The last word goes first, because its store may run over into the next row's first word.
+      for (int word = words.length - 1; word >= 0; word--) {
+        scatterWord(words[word], positions, word * Long.BYTES, regions, start, end);
       }
       if (isFull(targets[end - 1])) {
         makeRoom(targets[end - 1]);
@@ -80,11 +80,11 @@ final class BlockWriter {
   void finish() {
     for (int i = 0; i < cursors.length; i++) {
       int target = (getFirstTarget() + i) % cursors.length;
-      if (getUsedBits(target) > 0) {
+      if (getUsedBytes(target) > 0) {
         emitBlock(target, true);
       }
     }
-    words = new long[0];
+    regions = new byte[0];
     strings.trim();
   }
 
@@ -93,7 +93,7 @@ final class BlockWriter {
     int[] rowPositions = positions;
     int[] targetCursors = cursors;
     int[] targetLimits = limits;
-    int stride = rowBits;
+    int stride = rowBytes;
     for (int row = start; row < end; row++) {
       int target = targets[row];
       int position = targetCursors[target];
@@ -110,10 +110,9 @@ final class BlockWriter {
     for (int row = start; row < packed.rowCount(); row++) {
       int target = targets[row];
       positions[row] = cursors[target];
-      cursors[target] += rowBits;
+      cursors[target] += rowBytes;
       for (int column = layout.getWordCount(); column < packed.columns().length; column++) {
-        long byteCount = strings.append(target, (ByteStringVector) packed.getColumn(column), row);
-        limits[target] = (int) Math.max(0, limits[target] - byteCount * Byte.SIZE);
+        limits[target] -= strings.append(target, (ByteStringVector) packed.getColumn(column), row);
       }
       if (isFull(target)) {
         return row + 1;
@@ -123,14 +122,9 @@ final class BlockWriter {
   }
 
   private static void scatterWord(
-      long[] values, int[] positions, int bitOffset, long[] words, int start, int end) {
+      long[] values, int[] positions, int offset, byte[] output, int start, int end) {
     for (int row = start; row < end; row++) {
-      int bit = positions[row] + bitOffset;
-      long value = values[row];
-      int index = bit >>> 6;
-      // Shifts count modulo 64. The second is split so that it yields 0 for an aligned value.
-      words[index] |= value << bit;
-      words[index + 1] |= (value >>> 1) >>> ~bit;
+      Blocks.LONG_VIEW.set(output, positions[row] + offset, values[row]);
     }
   }
 
@@ -144,7 +138,7 @@ final class BlockWriter {
       }
     } else if (allowedBytes < blockBytes - blockBytes / 8) {
       for (int other = 0; other < cursors.length; other++) {
-        if (getUsedBits(other) >= (long) allowedBytes * Byte.SIZE) {
+        if (getUsedBytes(other) >= allowedBytes) {
           emitBlock(other, false);
         }
       }
@@ -163,43 +157,40 @@ final class BlockWriter {
   private void staggerLimits() {
     for (int i = 0; i < cursors.length; i++) {
       int target = (getFirstTarget() + i) % cursors.length;
-      long freeBits = Math.max(0, limits[target] - cursors[target]);
-      limits[target] = cursors[target] + (int) (freeBits * (i + 1) / cursors.length);
+      long freeBytes = Math.max(0, limits[target] - cursors[target]);
+      limits[target] = cursors[target] + (int) (freeBytes * (i + 1) / cursors.length);
     }
   }
 
   private void resizeRegions(int newBlockBytes) {
-    // The row that fills a block may overhang it, and scatterWord touches one more long.
-    int newRegionLongs = Math.ceilDiv(newBlockBytes * Byte.SIZE + rowBits, Long.SIZE) + 1;
-    long[] newWords = new long[newRegionLongs * cursors.length];
+    // The row that fills a block may end beyond it, and its last store beyond that.
+    int newRegionBytes = newBlockBytes + rowBytes + Long.BYTES;
+    byte[] newRegions = new byte[newRegionBytes * cursors.length];
     for (int target = 0; target < cursors.length; target++) {
-      int bitCount = cursors[target] - getStartBit(target);
-      int newStart = target * newRegionLongs;
-      System.arraycopy(
-          words, target * regionLongs, newWords, newStart, Math.ceilDiv(bitCount, Long.SIZE));
-      cursors[target] = newStart * Long.SIZE + bitCount;
-      long stringBits = (long) strings.getLength(target) * Byte.SIZE;
-      limits[target] =
-          newStart * Long.SIZE + (int) Math.max(0, newBlockBytes * (long) Byte.SIZE - stringBits);
+      int byteCount = cursors[target] - getRegionStart(target);
+      int newStart = target * newRegionBytes;
+      System.arraycopy(regions, getRegionStart(target), newRegions, newStart, byteCount);
+      cursors[target] = newStart + byteCount;
+      limits[target] = newStart + newBlockBytes - strings.getLength(target);
     }
-    words = newWords;
-    regionLongs = newRegionLongs;
+    regions = newRegions;
+    regionBytes = newRegionBytes;
     blockBytes = newBlockBytes;
   }
 
   private void emitBlock(int target, boolean isLast) {
-    int bitCount = cursors[target] - getStartBit(target);
-    int longCount = Math.ceilDiv(bitCount, Long.SIZE);
-    int stringOffset = Blocks.HEADER_BYTES + longCount * Long.BYTES;
+    int start = getRegionStart(target);
+    int byteCount = cursors[target] - start;
+    int stringOffset = Blocks.HEADER_BYTES + byteCount + Blocks.PADDING_BYTES;
     byte[] block = new byte[stringOffset + strings.getLength(target)];
-    ByteBuffer buffer = Blocks.wrap(block);
-    buffer.putInt(block.length).putInt(bitCount / rowBits).putInt(origin);
-    int start = target * regionLongs;
-    buffer.asLongBuffer().put(words, start, longCount);
-    Arrays.fill(words, start, start + longCount, 0);
+    Blocks.wrap(block)
+        .putInt(block.length)
+        .putInt(byteCount / rowBytes)
+        .putInt(origin)
+        .put(regions, start, byteCount);
     strings.moveTo(target, block, stringOffset);
-    cursors[target] = getStartBit(target);
-    limits[target] = cursors[target] + blockBytes * Byte.SIZE;
+    cursors[target] = start;
+    limits[target] = start + blockBytes;
     output.emitBlock(target, block, isLast);
   }
 
@@ -207,12 +198,12 @@ final class BlockWriter {
     return cursors[target] >= limits[target];
   }
 
-  private long getUsedBits(int target) {
-    return cursors[target] - getStartBit(target) + (long) strings.getLength(target) * Byte.SIZE;
+  private int getUsedBytes(int target) {
+    return cursors[target] - getRegionStart(target) + strings.getLength(target);
   }
 
-  private int getStartBit(int target) {
-    return target * regionLongs * Long.SIZE;
+  private int getRegionStart(int target) {
+    return target * regionBytes;
   }
 
   private int getFirstTarget() {

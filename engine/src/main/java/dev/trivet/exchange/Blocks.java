@@ -1,6 +1,8 @@
 package dev.trivet.exchange;
 
 import dev.trivet.columnar.RowLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -8,14 +10,17 @@ import java.nio.ByteOrder;
  * The block format. A payload is one or more blocks, each of them, in little-endian order:
  *
  * <ol>
- *   <li>its length in bytes, its row count and the worker (in a broadcast) or lane that wrote it,
- *       as ints;
- *   <li>the used bits of each row's words, row after row, padded to whole longs;
+ *   <li>its length, its row count, and the worker (in a broadcast) or lane that wrote it, as ints;
+ *   <li>for each row, the used bits of its words, rounded up to whole bytes;
+ *   <li>padding, so that a reader may load a long at any byte of a row;
  *   <li>each row's strings: a varint that is 0 for NULL or else the length plus 1, then the bytes.
  * </ol>
  */
 final class Blocks {
   static final int HEADER_BYTES = 3 * Integer.BYTES;
+  static final int PADDING_BYTES = Long.BYTES;
+  static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private Blocks() {}
 
@@ -35,8 +40,8 @@ final class Blocks {
     return payload.getInt(blockOffset + 2 * Integer.BYTES);
   }
 
-  /** Returns the bits from one row to the next; at least 1, so that a block's rows are bounded. */
-  static int getRowBits(RowLayout layout) {
-    return Math.max(1, layout.getBitCount());
+  /** Returns the bytes from one row to the next; at least 1, so that a block's rows are bounded. */
+  static int getRowBytes(RowLayout layout) {
+    return Math.max(1, Math.ceilDiv(layout.getBitCount(), Byte.SIZE));
   }
 }

@@ -2,8 +2,8 @@
  * Moves rows between the lanes of a fragment. Depends on {@code columnar}, {@code io} and {@code
  * plan}.
  *
- * <p>Rows travel as bit-packed blocks ({@link dev.trivet.exchange.BlockWriter}). A message costs
- * far more CPU than its bytes, so the design minimizes messages:
+ * <p>Rows travel as blocks of packed rows ({@link dev.trivet.exchange.BlockWriter}). A message
+ * costs far more CPU than its bytes, so the design minimizes messages:
  *
  * <ul>
  *   <li>Blocks are as large as the node's {@link dev.trivet.exchange.BufferBudget} allows.

@@ -3,7 +3,6 @@ package dev.trivet.io;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -12,8 +11,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,8 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   private final boolean dialed;
   private final Future<?> handshakeTimeout;
   private final byte[] nonce = new byte[NONCE_BYTES];
+  private final Queue<Frame> outboundFrames = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private byte[] remoteNonce = Reply.NO_PAYLOAD;
   private @Nullable Peer peer;
   private Frame.@Nullable Type expectedHandshake;
@@ -66,14 +70,12 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     return dialed;
   }
 
-  /** Queues a frame. It always takes the event loop's task queue, so writes keep their order. */
+  /** Queues a frame. Frames that are queued together share one system call. */
   void write(Frame frame) {
-    network.execute(
-        channel,
-        () -> {
-          ByteBuf bytes = FrameCodec.encode(frame, channel.alloc());
-          var _ = channel.writeAndFlush(bytes, channel.voidPromise());
-        });
+    outboundFrames.add(frame);
+    if (!flushScheduled.getAndSet(true)) {
+      network.execute(channel, this::flushFrames);
+    }
   }
 
   void close() {
@@ -121,6 +123,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       LOG.warn("closing the connection to {}: {}", channel.remoteAddress(), error.toString());
     }
     closeWithReason(String.valueOf(error.getMessage()));
+  }
+
+  private void flushFrames() {
+    flushScheduled.set(false);
+    for (Frame frame = outboundFrames.poll(); frame != null; frame = outboundFrames.poll()) {
+      var _ = channel.write(FrameCodec.encode(frame, channel.alloc()), channel.voidPromise());
+    }
+    channel.flush();
   }
 
   private void closeWithReason(String reason) {

@@ -212,7 +212,8 @@ final class Network implements AutoCloseable {
     scheduleProbes();
     List<Map.Entry<Integer, Peer>> candidates = new ArrayList<>();
     for (Peer peer : peers.values()) {
-      int urgency = peer.getDeliveries().advanceTick();
+      // A handshake has its own, longer timeout: a cold mesh needs much CPU.
+      int urgency = !peer.isConnected() ? 0 : peer.getDeliveries().advanceTick();
       if (peer.getDeliveries().hasFailed()) {
         failPeer(peer, "it does not receive what this node sends");
       } else if (urgency > 0) {

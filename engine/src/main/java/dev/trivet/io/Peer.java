@@ -67,6 +67,10 @@ final class Peer {
     return true;
   }
 
+  synchronized boolean isConnected() {
+    return !connections.isEmpty();
+  }
+
   synchronized void attachConnection(Connection connection) {
     if (failure != null) {
       connection.close();
