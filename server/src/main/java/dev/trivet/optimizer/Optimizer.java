@@ -1,5 +1,7 @@
 package dev.trivet.optimizer;
 
+import dev.trivet.plan.Plans;
+
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.optimizer.PlannerSettings.NodeShares;
@@ -55,7 +57,7 @@ public final class Optimizer {
             scan -> snapshot.getTable(scan.tableId()).getRowCount());
     estimator = new Estimator(snapshot);
     replicas =
-        PlanNodes.listNodes(logicalRoot).stream().anyMatch(Scan.class::isInstance)
+        !Plans.findNodes(logicalRoot, Scan.class).isEmpty()
             ? snapshot.getPlacement().replicas()
             : Collections.nCopies(
                 resources.workers().stream().mapToInt(Worker::laneCount).sum(), List.of());

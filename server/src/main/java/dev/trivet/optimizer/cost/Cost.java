@@ -7,7 +7,7 @@ package dev.trivet.optimizer.cost;
  * @param earlierSeconds the time of the finished fragments
  * @param readySeconds when the open pipeline can start, from its fragment's start
  * @param readyWork the fragment's work until then. Builds run at once, so their vectors add.
- * @param sourceWork what the open pipeline spends on reading its input
+ * @param fixedWork what the open pipeline spends on reading its input and on opening exchanges
  * @param streamWork the rest of the open pipeline, which a runtime filter at the source reduces
  * @param heldBytes the memory that the open pipeline holds
  * @param peakBytes the fragment's most memory at any time so far
@@ -17,7 +17,7 @@ public record Cost(
     double earlierPeakBytes,
     double readySeconds,
     Work readyWork,
-    Work sourceWork,
+    Work fixedWork,
     Work streamWork,
     double heldBytes,
     double peakBytes) {
@@ -37,7 +37,7 @@ public record Cost(
   }
 
   public Work getOpenWork() {
-    return sourceWork.add(streamWork);
+    return fixedWork.add(streamWork);
   }
 
   public Work getFragmentWork() {
@@ -56,7 +56,7 @@ public record Cost(
         earlierPeakBytes,
         readySeconds,
         readyWork,
-        sourceWork,
+        fixedWork,
         streamWork.add(work),
         held,
         Math.max(peakBytes, held));
@@ -69,29 +69,23 @@ public record Cost(
         earlierPeakBytes,
         readySeconds + work.getElapsedSeconds(),
         readyWork.add(work),
-        sourceWork,
+        fixedWork,
         streamWork,
         heldBytes,
         peakBytes);
   }
 
-  /**
-   * Applies a runtime filter at the source, which costs {@code work} and passes {@code fraction} of
-   * the rows.
-   */
-  public Cost filterSource(Work work, double fraction) {
-    return new Cost(
-        earlierSeconds,
-        earlierPeakBytes,
-        readySeconds,
-        readyWork,
-        sourceWork.add(work),
-        streamWork.multiply(fraction),
-        heldBytes,
-        peakBytes);
+    /** Adds work to the open pipeline that no runtime filter reduces. */
+  public Cost addFixedWork(Work work) {
+    return new Cost(earlierSeconds, earlierPeakBytes, readySeconds, readyWork, fixedWork.add(work), streamWork, heldBytes, peakBytes);
   }
 
-  /** Ends the open pipeline in an operator that does {@code work} and keeps {@code stateBytes}. */
+  /** Applies a runtime filter that passes {@code fraction} of the source's rows. */
+  public Cost filterSource(double fraction) {
+    return new Cost(earlierSeconds, earlierPeakBytes, readySeconds, readyWork, fixedWork, streamWork.multiply(fraction), heldBytes, peakBytes);
+  }
+
+/** Ends the open pipeline in an operator that does {@code work} and keeps {@code stateBytes}. */
   public Cost closePipeline(Work work, double stateBytes) {
     Work phase = getOpenWork().add(work);
     return new Cost(
@@ -113,7 +107,7 @@ public record Cost(
         Math.max(earlierPeakBytes, other.earlierPeakBytes),
         Math.max(Math.max(readySeconds, other.readySeconds), work.getElapsedSeconds()),
         work,
-        sourceWork.add(other.getOpenWork()),
+        fixedWork.add(other.getOpenWork()),
         streamWork,
         heldBytes + other.heldBytes,
         peakBytes + other.peakBytes);

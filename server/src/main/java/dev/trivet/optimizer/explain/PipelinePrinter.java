@@ -1,5 +1,8 @@
 package dev.trivet.optimizer.explain;
 
+import java.util.HashSet;
+import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.expression.ExpressionPrinter;
@@ -43,30 +46,36 @@ final class PipelinePrinter {
   private final OptimizedPlan plan;
   private final Measurements measurements;
   private final Map<Integer, Join> joins = new HashMap<>();
+  private final Set<Integer> perBucketJoinIds = new HashSet<>();
   private final Map<Integer, Join> filterSources = new HashMap<>();
 
   PipelinePrinter(OptimizedPlan plan, Measurements measurements) {
     this.plan = plan;
     this.measurements = measurements;
-    for (Fragment fragment : plan.plan().fragments()) {
-      for (PlanNode node : PlanNodes.listNodes(fragment.root())) {
-        if (node instanceof Join join) {
-          joins.put(join.id(), join);
-          join.runtimeFilters().forEach(filter -> filterSources.put(filter.id(), join));
-        }
+        plan.plan().fragments().forEach(fragment -> indexJoins(fragment.root(), false));
+  }
+
+List<String> print(Segment segment) {
+        if (segment.consumerJoinId() == Segment.NO_JOIN) {
+      return print(plan.plan().fragments().get(segment.fragmentId()).root(), false);
+    }
+    Join consumer = requireNonNull(joins.get(segment.consumerJoinId()));
+    return print(skipExchange(consumer.right()), perBucketJoinIds.contains(consumer.id()) && !consumer.isReplicated());
+  }
+
+  private void indexJoins(PlanNode node, boolean perBucket) {
+    if (node instanceof Join join) {
+      joins.put(join.id(), join);
+      join.runtimeFilters().forEach(filter -> filterSources.put(filter.id(), join));
+      if (perBucket) {
+        perBucketJoinIds.add(join.id());
       }
     }
+    boolean childrenPerBucket = node instanceof PerBucket || (perBucket && !(node instanceof Exchange));
+    node.children().forEach(child -> indexJoins(child, childrenPerBucket));
   }
 
-  List<String> print(Segment segment) {
-    return print(
-        segment.consumerJoinId() == Segment.NO_JOIN
-            ? plan.plan().fragments().get(segment.fragmentId()).root()
-            : skipExchange(requireNonNull(joins.get(segment.consumerJoinId())).right()),
-        false);
-  }
-
-  private List<String> print(PlanNode node, boolean perBucket) {
+private List<String> print(PlanNode node, boolean perBucket) {
     List<String> lines = new ArrayList<>();
     switch (node) {
       case Union union -> {

@@ -1,5 +1,7 @@
 package dev.trivet.optimizer.rewrite;
 
+import dev.trivet.plan.Plans;
+
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
 import dev.trivet.plan.AggregateCall;
@@ -152,9 +154,7 @@ final class DecimalNarrowing {
     double magnitude =
         Math.max(Math.abs((double) domain.minimum()), Math.abs((double) domain.maximum()));
     double scannedRowCount =
-        PlanNodes.listNodes(input).stream()
-            .mapToDouble(node -> node instanceof Scan scan ? tableRowCounts.applyAsLong(scan) : 0)
-            .sum();
+        (double) Plans.findNodes(input, Scan.class).stream().mapToLong(tableRowCounts).sum();
     double joinRowLimit = Math.max(MAX_JOIN_ROW_COUNT, MAX_ROWS_PER_SCANNED_ROW * scannedRowCount);
     return magnitude * getMaxRowCount(input, joinRowLimit) < LONG_DECIMAL_LIMIT;
   }

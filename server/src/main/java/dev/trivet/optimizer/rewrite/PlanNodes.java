@@ -77,15 +77,6 @@ public final class PlanNodes {
     return mapper.apply(mapChildren(node, child -> transformBottomUp(child, mapper)));
   }
 
-  /** Returns {@code root} and its descendants, parents first. */
-  public static List<PlanNode> listNodes(PlanNode root) {
-    List<PlanNode> nodes = new ArrayList<>(List.of(root));
-    for (int index = 0; index < nodes.size(); index++) {
-      nodes.addAll(nodes.get(index).children());
-    }
-    return nodes;
-  }
-
   /** Returns a node that emits exactly {@code columns} of {@code input}, in that order. */
   public static PlanNode selectColumns(PlanNode input, List<Column> columns) {
     return createProject(input, columns, List.copyOf(columns));

@@ -1,5 +1,9 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.plan.Expression;
+import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.plan.PlanNode.Sort;
+
 import dev.trivet.plan.Column;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
@@ -24,6 +28,9 @@ final class KeyTracer {
   /** A scan column, and whether rows change lanes between the scan and the join. */
   record Origin(Scan scan, Column column, boolean crossesExchange) {}
 
+  /** A join whose build side has every value of a column in its key at {@code keyIndex}. */
+  record Restriction(Join join, int keyIndex) {}
+
   private final List<Origin> origins = new ArrayList<>();
 
   private KeyTracer() {}
@@ -33,6 +40,32 @@ final class KeyTracer {
     KeyTracer tracer = new KeyTracer();
     tracer.trace(node, column, false);
     return tracer.origins;
+  }
+
+  /** Returns the joins that bound the non-NULL values of {@code column}, an output of {@code node}. */
+  static List<Restriction> findRestrictions(PlanNode node, Column column) {
+    return switch (node) {
+      case Filter _, PerBucket _, Exchange _, Sort _ -> findRestrictions(node.children().getFirst(), column);
+      case Aggregate aggregate when aggregate.keys().contains(column) -> findRestrictions(aggregate.input(), column);
+      case Project project when findDefinition(project, column) instanceof Column source -> findRestrictions(project.input(), source);
+      case Join join when !column.equals(join.mark()) -> findJoinRestrictions(join, column);
+      default -> List.of();
+    };
+  }
+
+  private static List<Restriction> findJoinRestrictions(Join join, Column column) {
+    boolean keepsOnlyMatches = !join.type().keepsUnmatchedLeft() && !join.type().keepsUnmatchedRight();
+    for (int index = 0; keepsOnlyMatches && index < join.keys().size(); index++) {
+      JoinKey key = join.keys().get(index);
+      if (!key.nullSafe() && (column.equals(key.left()) || column.equals(key.right()))) {
+        return PlanNodes.concat(List.of(new Restriction(join, index)), findRestrictions(join.left(), key.left()));
+      }
+    }
+    return findRestrictions(join.left().outputs().contains(column) ? join.left() : join.right(), column);
+  }
+
+  private static Expression findDefinition(Project project, Column output) {
+    return project.expressions().get(output.findIndex(project.outputs()));
   }
 
   private void trace(PlanNode node, Column column, boolean crossesExchange) {
@@ -45,8 +78,7 @@ final class KeyTracer {
       case Window window when window.partitionKeys().contains(column) ->
           trace(window.input(), column, crossesExchange);
       case Project project
-          when project.expressions().get(column.findIndex(project.outputs()))
-              instanceof Column source ->
+          when findDefinition(project, column) instanceof Column source ->
           trace(project.input(), source, crossesExchange);
       case Union union -> {
         int index = column.findIndex(union.outputs());

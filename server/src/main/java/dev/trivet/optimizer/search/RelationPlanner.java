@@ -284,7 +284,7 @@ final class RelationPlanner {
     ReadOutput read =
         new ReadOutput(stored.read().fragmentId(), shared.outputs(), stored.read().domains());
     List<List<Expression>> renaming = List.of(List.copyOf(stored.read().outputs()));
-    return createSource(read, candidate.size(), candidate.getLanes(), candidate.cost().sourceWork())
+    return createSource(read, candidate.size(), candidate.getLanes(), candidate.cost().fixedWork())
         .withDistribution(
             candidate.distribution().mapKeys(ids -> findCopies(ids, shared.outputs(), renaming)));
   }

@@ -1,5 +1,9 @@
 package dev.trivet.optimizer.search;
 
+import java.util.HashSet;
+import dev.trivet.plan.Plans;
+import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.optimizer.rewrite.PlanNodes;
@@ -18,8 +22,9 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Attaches the keys of selective build sides to scans of the same fragment. Every target lies in
- * the join's probe side, which its build side never waits for, so the waits cannot form a cycle.
+ * Attaches the keys of selective build sides to scans of the same fragment: to those on the join's
+ * probe side, and to the build sides of later joins on the same key. A scan waits for its filters, so
+ * no filter may target a scan that its own build side waits for.
  */
 final class RuntimeFilterPlacer {
   /** A filter that passes more rows does not repay its test. */
@@ -30,6 +35,7 @@ final class RuntimeFilterPlacer {
 
   private final Map<Integer, Step.HashJoin> steps;
   private final Map<Integer, List<RuntimeFilter>> filters = new HashMap<>();
+  private final Map<Integer, Join> sources = new HashMap<>();
   private final IdentityHashMap<Scan, List<RuntimeFilter.Target>> targets = new IdentityHashMap<>();
 
   RuntimeFilterPlacer(Map<Integer, Step.HashJoin> steps) {
@@ -37,9 +43,13 @@ final class RuntimeFilterPlacer {
   }
 
   PlanNode placeFilters(PlanNode root) {
-    for (PlanNode node : PlanNodes.listNodes(root)) {
-      if (node instanceof Join join && !join.type().keepsUnmatchedLeft()) {
+    for (Join join : Plans.findNodes(root, Join.class)) { if (!join.type().keepsUnmatchedLeft()) {
         placeJoinFilters(join, requireNonNull(steps.get(join.id())));
+      }
+    }
+    for (Join join : Plans.findNodes(root, Join.class)) {
+      if (!join.type().keepsUnmatchedRight()) {
+        join.keys().stream().filter(key -> !key.nullSafe()).forEach(key -> filterBuildSide(join, key));
       }
     }
     return PlanNodes.transformBottomUp(root, this::attachFilters);
@@ -70,6 +80,37 @@ final class RuntimeFilterPlacer {
         });
   }
 
+  /** Drops the build rows of {@code join} whose key an earlier join has removed from the probe side. */
+  private void filterBuildSide(Join join, JoinKey key) {
+    for (KeyTracer.Restriction restriction : KeyTracer.findRestrictions(join.left(), key.left())) {
+      Join source = restriction.join();
+      Step.HashJoin step = requireNonNull(steps.get(source.id()));
+      List<Integer> keyIndexes = List.of(restriction.keyIndex());
+      boolean isComplete = source.isReplicated() || (step.globalFilter() && source.keys().size() == 1);
+      if (isComplete && step.task().keys().get(restriction.keyIndex()).matchFraction() <= MAX_MATCH_FRACTION) {
+        for (KeyTracer.Origin origin : KeyTracer.findOrigins(join.right(), key.right())) {
+          if (!waitsFor(source, origin.scan(), new HashSet<>())) {
+            addTarget(source, keyIndexes, step.globalFilter(), origin.scan(), List.of(origin.column()));
+          }
+        }
+      }
+    }
+  }
+
+  /** Returns whether the build side of {@code join} needs {@code scan}, directly or through filters. */
+  private boolean waitsFor(Join join, Scan scan, Set<Integer> visitedJoinIds) {
+    if (!visitedJoinIds.add(join.id())) {
+      return false;
+    }
+    for (Scan input : Plans.findNodes(join.right(), Scan.class)) {
+      if (input.equals(scan)
+          || targets.getOrDefault(input, List.of()).stream().anyMatch(target -> waitsFor(requireNonNull(sources.get(target.id())), scan, visitedJoinIds))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static double estimateMatchFraction(JoinTask task, List<Integer> keyIndexes) {
     return keyIndexes.size() == task.keys().size()
         ? task.matchFraction()
@@ -94,10 +135,13 @@ final class RuntimeFilterPlacer {
           new RuntimeFilter(
               join.id() * MAX_FILTERS_PER_JOIN + joinFilters.size(), keyIndexes, global);
       joinFilters.add(filter);
+ sources.put(filter.id(), join);
     }
-    targets
-        .computeIfAbsent(scan, _ -> new ArrayList<>())
-        .add(new RuntimeFilter.Target(filter.id(), columns));
+    List<RuntimeFilter.Target> scanTargets = targets.computeIfAbsent(scan, _ -> new ArrayList<>());
+    RuntimeFilter.Target target = new RuntimeFilter.Target(filter.id(), columns);
+    if (!scanTargets.contains(target)) {
+      scanTargets.add(target);
+    }
   }
 
   private PlanNode attachFilters(PlanNode node) {
