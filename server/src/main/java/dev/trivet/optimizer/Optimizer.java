@@ -1,7 +1,5 @@
 package dev.trivet.optimizer;
 
-import dev.trivet.plan.Plans;
-
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.optimizer.PlannerSettings.NodeShares;
@@ -11,7 +9,6 @@ import dev.trivet.optimizer.cost.LaneAssigner;
 import dev.trivet.optimizer.cost.NodeWeights;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.Estimator;
-import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Rewriter;
 import dev.trivet.optimizer.search.PlanSearch;
 import dev.trivet.optimizer.search.SearchContext;
@@ -20,6 +17,7 @@ import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.LaneLayout;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
 import java.util.Collections;
 import java.util.List;

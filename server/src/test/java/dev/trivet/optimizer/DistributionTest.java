@@ -1,40 +1,47 @@
 package dev.trivet.optimizer;
 
-import dev.trivet.plan.PlanNode.Exchange;
-import dev.trivet.plan.PlanNode.Join;
-import java.util.List;
-import dev.trivet.plan.Routing.Owners;
-import dev.trivet.plan.PlanNode.PerBucket;
-import dev.trivet.plan.Routing;
-import dev.trivet.plan.PlanNode.Scan;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static dev.trivet.optimizer.TestPlanner.findNodes;
 import static dev.trivet.optimizer.TestPlanner.findScan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.plan.PlanNode.Exchange;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.PerBucket;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.Routing;
+import dev.trivet.plan.Routing.Owners;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class DistributionTest {
   private static final TestPlanner KEYED = TestPlanner.SILTMARK;
   private static final TestPlanner RANDOM = KEYED.withRandomLayout();
-  private static final String BASKET_JOIN = "SELECT sum(quantity * line_count) FROM sales JOIN baskets USING (basket_id)";
+  private static final String BASKET_JOIN =
+      "SELECT sum(quantity * line_count) FROM sales JOIN baskets USING (basket_id)";
 
   @Test
   void joinsColocatedTablesPerBucketAndRepartitionsRandomOnes() {
     OptimizedPlan keyed = KEYED.plan(BASKET_JOIN);
     assertThat(findNodes(keyed, PerBucket.class)).hasSize(1);
     assertThat(findHashRoutings(keyed)).isEmpty();
-    assertThat(findHashRoutings(RANDOM.plan(BASKET_JOIN))).extracting(Routing.Hash::owners).containsExactly(Owners.HASH_LANES, Owners.HASH_LANES);
+    assertThat(findHashRoutings(RANDOM.plan(BASKET_JOIN)))
+        .extracting(Routing.Hash::owners)
+        .containsExactly(Owners.HASH_LANES, Owners.HASH_LANES);
   }
 
   @Test
   void repartitionsEveryJoinWhenAsked() {
-    assertThat(findHashRoutings(KEYED.withSetting("join_distribution", "repartition").plan(BASKET_JOIN))).hasSize(2);
+    assertThat(
+            findHashRoutings(
+                KEYED.withSetting("join_distribution", "repartition").plan(BASKET_JOIN)))
+        .hasSize(2);
   }
 
   @Test
   void doesNotColocateKeysInAnotherOrder() {
     OptimizedPlan plan =
-        KEYED.plan("SELECT count(*) FROM inventory i JOIN store_prices p ON (i.store_id, i.product_id, i.week_id) = (p.week_id, p.product_id, p.store_id)");
+        KEYED.plan(
+            "SELECT count(*) FROM inventory i JOIN store_prices p ON (i.store_id, i.product_id, i.week_id) = (p.week_id, p.product_id, p.store_id)");
     assertThat(findNodes(plan, PerBucket.class)).isEmpty();
     assertThat(findHashRoutings(plan)).isNotEmpty();
   }
@@ -42,14 +49,19 @@ class DistributionTest {
   @Test
   void neverReplicatesASideWhoseUnmatchedRowsAreEmitted() {
     for (String type : List.of("RIGHT", "FULL")) {
-      OptimizedPlan plan = RANDOM.plan("SELECT count(*) FROM sales " + type + " JOIN stores USING (store_id)");
-      assertThat(findNodes(plan, Join.class)).singleElement().matches(join -> !(join.isReplicated() && join.type().tracksRightMatches()));
+      OptimizedPlan plan =
+          RANDOM.plan("SELECT count(*) FROM sales " + type + " JOIN stores USING (store_id)");
+      assertThat(findNodes(plan, Join.class))
+          .singleElement()
+          .matches(join -> !(join.isReplicated() && join.type().tracksRightMatches()));
     }
   }
 
   @Test
   void regroupsNullKeysThatAnOuterJoinLeftOnTheirLanes() {
-    OptimizedPlan plan = RANDOM.plan("SELECT s.lot_id, max(unit_cost) FROM sales s LEFT JOIN lots USING (lot_id) GROUP BY s.lot_id");
+    OptimizedPlan plan =
+        RANDOM.plan(
+            "SELECT s.lot_id, max(unit_cost) FROM sales s LEFT JOIN lots USING (lot_id) GROUP BY s.lot_id");
     List<Routing.Hash> routings = findHashRoutings(plan);
     assertThat(routings).anyMatch(Routing.Hash::nullKeysLocal);
     assertThat(routings).hasSize(3);
@@ -58,9 +70,13 @@ class DistributionTest {
 
   @Test
   void keepsHotProbeKeysLocal() {
-    OptimizedPlan plan = RANDOM.plan("SELECT max(postcode) FROM baskets JOIN lots ON lot_id = customer_id JOIN customers USING (customer_id)");
-    assertThat(findHashRoutings(plan)).filteredOn(routing -> !routing.hotKeyHashes().isEmpty())
-        .extracting(Routing.Hash::replicateHotKeys).containsExactlyInAnyOrder(false, true);
+    OptimizedPlan plan =
+        RANDOM.plan(
+            "SELECT max(postcode) FROM baskets JOIN lots ON lot_id = customer_id JOIN customers USING (customer_id)");
+    assertThat(findHashRoutings(plan))
+        .filteredOn(routing -> !routing.hotKeyHashes().isEmpty())
+        .extracting(Routing.Hash::replicateHotKeys)
+        .containsExactlyInAnyOrder(false, true);
   }
 
   @Test
@@ -72,15 +88,18 @@ class DistributionTest {
 
   @Test
   void partitionsAnAggregateLikeTheTablesThatItJoins() {
-    assertThat(findHashRoutings(KEYED.planQuery(12))).filteredOn(routing -> routing.owners() != Owners.FIRST_LANES)
+    assertThat(findHashRoutings(KEYED.planQuery(12)))
+        .filteredOn(routing -> routing.owners() != Owners.FIRST_LANES)
         .singleElement()
         .matches(routing -> routing.owners() == Owners.SCAN_LANES);
   }
 
   @Test
   void filtersScansByASelectiveBuildSideUnlessDisabled() {
-    assertThat(findScan(KEYED.planQuery(10), "sales").runtimeFilters()).hasSizeGreaterThanOrEqualTo(3);
-    assertThat(findNodes(KEYED.withSetting("runtime_filters", "off").planQuery(10), Scan.class)).allMatch(scan -> scan.runtimeFilters().isEmpty());
+    assertThat(findScan(KEYED.planQuery(10), "sales").runtimeFilters())
+        .hasSizeGreaterThanOrEqualTo(3);
+    assertThat(findNodes(KEYED.withSetting("runtime_filters", "off").planQuery(10), Scan.class))
+        .allMatch(scan -> scan.runtimeFilters().isEmpty());
   }
 
   @Test
@@ -97,8 +116,10 @@ class DistributionTest {
   void doesNotFilterByANullSafeKeyOrForAnOuterJoin() {
     for (String join :
         List.of(
-            "JOIN promotions p ON s.promotion_id IS NOT DISTINCT FROM p.promotion_id", "LEFT JOIN promotions p ON s.promotion_id = p.promotion_id")) {
-      OptimizedPlan plan = KEYED.plan("SELECT count(p.media) FROM sales s " + join + " AND p.supplier_funded");
+            "JOIN promotions p ON s.promotion_id IS NOT DISTINCT FROM p.promotion_id",
+            "LEFT JOIN promotions p ON s.promotion_id = p.promotion_id")) {
+      OptimizedPlan plan =
+          KEYED.plan("SELECT count(p.media) FROM sales s " + join + " AND p.supplier_funded");
       assertThat(findNodes(plan, Join.class).getFirst().keys()).hasSize(1);
       assertThat(findScan(plan, "sales").runtimeFilters()).isEmpty();
     }
@@ -112,6 +133,10 @@ class DistributionTest {
   }
 
   private static List<Routing.Hash> findHashRoutings(OptimizedPlan plan) {
-    return findNodes(plan, Exchange.class).stream().map(Exchange::routing).filter(Routing.Hash.class::isInstance).map(Routing.Hash.class::cast).toList();
+    return findNodes(plan, Exchange.class).stream()
+        .map(Exchange::routing)
+        .filter(Routing.Hash.class::isInstance)
+        .map(Routing.Hash.class::cast)
+        .toList();
   }
 }

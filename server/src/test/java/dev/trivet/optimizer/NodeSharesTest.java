@@ -1,15 +1,16 @@
 package dev.trivet.optimizer;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.optimizer.ClusterResources.Worker;
+import dev.trivet.plan.LaneLayout;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import dev.trivet.plan.LaneLayout;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import dev.trivet.optimizer.ClusterResources.Worker;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class NodeSharesTest {
   private static final TestPlanner PLANNER = TestPlanner.SILTMARK;
@@ -20,9 +21,11 @@ class NodeSharesTest {
     LaneLayout layout = PLANNER.plan(SCAN).plan().layout();
     Map<String, Long> bucketCounts = countBuckets(layout, layout.scanLanes());
     double meanPerDisk = layout.scanLanes().length / (2.0 * 192 + 48);
-    assertThat(PLANNER.placement().nodes()).allMatch(node -> bucketCounts.get(node.nodeId()) <= 1.05 * meanPerDisk * node.diskCount());
+    assertThat(PLANNER.placement().nodes())
+        .allMatch(node -> bucketCounts.get(node.nodeId()) <= 1.05 * meanPerDisk * node.diskCount());
     for (int bucket = 0; bucket < layout.scanLanes().length; bucket++) {
-      assertThat(PLANNER.placement().getReplicas(bucket)).contains(layout.laneNodeIds().get(layout.scanLanes()[bucket]));
+      assertThat(PLANNER.placement().getReplicas(bucket))
+          .contains(layout.laneNodeIds().get(layout.scanLanes()[bucket]));
     }
     assertThat(Set.copyOf(countBuckets(layout, layout.hashLanes()).values())).hasSize(1);
   }
@@ -36,34 +39,66 @@ class NodeSharesTest {
   @Test
   void ignoresMeasurementNoise() {
     SplittableRandom random = new SplittableRandom(1);
-    TestPlanner noisy = PLANNER.withWorkers(workers -> workers.stream().map(worker -> scaleRates(worker, random.nextDouble(0.96, 1.04), random.nextDouble(0.9, 1.1))).toList());
-    assertThat(noisy.plan(SCAN).plan().layout().scanLanes()).isEqualTo(PLANNER.plan(SCAN).plan().layout().scanLanes());
+    TestPlanner noisy =
+        PLANNER.withWorkers(
+            workers ->
+                workers.stream()
+                    .map(
+                        worker ->
+                            scaleRates(
+                                worker, random.nextDouble(0.96, 1.04), random.nextDouble(0.9, 1.1)))
+                    .toList());
+    assertThat(noisy.plan(SCAN).plan().layout().scanLanes())
+        .isEqualTo(PLANNER.plan(SCAN).plan().layout().scanLanes());
   }
 
   @Test
   void avoidsASlowLinkOnlyInQueriesThatNeedIt() {
     TestPlanner planner =
-        PLANNER.withRandomLayout()
-            .withWorkers(workers -> workers.stream().map(worker -> scaleRates(worker, 1, worker.nodeId().equals("worker-0") ? 0.25 : 1)).toList());
+        PLANNER
+            .withRandomLayout()
+            .withWorkers(
+                workers ->
+                    workers.stream()
+                        .map(
+                            worker ->
+                                scaleRates(
+                                    worker, 1, worker.nodeId().equals("worker-0") ? 0.25 : 1))
+                        .toList());
     LaneLayout scanLayout = planner.plan(SCAN).plan().layout();
-    assertThat(countBuckets(scanLayout, scanLayout.scanLanes()).get("worker-0")).isGreaterThanOrEqualTo(8);
+    assertThat(countBuckets(scanLayout, scanLayout.scanLanes()).get("worker-0"))
+        .isGreaterThanOrEqualTo(8);
     LaneLayout joinLayout = planner.planQuery(2).plan().layout();
-    assertThat(countBuckets(joinLayout, joinLayout.hashLanes()).get("worker-0")).isLessThanOrEqualTo(3);
+    assertThat(countBuckets(joinLayout, joinLayout.hashLanes()).get("worker-0"))
+        .isLessThanOrEqualTo(3);
   }
 
   @Test
   void scansALostWorkersBucketsOnTheirOtherReplicas() {
-    LaneLayout layout = PLANNER.withWorkers(workers -> workers.subList(1, workers.size())).plan(SCAN).plan().layout();
+    LaneLayout layout =
+        PLANNER
+            .withWorkers(workers -> workers.subList(1, workers.size()))
+            .plan(SCAN)
+            .plan()
+            .layout();
     assertThat(layout.laneNodeIds()).doesNotContain("worker-0");
-    assertThat(Collections.max(countBuckets(layout, layout.scanLanes()).values())).isLessThanOrEqualTo(10);
+    assertThat(Collections.max(countBuckets(layout, layout.scanLanes()).values()))
+        .isLessThanOrEqualTo(10);
   }
 
   private static Worker scaleRates(Worker worker, double diskFactor, double linkFactor) {
     return new Worker(
-        worker.nodeId(), worker.laneCount(), worker.diskBytesPerSecond() * diskFactor, worker.linkBytesPerSecond() * linkFactor, worker.cpuCores(), worker.memoryBytes());
+        worker.nodeId(),
+        worker.laneCount(),
+        worker.diskBytesPerSecond() * diskFactor,
+        worker.linkBytesPerSecond() * linkFactor,
+        worker.cpuCores(),
+        worker.memoryBytes());
   }
 
   private static Map<String, Long> countBuckets(LaneLayout layout, int[] bucketLanes) {
-    return Arrays.stream(bucketLanes).mapToObj(layout.laneNodeIds()::get).collect(Collectors.groupingBy(nodeId -> nodeId, Collectors.counting()));
+    return Arrays.stream(bucketLanes)
+        .mapToObj(layout.laneNodeIds()::get)
+        .collect(Collectors.groupingBy(nodeId -> nodeId, Collectors.counting()));
   }
 }

@@ -1,35 +1,39 @@
 package dev.trivet.optimizer;
 
-import dev.trivet.plan.PlanNode.Aggregate;
+import static dev.trivet.optimizer.TestPlanner.findNodes;
+import static dev.trivet.optimizer.TestPlanner.findScan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.expression.ExpressionPrinter;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Expand;
-import dev.trivet.expression.ExpressionPrinter;
 import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Join;
-import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Sort;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static dev.trivet.optimizer.TestPlanner.findNodes;
-import static dev.trivet.optimizer.TestPlanner.findScan;
 
 class RewriteTest {
   private static final TestPlanner PLANNER = TestPlanner.SILTMARK;
 
   @Test
   void carriesComparisonsAcrossEqualities() {
-    OptimizedPlan plan = PLANNER.plan("SELECT count(*) FROM sales s JOIN baskets b USING (basket_id) WHERE b.basket_id < 100");
+    OptimizedPlan plan =
+        PLANNER.plan(
+            "SELECT count(*) FROM sales s JOIN baskets b USING (basket_id) WHERE b.basket_id < 100");
     assertThat(printFilter(plan, "sales")).isEqualTo("basket_id < 100");
   }
 
   @Test
   void keepsOuterJoinConditionOffThePreservedSide() {
-    OptimizedPlan plan = PLANNER.plan("SELECT count(*) FROM sales s LEFT JOIN returns r ON r.basket_id = s.basket_id AND s.basket_id < 100");
+    OptimizedPlan plan =
+        PLANNER.plan(
+            "SELECT count(*) FROM sales s LEFT JOIN returns r ON r.basket_id = s.basket_id AND s.basket_id < 100");
     assertThat(findScan(plan, "sales").filter()).isEqualTo(Constant.TRUE);
     assertThat(printFilter(plan, "returns")).isEqualTo("basket_id < 100");
   }
@@ -37,8 +41,12 @@ class RewriteTest {
   @Test
   void turnsOuterJoinIntoInnerOnlyIfFilterRejectsNulls() {
     String join = "SELECT count(*) FROM sales s LEFT JOIN promotions p USING (promotion_id) WHERE ";
-    assertThat(findNodes(PLANNER.plan(join + "p.discount_percent >= 0"), Join.class)).extracting(Join::type).containsExactly(JoinType.INNER);
-    assertThat(findNodes(PLANNER.plan(join + "coalesce(p.discount_percent, 0) = 0"), Join.class)).extracting(Join::type).containsExactly(JoinType.LEFT);
+    assertThat(findNodes(PLANNER.plan(join + "p.discount_percent >= 0"), Join.class))
+        .extracting(Join::type)
+        .containsExactly(JoinType.INNER);
+    assertThat(findNodes(PLANNER.plan(join + "coalesce(p.discount_percent, 0) = 0"), Join.class))
+        .extracting(Join::type)
+        .containsExactly(JoinType.LEFT);
   }
 
   @Test
@@ -55,36 +63,55 @@ class RewriteTest {
 
   @Test
   void leavesVolatilePredicateAboveTheJoin() {
-    OptimizedPlan plan = PLANNER.plan("SELECT count(*) FROM sales JOIN stores USING (store_id) WHERE random() < 0.5");
+    OptimizedPlan plan =
+        PLANNER.plan(
+            "SELECT count(*) FROM sales JOIN stores USING (store_id) WHERE random() < 0.5");
     assertThat(findNodes(plan, Scan.class)).extracting(Scan::filter).containsOnly(Constant.TRUE);
     assertThat(findNodes(plan, Filter.class)).hasSize(1);
   }
 
   @Test
   void removesScanUnderFalseFilter() {
-    assertThat(findNodes(PLANNER.plan("SELECT quantity FROM sales WHERE 1 = 2"), Scan.class)).isEmpty();
+    assertThat(findNodes(PLANNER.plan("SELECT quantity FROM sales WHERE 1 = 2"), Scan.class))
+        .isEmpty();
   }
 
   @Test
   void readsOnlyTheColumnsThatTheResultNeeds() {
-    Scan scan = findScan(PLANNER.plan("SELECT quantity FROM (SELECT * FROM sales) s WHERE store_id = 3"), "sales");
-    assertThat(scan.columns()).extracting(column -> column.column().name()).containsExactlyInAnyOrder("quantity", "store_id");
+    Scan scan =
+        findScan(
+            PLANNER.plan("SELECT quantity FROM (SELECT * FROM sales) s WHERE store_id = 3"),
+            "sales");
+    assertThat(scan.columns())
+        .extracting(column -> column.column().name())
+        .containsExactlyInAnyOrder("quantity", "store_id");
     assertThat(scan.outputs()).extracting(Column::name).containsExactly("quantity");
   }
 
   @Test
   void groupsInsteadOfDistinctCalls() {
-    OptimizedPlan plan = PLANNER.plan("SELECT store_id, count(DISTINCT product_id), count(DISTINCT lot_id), sum(quantity) FROM sales GROUP BY 1");
-    assertThat(findNodes(plan, Aggregate.class)).flatExtracting(Aggregate::calls).isNotEmpty().noneMatch(AggregateCall::distinct);
+    OptimizedPlan plan =
+        PLANNER.plan(
+            "SELECT store_id, count(DISTINCT product_id), count(DISTINCT lot_id), sum(quantity) FROM sales GROUP BY 1");
+    assertThat(findNodes(plan, Aggregate.class))
+        .flatExtracting(Aggregate::calls)
+        .isNotEmpty()
+        .noneMatch(AggregateCall::distinct);
     assertThat(findNodes(plan, Expand.class).getFirst().projections()).hasSize(2);
   }
 
   @Test
   void computesInLongsOnlyWhereDomainsProveTheFit() {
-    assertThat(findNodes(PLANNER.plan("SELECT sum(quantity * unit_price * quantity) FROM sales"), Aggregate.class))
+    assertThat(
+            findNodes(
+                PLANNER.plan("SELECT sum(quantity * unit_price * quantity) FROM sales"),
+                Aggregate.class))
         .flatExtracting(Aggregate::outputs)
         .allMatch(column -> column.type().isLong());
-    assertThat(findNodes(PLANNER.plan("SELECT sum(basket_id * unit_price * basket_id) FROM sales"), Aggregate.class))
+    assertThat(
+            findNodes(
+                PLANNER.plan("SELECT sum(basket_id * unit_price * basket_id) FROM sales"),
+                Aggregate.class))
         .flatExtracting(Aggregate::outputs)
         .noneMatch(column -> column.type().isLong());
   }
@@ -92,17 +119,25 @@ class RewriteTest {
   @Test
   void computesAnAggregatedCommonTableOnceAndInlinesAPlainOne() {
     String uses = " SELECT count(*) FROM t a, t b WHERE a.store_id = b.store_id + 1";
-    OptimizedPlan shared = PLANNER.plan("WITH t AS (SELECT store_id, count(*) FROM sales GROUP BY 1)" + uses);
+    OptimizedPlan shared =
+        PLANNER.plan("WITH t AS (SELECT store_id, count(*) FROM sales GROUP BY 1)" + uses);
     assertThat(findNodes(shared, Scan.class)).hasSize(1);
     assertThat(findNodes(shared, ReadOutput.class)).hasSize(2);
-    assertThat(PLANNER.plan("WITH t AS (SELECT store_id FROM stores)" + uses).plan().fragments()).hasSize(1);
+    assertThat(PLANNER.plan("WITH t AS (SELECT store_id FROM stores)" + uses).plan().fragments())
+        .hasSize(1);
   }
 
   @Test
   void limitsEachLaneBeforeTheResultMerge() {
-    OptimizedPlan plan = PLANNER.plan("SELECT quantity FROM sales ORDER BY net_amount LIMIT 10 OFFSET 5");
-    assertThat(findNodes(plan, Sort.class)).singleElement().matches(sort -> sort.offset() == 0 && sort.limit() == 15);
-    assertThat(plan.plan()).matches(result -> result.offset() == 5 && result.limit() == 10 && result.resultOrder().size() == 1);
+    OptimizedPlan plan =
+        PLANNER.plan("SELECT quantity FROM sales ORDER BY net_amount LIMIT 10 OFFSET 5");
+    assertThat(findNodes(plan, Sort.class))
+        .singleElement()
+        .matches(sort -> sort.offset() == 0 && sort.limit() == 15);
+    assertThat(plan.plan())
+        .matches(
+            result ->
+                result.offset() == 5 && result.limit() == 10 && result.resultOrder().size() == 1);
   }
 
   private static String printFilter(OptimizedPlan plan, String tableName) {

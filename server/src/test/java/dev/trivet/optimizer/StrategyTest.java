@@ -1,31 +1,43 @@
 package dev.trivet.optimizer;
 
-import dev.trivet.optimizer.Prediction.Boundary;
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.provider.EnumSource;
-import dev.trivet.plan.Fragment;
-import java.util.stream.IntStream;
-import dev.trivet.plan.PlanNode.Join;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.trivet.optimizer.Prediction.Segment;
-import dev.trivet.optimizer.PlannerSettings.Strategy;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
+import static dev.trivet.optimizer.TestPlanner.findNodes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static dev.trivet.optimizer.TestPlanner.findNodes;
+import dev.trivet.optimizer.PlannerSettings.Strategy;
+import dev.trivet.optimizer.Prediction.Boundary;
+import dev.trivet.optimizer.Prediction.Segment;
+import dev.trivet.plan.Fragment;
+import dev.trivet.plan.PlanNode.Join;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StrategyTest {
-  private static final TestPlanner SCARCE_MEMORY = TestPlanner.create(32, 8, 1e8, 6e7, 24_000_000).withRandomLayout();
+  private static final TestPlanner SCARCE_MEMORY =
+      TestPlanner.create(32, 8, 1e8, 6e7, 24_000_000).withRandomLayout();
 
   @Test
   void givesEachStrategyItsShape() {
-    assertThat(planSegments("left_deep")).hasSize(8).allMatch(segment -> segment.joinCount() == 1).noneMatch(segment -> segment.boundary() == Boundary.DISK);
-    assertThat(planSegments("right_deep")).singleElement().matches(segment -> segment.joinCount() == 8);
-    assertThat(planSegments("segmented_by_memory")).hasSizeBetween(2, 7).extracting(Segment::boundary).containsOnly(Boundary.DISK, Boundary.RESULT);
-    assertThat(planSegments("materialize_all")).hasSize(8).extracting(Segment::boundary).containsOnly(Boundary.DISK, Boundary.RESULT);
+    assertThat(planSegments("left_deep"))
+        .hasSize(8)
+        .allMatch(segment -> segment.joinCount() == 1)
+        .noneMatch(segment -> segment.boundary() == Boundary.DISK);
+    assertThat(planSegments("right_deep"))
+        .singleElement()
+        .matches(segment -> segment.joinCount() == 8);
+    assertThat(planSegments("segmented_by_memory"))
+        .hasSizeBetween(2, 7)
+        .extracting(Segment::boundary)
+        .containsOnly(Boundary.DISK, Boundary.RESULT);
+    assertThat(planSegments("materialize_all"))
+        .hasSize(8)
+        .extracting(Segment::boundary)
+        .containsOnly(Boundary.DISK, Boundary.RESULT);
   }
 
   @ParameterizedTest
@@ -33,35 +45,53 @@ class StrategyTest {
   void predictsNoForcedStrategyToBeFaster(int queryNumber) {
     for (TestPlanner planner : List.of(TestPlanner.SILTMARK, SCARCE_MEMORY)) {
       OptimizedPlan plan = planner.planQuery(queryNumber);
-      assertThat(plan.alternatives().get().values()).hasSize(4).allMatch(other -> other.seconds() > 0.93 * plan.prediction().seconds());
+      assertThat(plan.alternatives().get().values())
+          .hasSize(4)
+          .allMatch(other -> other.seconds() > 0.93 * plan.prediction().seconds());
     }
   }
 
   @Test
   void mirrorsStoredOutputsWhenAsked() {
     TestPlanner planner = SCARCE_MEMORY.withSetting("strategy", "materialize_all");
-    List<Fragment> fragments = planner.withSetting("mirror_outputs", "on").planQuery(1).plan().fragments();
-    assertThat(fragments.subList(0, fragments.size() - 1)).isNotEmpty().allMatch(Fragment::mirrored);
-    assertThat(planner.withSetting("mirror_outputs", "off").planQuery(1).plan().fragments()).noneMatch(Fragment::mirrored);
+    List<Fragment> fragments =
+        planner.withSetting("mirror_outputs", "on").planQuery(1).plan().fragments();
+    assertThat(fragments.subList(0, fragments.size() - 1))
+        .isNotEmpty()
+        .allMatch(Fragment::mirrored);
+    assertThat(planner.withSetting("mirror_outputs", "off").planQuery(1).plan().fragments())
+        .noneMatch(Fragment::mirrored);
   }
 
   @ParameterizedTest
   @EnumSource(Strategy.class)
   void ordersLargeGraphsWithoutCrossProducts(Strategy strategy) {
     int tableCount = 30;
-    String tables = IntStream.range(0, tableCount).mapToObj(index -> "stores t" + index).collect(Collectors.joining(", "));
+    String tables =
+        IntStream.range(0, tableCount)
+            .mapToObj(index -> "stores t" + index)
+            .collect(Collectors.joining(", "));
     String chain =
         IntStream.range(1, tableCount)
-            .mapToObj(index -> "t%d.store_id = t%d.floor_area".formatted(index * 7 % tableCount, (index - 1) * 7 % tableCount))
+            .mapToObj(
+                index ->
+                    "t%d.store_id = t%d.floor_area"
+                        .formatted(index * 7 % tableCount, (index - 1) * 7 % tableCount))
             .collect(Collectors.joining(" AND "));
-    OptimizedPlan plan = TestPlanner.SILTMARK.withSetting("strategy", strategy.name()).plan("SELECT count(*) FROM " + tables + " WHERE " + chain);
-    assertThat(findNodes(plan, Join.class)).hasSize(tableCount - 1).noneMatch(join -> join.keys().isEmpty());
+    OptimizedPlan plan =
+        TestPlanner.SILTMARK
+            .withSetting("strategy", strategy.name())
+            .plan("SELECT count(*) FROM " + tables + " WHERE " + chain);
+    assertThat(findNodes(plan, Join.class))
+        .hasSize(tableCount - 1)
+        .noneMatch(join -> join.keys().isEmpty());
   }
 
   @Test
   void namesTheAvailableValuesOfAnInvalidSetting() {
     assertThatThrownBy(() -> PlannerSettings.DEFAULT.withValue("trivet.node_shares", "even"))
-        .hasMessage("invalid value for parameter \"trivet.node_shares\": \"even\" (available values: measured, uniform)");
+        .hasMessage(
+            "invalid value for parameter \"trivet.node_shares\": \"even\" (available values: measured, uniform)");
   }
 
   private static List<Segment> planSegments(String strategy) {

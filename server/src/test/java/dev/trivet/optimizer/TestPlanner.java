@@ -1,47 +1,60 @@
 package dev.trivet.optimizer;
 
-import dev.trivet.plan.Plans;
-
-import java.util.ArrayList;
 import dev.trivet.catalog.CatalogSnapshot;
-import java.util.List;
-import java.util.Optional;
-import java.nio.file.Path;
 import dev.trivet.catalog.Placement;
-import dev.trivet.plan.PlanNode;
-import dev.trivet.optimizer.rewrite.PlanNodes;
-import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.catalog.Table;
-import java.util.function.UnaryOperator;
 import dev.trivet.optimizer.ClusterResources.Worker;
-
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.Plans;
+import dev.trivet.sql.TestSession;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.Binder;
 import dev.trivet.sql.binder.BoundQuery;
 import dev.trivet.sql.binder.Parameters;
-import dev.trivet.sql.binder.SessionContext;
-import dev.trivet.sql.binder.VirtualTables;
 import dev.trivet.sql.parser.SqlParser;
-import dev.trivet.sql.TestSession;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Plans SQL against {@link SyntheticCatalog}, on a cluster that exists only as rates. */
-record TestPlanner(List<Table> tables, Placement placement, ClusterResources resources, PlannerSettings settings) {
+record TestPlanner(
+    List<Table> tables, Placement placement, ClusterResources resources, PlannerSettings settings) {
   private static final List<Table> KEYED_TABLES = SyntheticCatalog.createTables(true);
   private static final List<Table> RANDOM_TABLES = SyntheticCatalog.createTables(false);
 
   static final TestPlanner SILTMARK = create(192, 48, 1.6e6, 9.6e6, 48_000_000);
 
-  /** Returns a planner for the keyed layout on a 32-core host, with two-disk and one-disk workers. */
-  static TestPlanner create(int twoDiskCount, int oneDiskCount, double diskBytesPerSecond, double linkBytesPerSecond, long memoryBytes) {
+  /**
+   * Returns a planner for the keyed layout on a 32-core host, with two-disk and one-disk workers.
+   */
+  static TestPlanner create(
+      int twoDiskCount,
+      int oneDiskCount,
+      double diskBytesPerSecond,
+      double linkBytesPerSecond,
+      long memoryBytes) {
     List<Placement.Node> nodes = new ArrayList<>();
     List<Worker> workers = new ArrayList<>();
     int workerCount = twoDiskCount + oneDiskCount;
     for (int index = 0; index < workerCount; index++) {
       int diskCount = index < twoDiskCount ? 2 : 1;
       nodes.add(new Placement.Node("worker-" + index, "host-" + index, diskCount));
-      workers.add(new Worker("worker-" + index, 1, diskCount * diskBytesPerSecond, linkBytesPerSecond, Math.min(1, 32.0 / workerCount), memoryBytes));
+      workers.add(
+          new Worker(
+              "worker-" + index,
+              1,
+              diskCount * diskBytesPerSecond,
+              linkBytesPerSecond,
+              Math.min(1, 32.0 / workerCount),
+              memoryBytes));
     }
-    return new TestPlanner(KEYED_TABLES, Placement.create(nodes), new ClusterResources(workers), PlannerSettings.DEFAULT);
+    return new TestPlanner(
+        KEYED_TABLES,
+        Placement.create(nodes),
+        new ClusterResources(workers),
+        PlannerSettings.DEFAULT);
   }
 
   static String readQuery(int number) {
@@ -50,11 +63,16 @@ record TestPlanner(List<Table> tables, Placement placement, ClusterResources res
 
   /** Returns the nodes of class {@code type} in all fragments, parents first. */
   static <T extends PlanNode> List<T> findNodes(OptimizedPlan plan, Class<T> type) {
-    return plan.plan().fragments().stream().flatMap(fragment -> Plans.findNodes(fragment.root(), type).stream()).toList();
+    return plan.plan().fragments().stream()
+        .flatMap(fragment -> Plans.findNodes(fragment.root(), type).stream())
+        .toList();
   }
 
   static Scan findScan(OptimizedPlan plan, String tableName) {
-    return findNodes(plan, Scan.class).stream().filter(scan -> scan.tableName().equals(tableName)).findFirst().orElseThrow();
+    return findNodes(plan, Scan.class).stream()
+        .filter(scan -> scan.tableName().equals(tableName))
+        .findFirst()
+        .orElseThrow();
   }
 
   TestPlanner withRandomLayout() {
@@ -62,11 +80,13 @@ record TestPlanner(List<Table> tables, Placement placement, ClusterResources res
   }
 
   TestPlanner withSetting(String name, String value) {
-    return new TestPlanner(tables, placement, resources, settings.withValue("trivet." + name, value));
+    return new TestPlanner(
+        tables, placement, resources, settings.withValue("trivet." + name, value));
   }
 
   TestPlanner withWorkers(UnaryOperator<List<Worker>> change) {
-    return new TestPlanner(tables, placement, new ClusterResources(change.apply(resources.workers())), settings);
+    return new TestPlanner(
+        tables, placement, new ClusterResources(change.apply(resources.workers())), settings);
   }
 
   OptimizedPlan planQuery(int number) {
@@ -76,7 +96,10 @@ record TestPlanner(List<Table> tables, Placement placement, ClusterResources res
   OptimizedPlan plan(String sql) {
     CatalogSnapshot snapshot = CatalogSnapshot.of(placement, tables, List.of());
     Statement.Select select = (Statement.Select) SqlParser.parse(sql).getFirst().statement();
-    BoundQuery query = new Binder(snapshot, TestSession.INSTANCE, Parameters.ofValues(List.of())).bindQuery(select.query());
-    return Optimizer.optimize(query.root(), query.resultColumns(), query.allocator(), snapshot, resources, settings);
+    BoundQuery query =
+        new Binder(snapshot, TestSession.INSTANCE, Parameters.ofValues(List.of()))
+            .bindQuery(select.query());
+    return Optimizer.optimize(
+        query.root(), query.resultColumns(), query.allocator(), snapshot, resources, settings);
   }
 }

@@ -75,17 +75,33 @@ public record Cost(
         peakBytes);
   }
 
-    /** Adds work to the open pipeline that no runtime filter reduces. */
+  /** Adds work to the open pipeline that no runtime filter reduces. */
   public Cost addFixedWork(Work work) {
-    return new Cost(earlierSeconds, earlierPeakBytes, readySeconds, readyWork, fixedWork.add(work), streamWork, heldBytes, peakBytes);
+    return new Cost(
+        earlierSeconds,
+        earlierPeakBytes,
+        readySeconds,
+        readyWork,
+        fixedWork.add(work),
+        streamWork,
+        heldBytes,
+        peakBytes);
   }
 
   /** Applies a runtime filter that passes {@code fraction} of the source's rows. */
   public Cost filterSource(double fraction) {
-    return new Cost(earlierSeconds, earlierPeakBytes, readySeconds, readyWork, fixedWork, streamWork.multiply(fraction), heldBytes, peakBytes);
+    return new Cost(
+        earlierSeconds,
+        earlierPeakBytes,
+        readySeconds,
+        readyWork,
+        fixedWork,
+        streamWork.multiply(fraction),
+        heldBytes,
+        peakBytes);
   }
 
-/** Ends the open pipeline in an operator that does {@code work} and keeps {@code stateBytes}. */
+  /** Ends the open pipeline in an operator that does {@code work} and keeps {@code stateBytes}. */
   public Cost closePipeline(Work work, double stateBytes) {
     Work phase = getOpenWork().add(work);
     return new Cost(

@@ -152,23 +152,34 @@ public final class CostModel {
         lanes.memoryFactor() * rest + fraction);
   }
 
-    /** Returns the work of a repartitioning that grows with its rows. */
+  /** Returns the work of a repartitioning that grows with its rows. */
   public Work getRepartitionWork(RowSize rows, Lanes senders, Lanes receivers) {
     double remoteBytes = rows.getEncodedBytes() * (1 - 1.0 / workers.size());
     double messageNanos = remoteBytes / BYTES_PER_MESSAGE * CpuCosts.MESSAGE_NANOS / 2;
     double cpuNanos =
         (CpuCosts.getSendNanos(rows) + messageNanos) * senders.cpuFactor()
             + (CpuCosts.getTransferNanos(rows) + messageNanos) * receivers.cpuFactor();
-    return new Work(0, remoteBytes * senders.linkSecondsPerByte(), remoteBytes * receivers.linkSecondsPerByte(), cpuNanos * 1e-9);
+    return new Work(
+        0,
+        remoteBytes * senders.linkSecondsPerByte(),
+        remoteBytes * receivers.linkSecondsPerByte(),
+        cpuNanos * 1e-9);
   }
 
   /** Returns the work of one message from each sending worker to each receiving one. */
   public Work getMessageWork(Lanes senders, Lanes receivers) {
-    double pairCount = (double) Math.min(senders.laneCount(), workers.size()) * Math.min(receivers.laneCount(), workers.size());
-    return Work.ofCpu(pairCount * CpuCosts.MESSAGE_NANOS * 1e-9 * (senders.cpuFactor() + receivers.cpuFactor()) / 2);
+    double pairCount =
+        (double) Math.min(senders.laneCount(), workers.size())
+            * Math.min(receivers.laneCount(), workers.size());
+    return Work.ofCpu(
+        pairCount
+            * CpuCosts.MESSAGE_NANOS
+            * 1e-9
+            * (senders.cpuFactor() + receivers.cpuFactor())
+            / 2);
   }
 
-/**
+  /**
    * Returns the work of an all-gather, in which every link carries all rows once in each direction.
    */
   public Work getBroadcastWork(RowSize rows) {

@@ -1,8 +1,5 @@
 package dev.trivet.optimizer.explain;
 
-import java.util.HashSet;
-import java.util.Set;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.expression.ExpressionPrinter;
@@ -12,7 +9,6 @@ import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.Fragment;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
@@ -34,8 +30,10 @@ import dev.trivet.plan.PlanNode.Window;
 import dev.trivet.plan.Routing;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -52,15 +50,17 @@ final class PipelinePrinter {
   PipelinePrinter(OptimizedPlan plan, Measurements measurements) {
     this.plan = plan;
     this.measurements = measurements;
-        plan.plan().fragments().forEach(fragment -> indexJoins(fragment.root(), false));
+    plan.plan().fragments().forEach(fragment -> indexJoins(fragment.root(), false));
   }
 
-List<String> print(Segment segment) {
-        if (segment.consumerJoinId() == Segment.NO_JOIN) {
+  List<String> print(Segment segment) {
+    if (segment.consumerJoinId() == Segment.NO_JOIN) {
       return print(plan.plan().fragments().get(segment.fragmentId()).root(), false);
     }
     Join consumer = requireNonNull(joins.get(segment.consumerJoinId()));
-    return print(skipExchange(consumer.right()), perBucketJoinIds.contains(consumer.id()) && !consumer.isReplicated());
+    return print(
+        skipExchange(consumer.right()),
+        perBucketJoinIds.contains(consumer.id()) && !consumer.isReplicated());
   }
 
   private void indexJoins(PlanNode node, boolean perBucket) {
@@ -71,11 +71,12 @@ List<String> print(Segment segment) {
         perBucketJoinIds.add(join.id());
       }
     }
-    boolean childrenPerBucket = node instanceof PerBucket || (perBucket && !(node instanceof Exchange));
+    boolean childrenPerBucket =
+        node instanceof PerBucket || (perBucket && !(node instanceof Exchange));
     node.children().forEach(child -> indexJoins(child, childrenPerBucket));
   }
 
-private List<String> print(PlanNode node, boolean perBucket) {
+  private List<String> print(PlanNode node, boolean perBucket) {
     List<String> lines = new ArrayList<>();
     switch (node) {
       case Union union -> {

@@ -1,7 +1,5 @@
 package dev.trivet.optimizer.rewrite;
 
-import dev.trivet.plan.Plans;
-
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
 import dev.trivet.plan.AggregateCall;
@@ -20,6 +18,7 @@ import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.Values;
+import dev.trivet.plan.Plans;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -62,7 +62,8 @@ record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, 
   /** Sends the rows to {@code target} by {@code routing}. */
   Candidate addExchange(Routing routing, Distribution target, CostModel model) {
     Work work = model.getRepartitionWork(size, getLanes(), target.lanes());
-    Cost total = cost.addStage(work, 0).addFixedWork(model.getMessageWork(getLanes(), target.lanes()));
+    Cost total =
+        cost.addStage(work, 0).addFixedWork(model.getMessageWork(getLanes(), target.lanes()));
     return new Candidate(new Step.Transfer(this, routing), size, target, total, sourceIds);
   }
 

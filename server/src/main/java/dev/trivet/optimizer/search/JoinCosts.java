@@ -16,7 +16,9 @@ final class JoinCosts {
 
   private static final double MAX_GLOBAL_FILTER_MATCH_FRACTION = 0.6;
 
-  /** A smaller table is replicated instead, which also filters and does not rely on the estimate. */
+  /**
+   * A smaller table is replicated instead, which also filters and does not rely on the estimate.
+   */
   private static final double MIN_GLOBAL_FILTER_TABLE_BYTES = 256 * 1024;
 
   /** Which rows one hash table holds. */
@@ -104,8 +106,9 @@ final class JoinCosts {
         || task.matchFraction() > MAX_GLOBAL_FILTER_MATCH_FRACTION
         || task.type().keepsUnmatchedLeft()
         || build.size().rowCount() > MAX_GLOBAL_FILTER_KEY_COUNT
-        || (build.size().getTableBytes() < MIN_GLOBAL_FILTER_TABLE_BYTES && !task.type().tracksRightMatches())
- || probe.cost().streamWork().sendSeconds() == 0) {
+        || (build.size().getTableBytes() < MIN_GLOBAL_FILTER_TABLE_BYTES
+            && !task.type().tracksRightMatches())
+        || probe.cost().streamWork().sendSeconds() == 0) {
       return false;
     }
     for (JoinTask.Key key : task.keys()) {
@@ -138,7 +141,8 @@ final class JoinCosts {
             .getCpuWork(CpuCosts.getFilterTestNanos(probe.size().rowCount(), filterBytes));
     return probe
         .cost()
-        .filterSource(task.matchFraction()).addFixedWork(testWork)
+        .filterSource(task.matchFraction())
+        .addFixedWork(testWork)
         .combine(buildCost.closePipeline(spreadWork, buildCost.heldBytes() + filterBytes));
   }
 

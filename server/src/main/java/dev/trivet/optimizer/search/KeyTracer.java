@@ -1,10 +1,8 @@
 package dev.trivet.optimizer.search;
 
-import dev.trivet.plan.Expression;
 import dev.trivet.optimizer.rewrite.PlanNodes;
-import dev.trivet.plan.PlanNode.Sort;
-
 import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
@@ -15,6 +13,7 @@ import dev.trivet.plan.PlanNode.JoinKey;
 import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Window;
 import java.util.ArrayList;
@@ -42,26 +41,34 @@ final class KeyTracer {
     return tracer.origins;
   }
 
-  /** Returns the joins that bound the non-NULL values of {@code column}, an output of {@code node}. */
+  /**
+   * Returns the joins that bound the non-NULL values of {@code column}, an output of {@code node}.
+   */
   static List<Restriction> findRestrictions(PlanNode node, Column column) {
     return switch (node) {
-      case Filter _, PerBucket _, Exchange _, Sort _ -> findRestrictions(node.children().getFirst(), column);
-      case Aggregate aggregate when aggregate.keys().contains(column) -> findRestrictions(aggregate.input(), column);
-      case Project project when findDefinition(project, column) instanceof Column source -> findRestrictions(project.input(), source);
+      case Filter _, PerBucket _, Exchange _, Sort _ ->
+          findRestrictions(node.children().getFirst(), column);
+      case Aggregate aggregate when aggregate.keys().contains(column) ->
+          findRestrictions(aggregate.input(), column);
+      case Project project when findDefinition(project, column) instanceof Column source ->
+          findRestrictions(project.input(), source);
       case Join join when !column.equals(join.mark()) -> findJoinRestrictions(join, column);
       default -> List.of();
     };
   }
 
   private static List<Restriction> findJoinRestrictions(Join join, Column column) {
-    boolean keepsOnlyMatches = !join.type().keepsUnmatchedLeft() && !join.type().keepsUnmatchedRight();
+    boolean keepsOnlyMatches =
+        !join.type().keepsUnmatchedLeft() && !join.type().keepsUnmatchedRight();
     for (int index = 0; keepsOnlyMatches && index < join.keys().size(); index++) {
       JoinKey key = join.keys().get(index);
       if (!key.nullSafe() && (column.equals(key.left()) || column.equals(key.right()))) {
-        return PlanNodes.concat(List.of(new Restriction(join, index)), findRestrictions(join.left(), key.left()));
+        return PlanNodes.concat(
+            List.of(new Restriction(join, index)), findRestrictions(join.left(), key.left()));
       }
     }
-    return findRestrictions(join.left().outputs().contains(column) ? join.left() : join.right(), column);
+    return findRestrictions(
+        join.left().outputs().contains(column) ? join.left() : join.right(), column);
   }
 
   private static Expression findDefinition(Project project, Column output) {
@@ -77,8 +84,7 @@ final class KeyTracer {
           trace(aggregate.input(), column, crossesExchange);
       case Window window when window.partitionKeys().contains(column) ->
           trace(window.input(), column, crossesExchange);
-      case Project project
-          when findDefinition(project, column) instanceof Column source ->
+      case Project project when findDefinition(project, column) instanceof Column source ->
           trace(project.input(), source, crossesExchange);
       case Union union -> {
         int index = column.findIndex(union.outputs());

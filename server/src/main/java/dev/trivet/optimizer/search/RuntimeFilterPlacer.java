@@ -1,9 +1,5 @@
 package dev.trivet.optimizer.search;
 
-import java.util.HashSet;
-import dev.trivet.plan.Plans;
-import java.util.Set;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.optimizer.rewrite.PlanNodes;
@@ -12,19 +8,22 @@ import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
 import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.Plans;
 import dev.trivet.plan.RuntimeFilter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
  * Attaches the keys of selective build sides to scans of the same fragment: to those on the join's
- * probe side, and to the build sides of later joins on the same key. A scan waits for its filters, so
- * no filter may target a scan that its own build side waits for.
+ * probe side, and to the build sides of later joins on the same key. A scan waits for its filters,
+ * so no filter may target a scan that its own build side waits for.
  */
 final class RuntimeFilterPlacer {
   /** A filter that passes more rows does not repay its test. */
@@ -43,13 +42,16 @@ final class RuntimeFilterPlacer {
   }
 
   PlanNode placeFilters(PlanNode root) {
-    for (Join join : Plans.findNodes(root, Join.class)) { if (!join.type().keepsUnmatchedLeft()) {
+    for (Join join : Plans.findNodes(root, Join.class)) {
+      if (!join.type().keepsUnmatchedLeft()) {
         placeJoinFilters(join, requireNonNull(steps.get(join.id())));
       }
     }
     for (Join join : Plans.findNodes(root, Join.class)) {
       if (!join.type().keepsUnmatchedRight()) {
-        join.keys().stream().filter(key -> !key.nullSafe()).forEach(key -> filterBuildSide(join, key));
+        join.keys().stream()
+            .filter(key -> !key.nullSafe())
+            .forEach(key -> filterBuildSide(join, key));
       }
     }
     return PlanNodes.transformBottomUp(root, this::attachFilters);
@@ -80,31 +82,41 @@ final class RuntimeFilterPlacer {
         });
   }
 
-  /** Drops the build rows of {@code join} whose key an earlier join has removed from the probe side. */
+  /**
+   * Drops the build rows of {@code join} whose key an earlier join has removed from the probe side.
+   */
   private void filterBuildSide(Join join, JoinKey key) {
     for (KeyTracer.Restriction restriction : KeyTracer.findRestrictions(join.left(), key.left())) {
       Join source = restriction.join();
       Step.HashJoin step = requireNonNull(steps.get(source.id()));
       List<Integer> keyIndexes = List.of(restriction.keyIndex());
-      boolean isComplete = source.isReplicated() || (step.globalFilter() && source.keys().size() == 1);
-      if (isComplete && step.task().keys().get(restriction.keyIndex()).matchFraction() <= MAX_MATCH_FRACTION) {
+      boolean isComplete =
+          source.isReplicated() || (step.globalFilter() && source.keys().size() == 1);
+      if (isComplete
+          && step.task().keys().get(restriction.keyIndex()).matchFraction() <= MAX_MATCH_FRACTION) {
         for (KeyTracer.Origin origin : KeyTracer.findOrigins(join.right(), key.right())) {
           if (!waitsFor(source, origin.scan(), new HashSet<>())) {
-            addTarget(source, keyIndexes, step.globalFilter(), origin.scan(), List.of(origin.column()));
+            addTarget(
+                source, keyIndexes, step.globalFilter(), origin.scan(), List.of(origin.column()));
           }
         }
       }
     }
   }
 
-  /** Returns whether the build side of {@code join} needs {@code scan}, directly or through filters. */
+  /**
+   * Returns whether the build side of {@code join} needs {@code scan}, directly or through filters.
+   */
   private boolean waitsFor(Join join, Scan scan, Set<Integer> visitedJoinIds) {
     if (!visitedJoinIds.add(join.id())) {
       return false;
     }
     for (Scan input : Plans.findNodes(join.right(), Scan.class)) {
       if (input.equals(scan)
-          || targets.getOrDefault(input, List.of()).stream().anyMatch(target -> waitsFor(requireNonNull(sources.get(target.id())), scan, visitedJoinIds))) {
+          || targets.getOrDefault(input, List.of()).stream()
+              .anyMatch(
+                  target ->
+                      waitsFor(requireNonNull(sources.get(target.id())), scan, visitedJoinIds))) {
         return true;
       }
     }
@@ -135,7 +147,7 @@ final class RuntimeFilterPlacer {
           new RuntimeFilter(
               join.id() * MAX_FILTERS_PER_JOIN + joinFilters.size(), keyIndexes, global);
       joinFilters.add(filter);
- sources.put(filter.id(), join);
+      sources.put(filter.id(), join);
     }
     List<RuntimeFilter.Target> scanTargets = targets.computeIfAbsent(scan, _ -> new ArrayList<>());
     RuntimeFilter.Target target = new RuntimeFilter.Target(filter.id(), columns);
