@@ -79,6 +79,9 @@ public sealed interface SqlExpression {
   /** {@code (a, b)} or {@code ROW(a, b)}. */
   record Row(List<SqlExpression> fields, int position) implements SqlExpression {}
 
+  /** Syntax that the binder refuses, unless the expression can never be evaluated. */
+  record Unsupported(String feature, int position) implements SqlExpression {}
+
   /** {@code ARRAY[a, b]}. */
   record ArrayValue(List<SqlExpression> elements, int position) implements SqlExpression {}
 

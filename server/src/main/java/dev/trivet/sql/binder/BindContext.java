@@ -1,8 +1,10 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.planner.PlanContext;
+import dev.trivet.sql.planner.PlanProperties;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -16,6 +18,7 @@ final class BindContext {
   private final PlanContext plans = new PlanContext();
   private final Set<String> relationNames = new HashSet<>();
   private int nestingDepth;
+  private boolean readsCatalog;
 
   BindContext(CatalogSnapshot snapshot, SessionContext session, Parameters parameters) {
     this.snapshot = snapshot;
@@ -49,12 +52,23 @@ final class BindContext {
     return relationNames;
   }
 
+  void markCatalogRead() {
+    readsCatalog = true;
+  }
+
+  /** Returns whether this is a query of {@code pg_catalog} in which {@code plan} has no row. */
+  boolean isEmptyCatalogPlan(PlanNode plan) {
+    return readsCatalog && PlanProperties.isEmpty(plan);
+  }
+
   /** Runs {@code step} one nesting level deeper. The parser cannot see the depth that views add. */
   <T> T bindNested(int position, Supplier<T> step) {
     SqlLimits.checkNestingDepth(++nestingDepth, position);
     SqlLimits.checkInterrupted();
-    T result = step.get();
-    nestingDepth--;
-    return result;
+    try {
+      return step.get();
+    } finally {
+      nestingDepth--;
+    }
   }
 }

@@ -11,7 +11,9 @@ import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.FunctionCall;
+import dev.trivet.sql.ast.SqlExpression.LiteralKind;
 import dev.trivet.sql.ast.WindowDefinition;
 import dev.trivet.sql.binder.BlockCalls.BoundCall;
 import dev.trivet.sql.binder.BlockCalls.BoundWindowCall;
@@ -69,6 +71,11 @@ final class CallBinder {
 
   Expression bind(FunctionCall call) {
     String name = call.name();
+    if (name.equals("array_agg") && expressions.getScope().unreachable()) {
+      // It must stay an aggregate, which gives its block one row.
+      SqlExpression argument = new SqlExpression.Literal(LiteralKind.NULL, "", call.position());
+      return bindAggregate(FunctionCall.of("max", List.of(argument), call.position()));
+    }
     if (UNSUPPORTED_FUNCTIONS.contains(name)) {
       throw SqlException.unsupported("function " + name, call.position());
     }

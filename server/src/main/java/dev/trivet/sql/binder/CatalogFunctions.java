@@ -27,7 +27,7 @@ final class CatalogFunctions {
   /** Binds a cast to an object identifier type, such as {@code regclass}. */
   Optional<Expression> bindCast(Expression operand, TypeName type) {
     return type.name().startsWith("reg") && !type.array()
-        ? bindCall(type.name(), List.of(operand))
+        ? bindCall(type.name() + (operand.type().isInteger() ? "out" : "in"), List.of(operand))
         : Optional.empty();
   }
 }

@@ -18,10 +18,19 @@ import dev.trivet.sql.planner.Plans;
 import dev.trivet.sql.planner.Subquery;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Binds the expressions of one clause. Subqueries and aggregate calls become placeholders. */
 final class ExpressionBinder {
+  private static final Set<SqlState> MISSING_FEATURE_STATES =
+      Set.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          SqlState.UNDEFINED_FUNCTION,
+          SqlState.UNDEFINED_OBJECT,
+          SqlState.AMBIGUOUS_FUNCTION,
+          SqlState.DATATYPE_MISMATCH);
+
   private final BindContext context;
   private final Typing typing;
   private final Scope scope;
@@ -44,8 +53,15 @@ final class ExpressionBinder {
   }
 
   Expression bind(SqlExpression syntax) {
-    return context.bindNested(
-        syntax.position(), () -> locateErrors(syntax, () -> bindNode(syntax)));
+    try {
+      return context.bindNested(
+          syntax.position(), () -> locateErrors(syntax, () -> bindNode(syntax)));
+    } catch (SqlException error) {
+      if (scope.unreachable() && MISSING_FEATURE_STATES.contains(error.getSqlState())) {
+        return Constant.ofNull(DataType.UNKNOWN);
+      }
+      throw error;
+    }
   }
 
   List<Expression> bindAll(List<SqlExpression> list) {
@@ -119,6 +135,8 @@ final class ExpressionBinder {
       case SqlExpression.CaseWhen choice -> bindCase(choice);
       case SqlExpression.TypeCast cast -> bindCast(cast);
       case SqlExpression.FunctionCall call -> new CallBinder(context, this).bind(call);
+      case SqlExpression.Unsupported(String feature, int position) ->
+          throw SqlException.unsupported(feature, position);
       case SqlExpression.Star _ ->
           throw SqlException.unsupported("a whole-row reference", syntax.position());
       case SqlExpression.Row _ ->

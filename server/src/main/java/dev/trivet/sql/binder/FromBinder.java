@@ -36,11 +36,16 @@ final class FromBinder {
     }
     Source result = bindItem(items.getFirst(), Namespace.EMPTY);
     for (FromItem item : items.subList(1, items.size())) {
-      Source right = bindItem(item, result.namespace());
+      Source right = createRightBinder(result).bindItem(item, result.namespace());
       PlanNode joined = join(JoinType.INNER, result.plan(), right.plan(), Constant.TRUE);
       result = new Source(joined, result.namespace().merge(right.namespace()), List.of());
     }
     return result;
+  }
+
+  private FromBinder createRightBinder(Source left) {
+    return new FromBinder(
+        context, outer.markUnreachableIf(context.isEmptyCatalogPlan(left.plan())));
   }
 
   /** {@code preceding} holds the items to the left, which only a LATERAL item can see. */
@@ -85,7 +90,8 @@ final class FromBinder {
 
   private Source bindJoin(JoinedTables join, Namespace preceding) {
     Source left = bindItem(join.left(), preceding);
-    Source right = bindItem(join.right(), preceding.merge(left.namespace()));
+    FromBinder rightBinder = join.type().keepsUnmatchedRight() ? this : createRightBinder(left);
+    Source right = rightBinder.bindItem(join.right(), preceding.merge(left.namespace()));
     if (join.type().keepsUnmatchedRight()
         && !PlanProperties.findReadColumns(right.plan(), left.plan().outputs()).isEmpty()) {
       throw new SqlException(
@@ -97,11 +103,16 @@ final class FromBinder {
       return bindUsing(join, left, right);
     }
     Namespace namespace = left.namespace().merge(right.namespace());
+    Scope scope =
+        outer
+            .nest(namespace)
+            .markUnreachableIf(
+                context.isEmptyCatalogPlan(left.plan())
+                    || context.isEmptyCatalogPlan(right.plan()));
     Expression condition =
         join.condition() == null
             ? Constant.TRUE
-            : new ExpressionBinder(context, outer.nest(namespace), "JOIN/ON")
-                .bindCondition(join.condition());
+            : new ExpressionBinder(context, scope, "JOIN/ON").bindCondition(join.condition());
     return new Source(
         join(join.type(), left.plan(), right.plan(), condition), namespace, List.of());
   }

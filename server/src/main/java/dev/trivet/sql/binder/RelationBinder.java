@@ -38,6 +38,9 @@ final class RelationBinder {
     Optional<VirtualTable> virtual = findVirtualTable(name);
     if (virtual.isPresent()) {
       String schema = Objects.requireNonNullElse(name.schema(), CATALOG_SCHEMA);
+      if (schema.equals(CATALOG_SCHEMA)) {
+        context.markCatalogRead();
+      }
       return createSource(bindVirtualTable(virtual.get()), schema, name);
     }
     Relation relation =

@@ -19,30 +19,39 @@ import org.jspecify.annotations.Nullable;
  *
  * @param calls collects the block's aggregate and window calls; null in clauses that allow none
  * @param functionArguments what {@code $n} means in the body of a catalog function; else empty
+ * @param unreachable whether the expressions have no row to be evaluated on, because they read an
+ *     empty table of {@code pg_catalog}. Clients query such tables with arrays and functions that
+ *     Trivet lacks, so here these bind as NULL.
  */
 record Scope(
     @Nullable Scope parent,
     Namespace namespace,
     Map<String, Relation> commonTables,
     @Nullable BlockCalls calls,
-    List<Expression> functionArguments) {
+    List<Expression> functionArguments,
+    boolean unreachable) {
 
   static final Scope EMPTY = ofFunction(List.of());
 
   static Scope ofFunction(List<Expression> arguments) {
-    return new Scope(null, Namespace.EMPTY, Map.of(), null, arguments);
+    return new Scope(null, Namespace.EMPTY, Map.of(), null, arguments, false);
   }
 
   Scope nest(Namespace names) {
-    return new Scope(this, names, commonTables, null, functionArguments);
+    return new Scope(this, names, commonTables, null, functionArguments, unreachable);
   }
 
   Scope withCommonTables(Map<String, Relation> tables) {
-    return new Scope(parent, namespace, tables, calls, functionArguments);
+    return new Scope(parent, namespace, tables, calls, functionArguments, unreachable);
   }
 
   Scope withCalls(BlockCalls newCalls) {
-    return new Scope(parent, namespace, commonTables, newCalls, functionArguments);
+    return new Scope(parent, namespace, commonTables, newCalls, functionArguments, unreachable);
+  }
+
+  Scope markUnreachableIf(boolean condition) {
+    return new Scope(
+        parent, namespace, commonTables, calls, functionArguments, unreachable || condition);
   }
 
   Column resolveColumn(SqlExpression.ColumnName reference) {

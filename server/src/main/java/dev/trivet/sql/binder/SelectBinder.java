@@ -38,7 +38,8 @@ final class SelectBinder {
     this.context = context;
     this.block = block;
     this.source = new FromBinder(context, outer).bindAll(block.from());
-    this.scope = outer.nest(source.namespace());
+    this.scope =
+        outer.nest(source.namespace()).markUnreachableIf(context.isEmptyCatalogPlan(source.plan()));
     this.calls = BlockCalls.create(block.windows());
     this.builder = new PlanBuilder(context.getPlans(), source.plan());
   }

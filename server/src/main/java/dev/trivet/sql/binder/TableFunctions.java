@@ -44,7 +44,10 @@ final class TableFunctions {
     FunctionCall call = function.call();
     int argumentCount = call.arguments().size();
     Relation rows;
-    if (call.name().equals("generate_series") && (argumentCount == 2 || argumentCount == 3)) {
+    if (scope.unreachable()) {
+      rows = listValues(List.of());
+    } else if (call.name().equals("generate_series")
+        && (argumentCount == 2 || argumentCount == 3)) {
       rows = bindSeries(expressions.bindAll(call.arguments()), call.position());
     } else if (call.name().equals("unnest") && argumentCount == 1) {
       rows =

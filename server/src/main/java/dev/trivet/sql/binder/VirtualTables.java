@@ -14,7 +14,8 @@ public interface VirtualTables {
   /**
    * Returns the body of a catalog function as a SQL expression over {@code $1}, {@code $2} and so
    * on, such as {@code (SELECT rolname FROM pg_catalog.pg_roles WHERE oid = $1)}. A cast to {@code
-   * regclass}, {@code regtype} and the like calls the function with the type's name.
+   * regclass} calls {@code regclassin} for a name and {@code regclassout} for an identifier, and
+   * likewise for {@code regtype} and the others.
    */
   default Optional<String> findFunctionBody(String name, int argumentCount) {
     return Optional.empty();

@@ -228,7 +228,7 @@ final class ExpressionBuilder {
               getSymbol(operation.operator()),
               buildAll(operation.value()),
               getPosition(operation.operator()));
-      default -> throw SqlException.unsupported("an array subscript", position);
+      default -> new SqlExpression.Unsupported("an array subscript", position);
     };
   }
 
@@ -260,7 +260,7 @@ final class ExpressionBuilder {
       case SubqueryContext subquery -> buildSubquery(subquery.query());
       case ParenthesizedContext list -> {
         if (list.field != null) {
-          throw SqlException.unsupported("field selection", position);
+          yield new SqlExpression.Unsupported("field selection", position);
         }
         List<SqlExpression> fields = buildAll(list.expressions());
         yield fields.size() == 1 ? fields.getFirst() : new SqlExpression.Row(fields, position);
@@ -268,12 +268,10 @@ final class ExpressionBuilder {
       case RowContext row -> new SqlExpression.Row(buildAll(row.expressions()), position);
       case ExistsContext exists ->
           new SqlExpression.Exists(queries.buildQuery(exists.query()), position);
-      case ArrayContext array -> {
-        if (array.query() != null) {
-          throw SqlException.unsupported("ARRAY with a subquery", position);
-        }
-        yield new SqlExpression.ArrayValue(buildAll(array.expressions()), position);
-      }
+      case ArrayContext array ->
+          array.query() == null
+              ? new SqlExpression.ArrayValue(buildAll(array.expressions()), position)
+              : new SqlExpression.Unsupported("ARRAY with a subquery", position);
       case CaseContext choice ->
           new SqlExpression.CaseWhen(
               buildOptional(choice.operand),

@@ -52,6 +52,24 @@ public final class PlanProperties {
     return !Collections.disjoint(Expressions.findColumns(expression), columns);
   }
 
+  /** Returns whether {@code plan} has no row whatever the stored tables hold. */
+  public static boolean isEmpty(PlanNode plan) {
+    return switch (plan) {
+      case PlanNode.Values values -> values.rows().isEmpty();
+      case PlanNode.Aggregate aggregate ->
+          !aggregate.keys().isEmpty() && isEmpty(aggregate.input());
+      case PlanNode.Join join -> {
+        boolean isLeftEmpty = isEmpty(join.left());
+        boolean isRightEmpty = isEmpty(join.right());
+        yield (isLeftEmpty || isRightEmpty)
+            && (isLeftEmpty || !join.type().keepsUnmatchedLeft())
+            && (isRightEmpty || !join.type().keepsUnmatchedRight());
+      }
+      case PlanNode.Leaf _ -> false;
+      default -> plan.children().stream().allMatch(PlanProperties::isEmpty);
+    };
+  }
+
   static boolean canFail(PlanNode plan) {
     return streamExpressions(plan).anyMatch(ExpressionProperties::canFail)
         || Plans.listNodes(plan).stream()
