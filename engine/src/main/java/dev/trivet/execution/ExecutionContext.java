@@ -73,11 +73,11 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
   private final class StoredSpillFile implements SpillFile {
     private final List<DataType> types;
     private final BlockStore store = new BlockStore(space, createReservation(), 0);
-    private final BlockWriter writer;
+    private final BlockEncoder writer;
 
     StoredSpillFile(List<DataType> types) {
       this.types = types;
-      writer = new BlockWriter(types, 0, block -> store.append(block, account));
+      writer = new BlockEncoder(types, 0, block -> store.append(block, account));
       openStores.add(store);
     }
 
@@ -100,7 +100,7 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
 
     @Override
     public BatchReader openReader() {
-      return BlockReader.open(types, store, 1, account);
+      return BlockDecoder.open(types, store, 1, account);
     }
 
     @Override

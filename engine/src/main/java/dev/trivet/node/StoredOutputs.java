@@ -2,7 +2,7 @@ package dev.trivet.node;
 
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.DataType;
-import dev.trivet.execution.BlockReader;
+import dev.trivet.execution.BlockDecoder;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Reply;
 import dev.trivet.io.Transport;
@@ -15,7 +15,7 @@ public record StoredOutputs(Transport transport, long queryId, IoAccount account
   /** Starts reading one lane's output, with up to {@code maxReadAhead} blocks in flight. */
   public BatchReader openReader(
       StoredOutput output, int lane, List<DataType> types, int maxReadAhead) {
-    return new BlockReader(
+    return new BlockDecoder(
         types,
         output.blockCounts()[lane],
         maxReadAhead,

@@ -8,9 +8,9 @@ import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
 import dev.trivet.exchange.FragmentExchanges;
-import dev.trivet.execution.BlockReader;
+import dev.trivet.execution.BlockDecoder;
 import dev.trivet.execution.BlockStore;
-import dev.trivet.execution.BlockWriter;
+import dev.trivet.execution.BlockEncoder;
 import dev.trivet.execution.ExecutionContext;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TaskGroup;
@@ -131,7 +131,7 @@ final class FragmentAttempt implements FragmentInputs {
     if (output.blockCounts()[lane] > 0
         && output.nodeIds().get(lane).equals(worker.transport.getNodeId())) {
       BlockStore store = query.getOutput(output.attemptId(), lane);
-      return BlockReader.open(types, store, READ_AHEAD_BLOCK_COUNT, account);
+      return BlockDecoder.open(types, store, READ_AHEAD_BLOCK_COUNT, account);
     }
     return new StoredOutputs(worker.transport, request.queryId(), account)
         .openReader(output, lane, types, READ_AHEAD_BLOCK_COUNT);
@@ -151,14 +151,14 @@ final class FragmentAttempt implements FragmentInputs {
   private final class LaneOutput implements BatchSink {
     private final int lane;
     private final BlockStore store;
-    private final BlockWriter writer;
+    private final BlockEncoder writer;
     private CompletableFuture<?> mirrorCall = CompletableFuture.completedFuture(null);
 
     LaneOutput(int lane) {
       this.lane = lane;
       store = query.openOutput(request.attemptId(), lane, request.fragment().residentFraction());
       List<DataType> types = Column.getTypes(request.fragment().root().outputs());
-      writer = new BlockWriter(types, request.firstBlockRowCount(), this::storeBlock);
+      writer = new BlockEncoder(types, request.firstBlockRowCount(), this::storeBlock);
     }
 
     @Override

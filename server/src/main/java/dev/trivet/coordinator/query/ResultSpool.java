@@ -4,9 +4,9 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
-import dev.trivet.execution.BlockReader;
+import dev.trivet.execution.BlockDecoder;
 import dev.trivet.execution.BlockStore;
-import dev.trivet.execution.BlockWriter;
+import dev.trivet.execution.BlockEncoder;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
 import dev.trivet.execution.sort.LimitSink;
@@ -23,13 +23,13 @@ final class ResultSpool implements AutoCloseable {
   private final List<DataType> types;
   private final IoAccount account = new IoAccount();
   private final BlockStore store;
-  private final BlockWriter writer;
+  private final BlockEncoder writer;
 
   ResultSpool(QueryPlan plan, TemporarySpace space, MemoryPool memoryPool) {
     this.plan = plan;
     types = Column.getTypes(plan.resultColumns());
     store = new BlockStore(space, memoryPool.createGrant(RESIDENT_BYTES).createReservation(), 1);
-    writer = new BlockWriter(types, 0, block -> store.append(block, account));
+    writer = new BlockEncoder(types, 0, block -> store.append(block, account));
   }
 
   /** Returns the sink for the last fragment's rows, in result order. */
@@ -56,7 +56,7 @@ final class ResultSpool implements AutoCloseable {
   }
 
   BatchReader openReader() {
-    return BlockReader.open(types, store, 1, account);
+    return BlockDecoder.open(types, store, 1, account);
   }
 
   @Override

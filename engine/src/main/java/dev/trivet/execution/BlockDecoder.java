@@ -14,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the blocks of a {@link BlockWriter}, from a local store or from another node. */
-public final class BlockReader implements BatchReader {
+/** Decodes the blocks of a {@link BlockEncoder}, from a local store or from another node. */
+public final class BlockDecoder implements BatchReader {
   private final List<DataType> types;
   private final int blockCount;
   private final int maxReadAhead;
@@ -29,7 +29,7 @@ public final class BlockReader implements BatchReader {
    * Requests the first block at once. Read-ahead begins only when a second block is needed, since
    * the merge of a top-N result seldom gets past a lane's first.
    */
-  public BlockReader(
+  public BlockDecoder(
       List<DataType> types,
       int blockCount,
       int maxReadAhead,
@@ -42,9 +42,9 @@ public final class BlockReader implements BatchReader {
   }
 
   /** Returns a reader of all blocks of {@code store}. */
-  public static BlockReader open(
+  public static BlockDecoder open(
       List<DataType> types, BlockStore store, int maxReadAhead, IoAccount account) {
-    return new BlockReader(
+    return new BlockDecoder(
         types, store.getBlockCount(), maxReadAhead, index -> store.readAsync(index, account));
   }
 

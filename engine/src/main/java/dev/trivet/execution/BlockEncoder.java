@@ -9,8 +9,8 @@ import dev.trivet.columnar.encoding.ByteOutput;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Encodes batches into blocks that a {@link BlockReader} decodes: a run of encoded batches. */
-public final class BlockWriter implements BatchSink {
+/** Encodes batches into blocks that a {@link BlockDecoder} decodes: a run of encoded batches. */
+public final class BlockEncoder implements BatchSink {
   private static final int BLOCK_BYTES = SpillFile.BUFFER_BYTES / 2;
 
   /** Smaller batches are coalesced, so that their headers do not dominate. */
@@ -24,7 +24,7 @@ public final class BlockWriter implements BatchSink {
   private long rowCount;
 
   /** Creates a writer that ends its first block after {@code firstBlockRowCount} rows, if any. */
-  public BlockWriter(List<DataType> types, int firstBlockRowCount, Consumer<byte[]> consumer) {
+  public BlockEncoder(List<DataType> types, int firstBlockRowCount, Consumer<byte[]> consumer) {
     this.types = types;
     this.firstBlockRowCount = firstBlockRowCount;
     this.consumer = consumer;

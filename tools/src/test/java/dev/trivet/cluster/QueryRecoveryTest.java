@@ -1,0 +1,217 @@
+package dev.trivet.cluster;
+
+import java.util.concurrent.locks.LockSupport;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.trivet.io.Futures;
+import dev.trivet.io.NetworkFault;
+import dev.trivet.node.NodeConfig.Throttles;
+import dev.trivet.worker.Worker;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Queries must succeed, with the exact rows, when a worker fails while they run. */
+class QueryRecoveryTest extends ClusterFixture {
+  private static final String VICTIM = "worker-1";
+  private static final int FACT_COUNT = 60_000;
+  private static final String QUERY =
+      """
+      SELECT b.tag, count(*), sum(f.id) FROM facts f
+      JOIN a ON a.id = f.a_id JOIN b ON b.id = a.b_id JOIN facts g ON g.id = f.other_id
+      GROUP BY b.tag ORDER BY b.tag
+      """;
+
+  enum Fault {
+    KILL,
+    RESTART,
+    PARTITION,
+    CUT_OUTGOING,
+    CUT_INCOMING,
+    CUT_DATA_PATH
+  }
+
+  /** {@code progress} is the part of its bytes that the victim has sent when the fault strikes. */
+  @ParameterizedTest
+  @CsvSource({
+    "KILL, balanced, 0.1",
+    "KILL, materialize_all, 0.7",
+    "RESTART, left_deep, 0.5",
+    "PARTITION, right_deep, 0.4",
+    "CUT_OUTGOING, segmented_by_memory, 0.3",
+    "CUT_INCOMING, left_deep, 0.2",
+    "CUT_DATA_PATH, materialize_all, 0.5"
+  })
+  void queryReturnsExactRows(Fault fault, String strategy, double progress) throws SQLException {
+    try (Connection connection = startLoadedCluster()) {
+      execute(connection, "SET trivet.strategy = " + strategy);
+      assertThat(runWithFault(connection, QUERY, fault, progress)).isEqualTo(computeExpectedRows());
+      cluster.healNetwork();
+      waitUntilReleased();
+    }
+  }
+
+  @Test
+  void mirroredOutputIsNeverRecomputed() throws SQLException {
+    try (Connection connection = startLoadedCluster()) {
+      execute(connection, "SET trivet.strategy = materialize_all; SET trivet.mirror_outputs = on");
+      String explain = "EXPLAIN (ANALYZE, FORMAT JSON) " + QUERY;
+      JsonNode plan =
+          JsonMapper.shared().readTree(runWithFault(connection, explain, Fault.KILL, 0.8).getFirst());
+      Set<String> repeatedFragments =
+          plan.get("segments")
+              .valueStream()
+              .filter(segment -> segment.get("attempt_count").asInt() > 1)
+              .map(segment -> segment.get("fragment_id").asString())
+              .collect(toSet());
+      assertThat(repeatedFragments).hasSize(1).doesNotContain("0");
+    }
+  }
+
+  @Test
+  void lossOfBothReplicasNamesTheTableAndNodesUntilOneReturns() throws SQLException {
+    try (Connection connection = startLoadedCluster()) {
+      List<String> lostIds = List.of("worker-1", "worker-2", "worker-3");
+      lostIds.forEach(cluster::killNode);
+      assertThatThrownBy(() -> query(connection, "SELECT count(*) FROM facts"))
+          .hasMessageMatching(".*table \"facts\" is unavailable.*worker-\\d and worker-\\d.*");
+      lostIds.subList(0, 2).forEach(cluster::startNode);
+      InProcessCluster.waitUntil(
+          "three workers are up",
+          () -> cluster.getCoordinator("coordinator-0").getMembership().getUpWorkers().size() == 3);
+      assertThat(query(connection, QUERY)).isEqualTo(computeExpectedRows());
+    }
+  }
+
+  @Test
+  void timeoutEndsAQueryWhoseWorkersAreAllSilent() throws SQLException {
+    try (Connection connection = startLoadedCluster()) {
+      execute(connection, "SET statement_timeout = 200");
+      cluster.partitionNodes(Set.copyOf(cluster.getWorkerIds()));
+      assertThatThrownBy(() -> query(connection, QUERY)).hasMessageContaining("statement timeout");
+      cluster.healNetwork();
+      waitUntilReleased();
+    }
+  }
+
+  private Connection startLoadedCluster() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(4).withThrottles(new Throttles(0, 0, 400_000, false)));
+    Connection connection = cluster.connect();
+    execute(
+        connection,
+        """
+        CREATE TABLE facts AS
+          SELECT i AS id, i * 7 %% 5000 AS a_id, i * 11 %% %1$d AS other_id
+          FROM generate_series(0, %1$d - 1) i;
+        CREATE TABLE a AS SELECT i AS id, i %% 900 AS b_id FROM generate_series(0, 4999) i;
+        CREATE TABLE b AS SELECT i AS id, i %% 3 AS tag FROM generate_series(0, 899) i;
+        SET trivet.join_distribution = repartition
+        """
+            .formatted(FACT_COUNT));
+    cluster.getWorkerIds().forEach(id -> cluster.getNode(id).getTransport().getLink().setThrottled(true));
+    return connection;
+  }
+
+  private static List<String> computeExpectedRows() {
+    long[] counts = new long[3];
+    long[] sums = new long[3];
+    for (int id = 0; id < FACT_COUNT; id++) {
+      int tag = id * 7 % 5000 % 900 % 3;
+      counts[tag]++;
+      sums[tag] += id;
+    }
+    return List.of(0, 1, 2).stream().map(tag -> tag + "|" + counts[tag] + "|" + sums[tag]).toList();
+  }
+
+  private List<String> runWithFault(Connection connection, String sql, Fault fault, double progress)
+      throws SQLException {
+    long startBytes = getSentBytes();
+    query(connection, sql);
+    long faultBytes = getSentBytes() + (long) ((getSentBytes() - startBytes) * progress);
+    CompletableFuture<List<String>> rows =
+        Futures.supplyAsync(
+            () -> {
+              try {
+                return query(connection, sql);
+              } catch (SQLException e) {
+                throw new CompletionException(e);
+              }
+            });
+    spinUntil(() -> getSentBytes() >= faultBytes || rows.isDone());
+    inject(fault);
+    return rows.join();
+  }
+
+  private void inject(Fault fault) {
+    Set<String> others = Set.copyOf(cluster.getNodeIds());
+    switch (fault) {
+      case KILL -> cluster.killNode(VICTIM);
+      case RESTART -> {
+        cluster.killNode(VICTIM);
+        cluster.startNode(VICTIM);
+      }
+      case PARTITION -> cluster.partitionNodes(Set.of(VICTIM));
+      case CUT_OUTGOING -> cluster.setNetworkFault(VICTIM, new NetworkFault(others, Set.of(), false, 0));
+      case CUT_INCOMING -> cluster.setNetworkFault(VICTIM, new NetworkFault(Set.of(), others, false, 0));
+      case CUT_DATA_PATH -> cluster.setNetworkFault(VICTIM, new NetworkFault(others, others, true, 0));
+    }
+  }
+
+  private long getSentBytes() {
+    return cluster.getNode(VICTIM).getTransport().getLink().getSendBucket().getUsage().bytes();
+  }
+
+  private void waitUntilReleased() {
+    for (String nodeId : cluster.getWorkerIds()) {
+      if (cluster.isRunning(nodeId)) {
+        Worker worker = cluster.getWorker(nodeId);
+        InProcessCluster.waitUntil(
+            nodeId + " holds no query state",
+            () ->
+                worker.getFragments().getQueryCount() == 0
+                    && worker.getFragments().getTemporaryBytes() == 0);
+      }
+    }
+  }
+
+  private static void spinUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      LockSupport.parkNanos(200_000);
+    }
+  }
+
+  private static void execute(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  private static List<String> query(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet results = statement.executeQuery(sql)) {
+      List<String> rows = new ArrayList<>();
+      while (results.next()) {
+        List<String> values = new ArrayList<>();
+        for (int i = 1; i <= results.getMetaData().getColumnCount(); i++) {
+          values.add(results.getString(i));
+        }
+        rows.add(String.join("|", values));
+      }
+      return rows;
+    }
+  }
+}
