@@ -1,6 +1,5 @@
 package dev.trivet.cluster;
 
-import java.util.concurrent.locks.LockSupport;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,7 +71,8 @@ class QueryRecoveryTest extends ClusterFixture {
       execute(connection, "SET trivet.strategy = materialize_all; SET trivet.mirror_outputs = on");
       String explain = "EXPLAIN (ANALYZE, FORMAT JSON) " + QUERY;
       JsonNode plan =
-          JsonMapper.shared().readTree(runWithFault(connection, explain, Fault.KILL, 0.8).getFirst());
+          JsonMapper.shared()
+              .readTree(runWithFault(connection, explain, Fault.KILL, 0.8).getFirst());
       Set<String> repeatedFragments =
           plan.get("segments")
               .valueStream()
@@ -122,7 +123,9 @@ class QueryRecoveryTest extends ClusterFixture {
         SET trivet.join_distribution = repartition
         """
             .formatted(FACT_COUNT));
-    cluster.getWorkerIds().forEach(id -> cluster.getNode(id).getTransport().getLink().setThrottled(true));
+    cluster
+        .getWorkerIds()
+        .forEach(id -> cluster.getNode(id).getTransport().getLink().setThrottled(true));
     return connection;
   }
 
@@ -165,9 +168,12 @@ class QueryRecoveryTest extends ClusterFixture {
         cluster.startNode(VICTIM);
       }
       case PARTITION -> cluster.partitionNodes(Set.of(VICTIM));
-      case CUT_OUTGOING -> cluster.setNetworkFault(VICTIM, new NetworkFault(others, Set.of(), false, 0));
-      case CUT_INCOMING -> cluster.setNetworkFault(VICTIM, new NetworkFault(Set.of(), others, false, 0));
-      case CUT_DATA_PATH -> cluster.setNetworkFault(VICTIM, new NetworkFault(others, others, true, 0));
+      case CUT_OUTGOING ->
+          cluster.setNetworkFault(VICTIM, new NetworkFault(others, Set.of(), false, 0));
+      case CUT_INCOMING ->
+          cluster.setNetworkFault(VICTIM, new NetworkFault(Set.of(), others, false, 0));
+      case CUT_DATA_PATH ->
+          cluster.setNetworkFault(VICTIM, new NetworkFault(others, others, true, 0));
     }
   }
 
