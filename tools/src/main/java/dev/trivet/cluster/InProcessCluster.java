@@ -345,7 +345,8 @@ public final class InProcessCluster implements AutoCloseable {
   private static <T> T getRequired(Map<String, T> valuesByNode, String nodeId) {
     T value = valuesByNode.get(nodeId);
     if (value == null) {
-      throw new IllegalArgumentException(nodeId + " is not among " + valuesByNode.keySet());
+      throw new TrivetException(
+          SqlState.CONNECTION_FAILURE, "node " + nodeId + " is not among " + valuesByNode.keySet());
     }
     return value;
   }

@@ -141,6 +141,18 @@ class CoordinatorFailureTest extends ClusterFixture {
   }
 
   @Test
+  void twoEmptyReplacementsCopyTheSurvivorsLog() {
+    createTable(firstFollowerId, "t");
+    assertThat(getTableNames(firstFollowerId)).containsExactly("t");
+    List<String> lostIds = List.of(leaderId, secondFollowerId);
+    lostIds.forEach(cluster::killNode);
+    lostIds.forEach(this::eraseDisks);
+    lostIds.forEach(cluster::startNode);
+    cluster.waitUntilReady();
+    assertThat(getTableNames(leaderId)).containsExactly("t");
+  }
+
+  @Test
   void declaringCoordinatorGoneLetsTheOthersRestartWithoutIt() {
     createTable(leaderId, "t");
     cluster.killNode(leaderId);

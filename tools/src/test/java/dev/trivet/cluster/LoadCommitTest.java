@@ -84,7 +84,7 @@ class LoadCommitTest extends LoadFixture {
         () -> {
           cluster.killNode("worker-1");
           eraseDisks("worker-1");
-          restartWorker("worker-1");
+          restartNode("worker-1");
         });
     cluster.killNode("worker-0");
     assertLoads(0);
@@ -107,7 +107,7 @@ class LoadCommitTest extends LoadFixture {
         "two copies",
         () -> runLoad(COORDINATOR, Step.SEAL, () -> cluster.killNode("worker-0")));
     assertFails(SqlState.INSUFFICIENT_RESOURCES, "are down: worker-0", () -> commitLoad(0));
-    restartWorker("worker-0");
+    restartNode("worker-0");
     waitForExactlyTwoCopies();
     assertLoads();
   }

@@ -41,7 +41,7 @@ abstract class LoadFixture extends ClusterFixture {
   WriteSummary writeRows(String coordinatorId, Load load, int loadIndex) {
     LoadWriter writer =
         new LoadWriter(cluster.getNode(coordinatorId).getTransport(), load.getTarget(), 1 << 20);
-    writer.accept(new Batch(ROWS_PER_LOAD, new LongVector(getRows(loadIndex).toArray(), null)));
+    writer.accept(new Batch(ROWS_PER_LOAD, new LongVector(getRows(loadIndex), null)));
     writer.finish();
     return writer.getSummary();
   }
@@ -67,8 +67,7 @@ abstract class LoadFixture extends ClusterFixture {
 
   void assertLoads(CatalogSnapshot snapshot, int... loadIndexes) {
     assertThat(scanRows(snapshot, getRunning(cluster.getWorkerIds()).getLast()))
-        .isEqualTo(
-            Arrays.stream(loadIndexes).boxed().flatMapToLong(LoadFixture::getRows).toArray());
+        .isEqualTo(getRows(loadIndexes));
   }
 
   /** Reads the whole table through one worker, and returns its values in ascending order. */
@@ -106,7 +105,7 @@ abstract class LoadFixture extends ClusterFixture {
     }
   }
 
-  void restartWorker(String nodeId) {
+  void restartNode(String nodeId) {
     cluster.startNode(nodeId);
     cluster.waitUntilReady();
   }
@@ -147,7 +146,10 @@ abstract class LoadFixture extends ClusterFixture {
     return nodeIds.stream().filter(cluster::isRunning).toList();
   }
 
-  private static LongStream getRows(int loadIndex) {
-    return LongStream.range(0, ROWS_PER_LOAD).map(row -> (long) loadIndex * ROWS_PER_LOAD + row);
+  static long[] getRows(int... loadIndexes) {
+    return Arrays.stream(loadIndexes)
+        .asLongStream()
+        .flatMap(index -> LongStream.range(index * ROWS_PER_LOAD, (index + 1) * ROWS_PER_LOAD))
+        .toArray();
   }
 }

@@ -25,14 +25,14 @@ class RepairTest extends LoadFixture {
     commitLoad(0);
     cluster.killNode("worker-1");
     saveDisks("worker-1");
-    restartWorker("worker-1");
+    restartNode("worker-1");
     commitLoad(1);
     cluster.killNode("worker-1");
     restoreDisks("worker-1");
     if (emptyDisk) {
       eraseDisks("worker-1");
     }
-    restartWorker("worker-1");
+    restartNode("worker-1");
     cluster.killNode("worker-0");
     assertLoads(0, 1);
   }
@@ -42,7 +42,7 @@ class RepairTest extends LoadFixture {
     startClusterWithTable(InProcessOptions.ofWorkers(3));
     cluster.killNode("worker-2");
     commitLoad(0);
-    restartWorker("worker-2");
+    restartNode("worker-2");
     InProcessCluster.waitUntil("the load is on its homes", this::areLoadsOnHomes);
     waitForExactlyTwoCopies();
     cluster.killNode("worker-0");
@@ -69,7 +69,7 @@ class RepairTest extends LoadFixture {
     cluster.killNode("worker-1");
     assertThatThrownBy(() -> assertLoads(0))
         .hasMessageContainingAll("\"t\"", "worker-0", "worker-1");
-    restartWorker("worker-1");
+    restartNode("worker-1");
     assertLoads(0);
   }
 
@@ -147,7 +147,7 @@ class RepairTest extends LoadFixture {
   private void waitForMaintenanceRounds() {
     for (String nodeId : cluster.getWorkerIds()) {
       cluster.killNode(nodeId);
-      restartWorker(nodeId);
+      restartNode(nodeId);
     }
   }
 

@@ -101,8 +101,13 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
     } catch (TrivetException e) {
       throw toIoException(e);
     }
+    // Ratis discards the vote of an empty log, so a survivor could never lead two replacements. The
+    // guard has made such a vote safe, and Ratis counts a reply that names no last entry.
     return RequestVoteReplyProto.parseFrom(
-        sendMessage(request.getServerRequest(), Operation.VOTE, request));
+            sendMessage(request.getServerRequest(), Operation.VOTE, request))
+        .toBuilder()
+        .clearLastEntry()
+        .build();
   }
 
   @Override
