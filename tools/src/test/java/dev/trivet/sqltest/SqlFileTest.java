@@ -36,7 +36,8 @@ final class SqlFileTest {
   private static InProcessCluster cluster;
 
   /** A {@code memoryBytes} of 1 forces every operator to spill, and 0 is the default grant. */
-  private record PlanShape(String strategy, String distribution, String filters, long memoryBytes, int batchRowCount) {
+  private record PlanShape(
+      String strategy, String distribution, String filters, long memoryBytes, int batchRowCount) {
     Connection connect() throws SQLException {
       Connection connection = cluster.connect();
       String settings =
@@ -75,7 +76,10 @@ final class SqlFileTest {
       for (PlanShape shape : SHAPES) {
         connections.add(shape.connect());
       }
-      String failures = file.entries().stream().map(entry -> findMismatch(entry, connections)).collect(Collectors.joining());
+      String failures =
+          file.entries().stream()
+              .map(entry -> findMismatch(entry, connections))
+              .collect(Collectors.joining());
       assertThat(failures).withFailMessage("%s:%n%s", file, failures).isEmpty();
     } finally {
       for (Connection connection : connections) {
@@ -92,7 +96,8 @@ final class SqlFileTest {
             .toList();
     for (int index = 0; index < outputs.size(); index++) {
       if (!outputs.get(index).equals(entry.expected())) {
-        return "%s%n  under %s%n  expected %s%n  but was  %s%n".formatted(entry.getSql(), SHAPES.get(index), entry.expected(), outputs.get(index));
+        return "%s%n  under %s%n  expected %s%n  but was  %s%n"
+            .formatted(entry.getSql(), SHAPES.get(index), entry.expected(), outputs.get(index));
       }
     }
     return "";

@@ -20,7 +20,8 @@ import java.util.Optional;
 /**
  * One statement or query of a sqllogictest file.
  *
- * @param header {@code statement ok|error}, or {@code query}, a type letter per column and a sort mode
+ * @param header {@code statement ok|error}, or {@code query}, a type letter per column and a sort
+ *     mode
  * @param expected one value per line, or one line with the values' count and hash
  */
 record LogicRecord(List<String> header, String sql, List<String> expected) {
@@ -30,8 +31,11 @@ record LogicRecord(List<String> header, String sql, List<String> expected) {
   static List<LogicRecord> parseFile(String text) {
     List<LogicRecord> records = new ArrayList<>();
     for (String block : text.split("\\R{2,}", -1)) {
-      List<String> lines = new ArrayList<>(block.lines().filter(line -> !line.startsWith("#")).toList());
-      if (!removeConditions(lines) || lines.isEmpty() || lines.getFirst().startsWith("hash-threshold")) {
+      List<String> lines =
+          new ArrayList<>(block.lines().filter(line -> !line.startsWith("#")).toList());
+      if (!removeConditions(lines)
+          || lines.isEmpty()
+          || lines.getFirst().startsWith("hash-threshold")) {
         continue;
       }
       if (lines.getFirst().equals("halt")) {
@@ -61,11 +65,17 @@ record LogicRecord(List<String> header, String sql, List<String> expected) {
         return expectsError ? Optional.of("expected an error") : Optional.empty();
       }
       List<String> values = readValues(statement.executeQuery(sql));
-      boolean isHashed = expected.size() == 1 && expected.getFirst().contains(" values hashing to ");
-      List<String> actual = isHashed ? List.of(values.size() + " values hashing to " + computeHash(values)) : values;
-      return actual.equals(expected) ? Optional.empty() : Optional.of("expected " + expected + " but got " + actual);
+      boolean isHashed =
+          expected.size() == 1 && expected.getFirst().contains(" values hashing to ");
+      List<String> actual =
+          isHashed ? List.of(values.size() + " values hashing to " + computeHash(values)) : values;
+      return actual.equals(expected)
+          ? Optional.empty()
+          : Optional.of("expected " + expected + " but got " + actual);
     } catch (SQLException error) {
-      return expectsError ? Optional.empty() : Optional.of(error.getSQLState() + " " + error.getMessage());
+      return expectsError
+          ? Optional.empty()
+          : Optional.of(error.getSQLState() + " " + error.getMessage());
     }
   }
 
@@ -105,7 +115,9 @@ record LogicRecord(List<String> header, String sql, List<String> expected) {
       return text.isEmpty() ? "(empty)" : text;
     }
     BigDecimal number = new BigDecimal(text);
-    return type == 'I' ? number.toBigInteger().toString() : String.format(Locale.ROOT, "%.3f", number.doubleValue());
+    return type == 'I'
+        ? number.toBigInteger().toString()
+        : String.format(Locale.ROOT, "%.3f", number.doubleValue());
   }
 
   private static String computeHash(List<String> values) {
