@@ -21,7 +21,7 @@ import java.util.List;
  */
 final class RowGroupEncoder {
   /** The working memory, beside the input and the output. */
-  static final int BYTES_PER_ROW = 56;
+  static final int BYTES_PER_ROW = 48;
 
   /** A row group's chunks, and its entry in the section's index. */
   record EncodedRowGroup(ByteOutput data, byte[] indexEntry) {}

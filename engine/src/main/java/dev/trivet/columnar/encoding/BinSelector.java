@@ -17,6 +17,9 @@ final class BinSelector {
   /** One bin needs no entropy decoding, which is worth this much size. */
   private static final double SINGLE_BIN_TOLERANCE = 1.02;
 
+  /** Bins of one value each need no offsets, which is worth this much size. */
+  private static final double DICTIONARY_TOLERANCE = 1.02;
+
   private static final double BITS_PER_NAT = 1 / StrictMath.log(2);
   private static final int MIN_SPLIT_COUNT = 4;
 
@@ -38,15 +41,18 @@ final class BinSelector {
     if (count == 0) {
       return;
     }
-    do {
+    bitCount = selectBins(0, count);
+    while (binCount > MAX_BIN_COUNT) {
       binCount = 0;
-      bitCount = selectBins(0, count);
       binPenaltyBits *= 3;
-    } while (binCount > MAX_BIN_COUNT);
+      bitCount = selectBins(0, count);
+    }
     double singleBinBits = (double) count * getWidth(0, count);
     if (singleBinBits <= bitCount * SINGLE_BIN_TOLERANCE) {
       binCount = 1;
       bitCount = singleBinBits;
+    } else {
+      preferDictionary();
     }
   }
 
@@ -74,6 +80,29 @@ final class BinSelector {
 
   private int getWidth(int start, int end) {
     return BitPacking.getWidth(getValue(end - 1) - getValue(start));
+  }
+
+  /** Replaces the bins with one for each distinct value, if that costs little more. */
+  private void preferDictionary() {
+    int[] starts = new int[Math.min(count, MAX_BIN_COUNT) + 1];
+    int distinctCount = 0;
+    double dictionaryBits = 0;
+    for (int start = 0; start < count; start = starts[++distinctCount]) {
+      if (distinctCount == MAX_BIN_COUNT || dictionaryBits > bitCount * DICTIONARY_TOLERANCE) {
+        return;
+      }
+      int end = start + 1;
+      while (end < count && getValue(end) == getValue(start)) {
+        end++;
+      }
+      starts[distinctCount + 1] = end;
+      dictionaryBits += estimateBits(start, end);
+    }
+    if (dictionaryBits <= bitCount * DICTIONARY_TOLERANCE) {
+      binStarts = starts;
+      binCount = distinctCount;
+      bitCount = dictionaryBits;
+    }
   }
 
   /** Appends the cheapest bins for the sorted positions from start up to end; returns the cost. */

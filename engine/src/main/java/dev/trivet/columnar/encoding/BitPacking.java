@@ -70,10 +70,15 @@ final class BitPacking {
     input.position += Math.ceilDiv(Math.multiplyExact(count, width), Byte.SIZE);
     if (width == 0) {
       Arrays.fill(values, offset, offset + count, base);
-      return;
-    }
-    for (int i = 0; i < count; i++) {
-      values[offset + i] = base + readField(data, start, i * width, width);
+    } else if (width <= MAX_SINGLE_LOAD_WIDTH) {
+      long mask = (1L << width) - 1;
+      for (int i = 0; i < count; i++) {
+        values[offset + i] = base + (loadBits(data, start, i * width) & mask);
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        values[offset + i] = base + readField(data, start, i * width, width);
+      }
     }
   }
 }

@@ -11,7 +11,7 @@ public final class ByteInput {
 
   final byte[] data;
   int position;
-  private int bitOffset;
+  int bitOffset;
 
   public ByteInput(byte[] data, int position) {
     this.data = data;
@@ -79,7 +79,7 @@ public final class ByteInput {
     skipBits(-bitOffset & 7);
   }
 
-  private void skipBits(int bitCount) {
+  void skipBits(int bitCount) {
     position += (bitOffset + bitCount) >>> 3;
     bitOffset = (bitOffset + bitCount) & 7;
   }

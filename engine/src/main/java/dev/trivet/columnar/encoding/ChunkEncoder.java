@@ -17,16 +17,17 @@ public final class ChunkEncoder {
   private static final int MAX_DICTIONARY_SIZE = 1 << 15;
   private static final int MAX_DICTIONARY_BYTES = 1 << 18;
 
-  private final LongEncoder longEncoder = new LongEncoder();
+  private final RadixSorter sorter = new RadixSorter();
 
   public static int getPageCount(int rowCount) {
     return Math.ceilDiv(rowCount, PAGE_ROW_COUNT);
   }
 
-  /** Returns the estimated encoded size of a non-NULL value. Overwrites the vector's values. */
+  /** Returns the estimated encoded size of a row. Overwrites the vector's values. */
   public double estimateBitsPerValue(LongVector longs, int rowCount) {
-    return longEncoder.estimateBitsPerValue(
-        longs.values(), longs.nulls(), rowCount, PAGE_ROW_COUNT);
+    PagedLongs rows = PagedLongs.of(longs.values(), longs.nulls(), rowCount, PAGE_ROW_COUNT);
+    rows.removeDivisor();
+    return Cascade.select(rows, sorter).bitCount() / rowCount;
   }
 
   /**
@@ -35,8 +36,11 @@ public final class ChunkEncoder {
    * @return the size of {@code output} after the header and after each page
    */
   public int[] encodeLongs(LongVector longs, int rowCount, ByteOutput output) {
-    longEncoder.writeModel(longs.values(), longs.nulls(), rowCount, PAGE_ROW_COUNT, output);
-    return writePages(rowCount, output, (target, page) -> longEncoder.writePage(page, target));
+    LongEncoder encoder =
+        new LongEncoder(
+            PagedLongs.of(longs.values(), longs.nulls(), rowCount, PAGE_ROW_COUNT), sorter);
+    encoder.writeModel(output);
+    return writePages(rowCount, output, (target, page) -> encoder.writePage(page, target));
   }
 
   /** Like {@link #encodeLongs}, for byte strings whose NULL rows are empty. */
@@ -45,13 +49,13 @@ public final class ChunkEncoder {
     Dictionary dictionary = buildDictionary(strings, codes);
     if (dictionary == null) {
       output.writeVarLong(0);
-      var encoder = new FlatStringEncoder(longEncoder, strings, rowCount, PAGE_ROW_COUNT);
+      var encoder = new FlatStringEncoder(strings, rowCount, PAGE_ROW_COUNT, sorter);
       encoder.writeModel(output);
       return writePages(rowCount, output, (target, page) -> encoder.writePage(page, target));
     }
     int size = dictionary.size();
     output.writeVarLong(size);
-    var entryEncoder = new FlatStringEncoder(longEncoder, dictionary.entries(), size, size);
+    var entryEncoder = new FlatStringEncoder(dictionary.entries(), size, size, sorter);
     entryEncoder.writeModel(output);
     entryEncoder.writePage(0, output);
     return encodeLongs(new LongVector(codes, strings.nulls()), rowCount, output);

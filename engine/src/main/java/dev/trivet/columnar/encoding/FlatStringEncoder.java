@@ -21,20 +21,20 @@ final class FlatStringEncoder {
   private @Nullable SymbolEncoder byteEncoder;
 
   /** Creates an encoder of {@code strings}, whose NULL rows must be empty. */
-  FlatStringEncoder(
-      LongEncoder lengthEncoder, BytesVector strings, int rowCount, int pageRowCount) {
-    this.lengthEncoder = lengthEncoder;
+  FlatStringEncoder(BytesVector strings, int rowCount, int pageRowCount, RadixSorter sorter) {
     this.strings = strings;
     this.rowCount = rowCount;
     this.pageRowCount = pageRowCount;
-  }
-
-  void writeModel(ByteOutput output) {
     long[] lengths = new long[rowCount];
     for (int row = 0; row < rowCount; row++) {
       lengths[row] = (long) strings.getEnd(row) - strings.getStart(row);
     }
-    lengthEncoder.writeModel(lengths, strings.nulls(), rowCount, pageRowCount, output);
+    lengthEncoder =
+        new LongEncoder(PagedLongs.of(lengths, strings.nulls(), rowCount, pageRowCount), sorter);
+  }
+
+  void writeModel(ByteOutput output) {
+    lengthEncoder.writeModel(output);
     int[] byteCounts = new int[StringCompression.BYTE_SYMBOL_COUNT];
     byte[] data = strings.data();
     int end = strings.offsets()[rowCount];

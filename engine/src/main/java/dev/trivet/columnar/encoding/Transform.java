@@ -1,35 +1,45 @@
 package dev.trivet.columnar.encoding;
 
-import org.jspecify.annotations.Nullable;
-
 /** How a page's values become the residuals that are binned. The ordinals are stored. */
 enum Transform {
   /** The values themselves. */
   NONE,
   /** The differences from the page's minimum: for clustered values. */
   PAGE_OFFSET,
-  /**
-   * The differences from the previous non-NULL value: for sorted values, and for runs, whose zeros
-   * cost a fraction of a bit each.
-   */
+  /** The differences from the previous non-NULL value: for sorted or slowly changing values. */
   DELTA;
 
-  /** Computes the residuals of the rows from start up to end, and returns the page's base. */
-  long apply(long[] values, boolean @Nullable [] nulls, int start, int end, long[] residuals) {
-    long base =
-        switch (this) {
-          case NONE -> 0;
-          case PAGE_OFFSET -> findMinimum(values, nulls, start, end);
-          case DELTA -> extrapolateBackward(values, nulls, start, end);
-        };
-    long previous = base;
-    for (int row = start; row < end; row++) {
-      residuals[row] = values[row] - previous;
-      if (this == DELTA && (nulls == null || !nulls[row])) {
-        previous = values[row];
-      }
+  /** Returns what {@link #invert} needs beside the residuals of {@code page}. */
+  long computeBase(PagedLongs input, int page) {
+    int start = input.pageStarts()[page];
+    int end = input.pageStarts()[page + 1];
+    return switch (this) {
+      case NONE -> 0;
+      case PAGE_OFFSET -> findMinimum(input, start, end);
+      case DELTA -> extrapolateBackward(input, start, end);
+    };
+  }
+
+  /** Returns the residual of one non-NULL row of the page that starts at {@code pageStart}. */
+  long computeResidual(PagedLongs input, int row, int pageStart, long base) {
+    int previous = row - 1;
+    while (this == DELTA && previous >= pageStart && input.isNull(previous)) {
+      previous--;
     }
-    return base;
+    return input.values()[row]
+        - (this == DELTA && previous >= pageStart ? input.values()[previous] : base);
+  }
+
+  /** Replaces the values of {@code page} with their residuals. */
+  void apply(PagedLongs input, int page, long base) {
+    long[] values = input.values();
+    int end = input.pageStarts()[page + 1];
+    long previous = base;
+    for (int row = input.pageStarts()[page]; this != NONE && row < end; row++) {
+      long value = values[row];
+      values[row] = value - previous;
+      previous = this == DELTA && !input.isNull(row) ? value : previous;
+    }
   }
 
   /** Turns the first {@code count} residuals, which are 0 at NULL rows, back into values. */
@@ -47,22 +57,25 @@ enum Transform {
     }
   }
 
-  private static long findMinimum(long[] values, boolean @Nullable [] nulls, int start, int end) {
+  private static long findMinimum(PagedLongs input, int start, int end) {
+    long[] values = input.values();
     long minimum = Long.MAX_VALUE;
     for (int row = start; row < end; row++) {
-      minimum = nulls != null && nulls[row] ? minimum : Math.min(minimum, values[row]);
+      if (values[row] < minimum && !input.isNull(row)) {
+        minimum = values[row];
+      }
     }
     return minimum == Long.MAX_VALUE ? 0 : minimum;
   }
 
   /** Makes the first difference equal the second, so that a constant step has a single symbol. */
-  private static long extrapolateBackward(
-      long[] values, boolean @Nullable [] nulls, int start, int end) {
-    if (nulls == null) {
+  private static long extrapolateBackward(PagedLongs input, int start, int end) {
+    long[] values = input.values();
+    if (input.nulls() == null) {
       return end - start < 2 ? values[start] : 2 * values[start] - values[start + 1];
     }
     for (int row = start; row < end; row++) {
-      if (!nulls[row]) {
+      if (!input.isNull(row)) {
         return values[row];
       }
     }

@@ -1,0 +1,88 @@
+package dev.trivet.columnar.encoding;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes longs with {@link BinSelector}'s bins. NULL is one more symbol, after the bins.
+ *
+ * <p>Model: the bins, then the symbol weights if there are several symbols. A range of values: the
+ * entropy-coded symbols if there are several, then the offsets.
+ */
+final class BinEncoder {
+  private final long[] values;
+  private final short[] symbols;
+  private final long[] binMinimums;
+  private final int[] binWidths;
+  private final int binCount;
+  private final boolean hasNulls;
+  private final @Nullable SymbolWeights weights;
+  private final @Nullable SymbolEncoder symbolEncoder;
+
+  /** Selects the model of the first {@code count} values. Overwrites those at NULL rows. */
+  BinEncoder(long[] values, boolean @Nullable [] nulls, int count, RadixSorter sorter) {
+    this.values = values;
+    sorter.reset(count, nulls);
+    sorter.sortBy(values);
+    BinSelector bins = new BinSelector(values, sorter.getOrder(), sorter.getCount());
+    binCount = bins.getBinCount();
+    hasNulls = sorter.getCount() < count;
+    int[] symbolCounts = new int[binCount + (hasNulls ? 1 : 0)];
+    binMinimums = new long[symbolCounts.length];
+    binWidths = new int[symbolCounts.length];
+    symbols = new short[count];
+    for (int bin = 0; bin < binCount; bin++) {
+      binMinimums[bin] = bins.getMinimum(bin);
+      binWidths[bin] = bins.getWidth(bin);
+      symbolCounts[bin] = bins.getStart(bin + 1) - bins.getStart(bin);
+      assignSymbol(bin, sorter.getOrder(), bins.getStart(bin), bins.getStart(bin + 1));
+    }
+    if (nulls != null && hasNulls) {
+      symbolCounts[binCount] = count - sorter.getCount();
+      assignNullSymbol(nulls);
+    }
+    weights = symbolCounts.length > 1 ? SymbolWeights.fromCounts(symbolCounts) : null;
+    symbolEncoder = weights == null ? null : new SymbolEncoder(weights);
+  }
+
+  boolean hasNulls() {
+    return hasNulls;
+  }
+
+  void writeModel(ByteOutput output) {
+    output.writeVarLong(binCount);
+    output.writeSignedVarLong(binMinimums[0]);
+    for (int bin = 0; bin < binCount; bin++) {
+      if (bin > 0) {
+        output.writeGamma(binMinimums[bin] - binMinimums[bin - 1] - 1);
+      }
+      output.writeGamma(binWidths[bin]);
+    }
+    output.flushBits();
+    if (weights != null) {
+      weights.write(output);
+    }
+  }
+
+  void writeValues(int start, int end, ByteOutput output) {
+    if (symbolEncoder != null) {
+      symbolEncoder.encode(symbols, start, end, output);
+    }
+    for (int row = start; row < end; row++) {
+      output.writeBits(values[row] - binMinimums[symbols[row]], binWidths[symbols[row]]);
+    }
+    output.flushBits();
+  }
+
+  private void assignSymbol(int symbol, int[] order, int start, int end) {
+    for (int position = start; position < end; position++) {
+      symbols[order[position]] = (short) symbol;
+    }
+  }
+
+  private void assignNullSymbol(boolean[] nulls) {
+    for (int row = 0; row < symbols.length; row++) {
+      symbols[row] = nulls[row] ? (short) binCount : symbols[row];
+      values[row] = nulls[row] ? 0 : values[row];
+    }
+  }
+}
