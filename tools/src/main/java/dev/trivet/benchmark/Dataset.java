@@ -1,0 +1,92 @@
+package dev.trivet.benchmark;
+
+import dev.trivet.benchmark.Workload.Query;
+import dev.trivet.benchmark.Workload.Table;
+import dev.trivet.io.Futures;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A workload's generated files, {@code TABLE/*.parquet}, and its cached reference answers. */
+public record Dataset(Workload workload, Path directory) {
+  /** Returns the workload's dataset in {@code cacheDirectory}, and generates it if it is missing. */
+  public static Dataset prepare(Workload workload, Path cacheDirectory) throws IOException, SQLException {
+    Path directory = cacheDirectory.toAbsolutePath().resolve(workload.getDatasetName());
+    FileCache.createOnce(directory, partial -> generate(workload, partial));
+    return new Dataset(workload, directory);
+  }
+
+  static String formatScaleFactor(double scaleFactor) {
+    return BigDecimal.valueOf(scaleFactor).stripTrailingZeros().toPlainString();
+  }
+
+  public String getName() {
+    return directory.getFileName().toString();
+  }
+
+  public List<Path> getFiles(Table table) {
+    return WorkloadFiles.listFiles(directory.resolve(table.name()), ".parquet");
+  }
+
+  /** Returns DuckDB's answer on the same files. */
+  public Answer getReferenceAnswer(Query query) throws IOException, SQLException {
+    Path file = directory.resolve("answers").resolve(query.name() + "-" + FileCache.computeDigest(query.sql()) + ".json");
+    FileCache.createOnce(
+        file,
+        partial -> {
+          try (Connection duckDb = openDuckDb("VIEW")) {
+            JsonMapper.shared().writeValue(partial, Answer.fetch(duckDb, query.sql()));
+          }
+        });
+    return JsonMapper.shared().readValue(file, Answer.class);
+  }
+
+  /** Opens DuckDB with the files of each table as a {@code VIEW}, or loaded into a {@code TABLE}. */
+  Connection openDuckDb(String relationKind) throws SQLException {
+    Connection duckDb = DuckDb.open(directory.resolve("spill-" + ProcessHandle.current().pid()));
+    for (Table table : workload.getTables()) {
+      String files = Jdbc.quoteLiteral(directory.resolve(table.name()).resolve("*.parquet"));
+      Jdbc.execute(duckDb, "CREATE %s %s AS FROM read_parquet(%s)".formatted(relationKind, table.name(), files));
+    }
+    return duckDb;
+  }
+
+  private static void generate(Workload workload, Path directory) throws IOException {
+    ExecutorService executor = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
+    try {
+      List<CompletableFuture<Void>> slices = new ArrayList<>();
+      for (Table table : workload.getTables()) {
+        Path tableDirectory = Files.createDirectories(directory.resolve(table.name()));
+        int sliceCount = workload.getSliceCount(table);
+        for (int i = 0; i < sliceCount; i++) {
+          int index = i;
+          slices.add(CompletableFuture.runAsync(() -> writeSlice(workload, table, index, tableDirectory), executor));
+        }
+      }
+      Futures.awaitAll(slices);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private static void writeSlice(Workload workload, Table table, int index, Path directory) {
+    try (Connection duckDb = DuckDb.open(directory.resolve("spill-" + index))) {
+      Jdbc.execute(duckDb, "SET threads = 1");
+      // generate.sql is written for DuckDB's own division.
+      Jdbc.execute(duckDb, "RESET integer_division");
+      workload.writeSlice(table, index, duckDb, directory.resolve("part-%05d.parquet".formatted(index)));
+    } catch (IOException | SQLException error) {
+      throw new CompletionException("cannot generate slice " + index + " of table " + table.name() + ": " + error.getMessage(), error);
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package dev.trivet.benchmark;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One-call forms of JDBC statements, for Trivet and DuckDB alike. */
+final class Jdbc {
+  private Jdbc() {}
+
+  static void execute(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Returns the first column of each row. */
+  static List<String> queryStrings(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      List<String> values = new ArrayList<>();
+      while (rows.next()) {
+        values.add(rows.getString(1));
+      }
+      return values;
+    }
+  }
+
+  static String quoteLiteral(Object value) {
+    return "'" + value.toString().replace("'", "''") + "'";
+  }
+}
