@@ -26,7 +26,7 @@ public record Dataset(Workload workload, Path directory) {
     return new Dataset(workload, directory);
   }
 
-  static String formatScaleFactor(double scaleFactor) {
+  public static String formatScaleFactor(double scaleFactor) {
     return BigDecimal.valueOf(scaleFactor).stripTrailingZeros().toPlainString();
   }
 

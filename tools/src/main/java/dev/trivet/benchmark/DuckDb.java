@@ -6,7 +6,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 
 /** Embedded in-memory DuckDB databases. */
-final class DuckDb {
+public final class DuckDb {
   private DuckDb() {}
 
   /** Opens an empty database that spills to {@code temporaryDirectory} and downloads nothing. */
@@ -28,7 +28,7 @@ final class DuckDb {
     }
   }
 
-  static void writeParquet(Connection connection, String table, Path file) throws SQLException {
+  public static void writeParquet(Connection connection, String table, Path file) throws SQLException {
     Jdbc.execute(
         connection, "COPY " + table + " TO " + Jdbc.quoteLiteral(file) + " (FORMAT parquet, COMPRESSION zstd)");
   }

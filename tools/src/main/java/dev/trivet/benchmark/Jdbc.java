@@ -8,10 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** One-call forms of JDBC statements, for Trivet and DuckDB alike. */
-final class Jdbc {
+public final class Jdbc {
   private Jdbc() {}
 
-  static void execute(Connection connection, String sql) throws SQLException {
+  public static void execute(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }
@@ -29,7 +29,7 @@ final class Jdbc {
     }
   }
 
-  static String quoteLiteral(Object value) {
+  public static String quoteLiteral(Object value) {
     return "'" + value.toString().replace("'", "''") + "'";
   }
 }
