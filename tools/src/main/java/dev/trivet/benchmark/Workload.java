@@ -1,5 +1,7 @@
 package dev.trivet.benchmark;
 
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -14,6 +16,19 @@ public interface Workload {
   List<Table> getTables();
 
   List<Query> getQueries();
+
+  /** Returns the queries with {@code names}, in that order. */
+  default List<Query> selectQueries(List<String> names) {
+    List<Query> queries = getQueries();
+    List<String> knownNames = queries.stream().map(Query::name).toList();
+    for (String name : names) {
+      if (!knownNames.contains(name)) {
+        throw new TrivetException(
+            SqlState.UNDEFINED_OBJECT, "query \"" + name + "\" is not one of " + knownNames);
+      }
+    }
+    return names.stream().map(name -> queries.get(knownNames.indexOf(name))).toList();
+  }
 
   /** Returns how many slices {@code table} is generated in. Slices are independent. */
   int getSliceCount(Table table);

@@ -1,0 +1,83 @@
+package dev.trivet.benchmark;
+
+import static dev.trivet.benchmark.Statistics.computeGeometricMean;
+
+import dev.trivet.cluster.Profile;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Prints one line for each query as it finishes, and the geometric mean last. */
+final class BenchmarkReport {
+  private final Profile profile;
+  private final boolean comparesDuckDb;
+  private final PrintWriter output;
+  private final List<Double> seconds = new ArrayList<>();
+  private final List<Double> rooflineRatios = new ArrayList<>();
+  private final List<Double> duckDbRatios = new ArrayList<>();
+  private double cpuSeconds;
+  private double duckDbCpuSeconds;
+
+  BenchmarkReport(Profile profile, boolean comparesDuckDb, PrintWriter output) {
+    this.profile = profile;
+    this.comparesDuckDb = comparesDuckDb;
+    this.output = output;
+  }
+
+  void printHeader() {
+    printLine(
+        "query   median_s  worst_s  first_s projected_s  disk_mb network_mb query_cpu_s process_cpu_s cpu_skew roofline_s"
+            + (comparesDuckDb ? " duckdb_s duckdb_cpu_s  ratio" : ""));
+  }
+
+  void printQuery(String name, QueryTimer timer, ResourceUse use, @Nullable QueryTimer duckDb) {
+    double median = timer.getMedianSeconds();
+    double roofline = use.computeRooflineSeconds(profile);
+    seconds.add(median);
+    rooflineRatios.add(roofline / median);
+    cpuSeconds += timer.getMeanCpuSeconds();
+    printLine(
+        "%-7s %8.3f %8.3f %8.3f %11.1f %8.1f %10.1f %11.2f %13.2f %8.2f %10.3f%s",
+        name, median, timer.getWorstSeconds(), timer.getFirstSeconds(), median * profile.timeFactor(),
+        use.diskBytes() / 1e6, use.networkBytes() / 1e6, use.cpuSeconds(), timer.getMeanCpuSeconds(), use.cpuSkew(), roofline,
+        duckDb == null ? "" : addComparison(median, duckDb));
+  }
+
+  void printFailure(String name, String failure) {
+    seconds.add(Double.POSITIVE_INFINITY);
+    printLine("%-7s FAILED: %s", name, failure);
+  }
+
+  void printSummary() {
+    printLine("%d of %d answers equal DuckDB's", rooflineRatios.size(), seconds.size());
+    if (!rooflineRatios.isEmpty()) {
+      printLine(
+          "roofline over measured time, median query: %.2f; CPU of all nodes: %.1f s",
+          Statistics.computeMedian(rooflineRatios), cpuSeconds);
+    }
+    if (!duckDbRatios.isEmpty()) {
+      printLine(
+          "time over DuckDB's, across %d queries: %.2f; DuckDB's CPU: %.1f s",
+          duckDbRatios.size(), computeGeometricMean(duckDbRatios), duckDbCpuSeconds);
+    }
+    double mean = computeGeometricMean(seconds);
+    printLine("geometric mean: %.3f s measured (%.1f s projected)", mean, mean * profile.timeFactor());
+  }
+
+  private String addComparison(double median, QueryTimer duckDb) {
+    if (duckDb.getFailure() != null) {
+      return " DuckDB failed: " + duckDb.getFailure();
+    }
+    duckDbRatios.add(median / duckDb.getMedianSeconds());
+    duckDbCpuSeconds += duckDb.getMeanCpuSeconds();
+    return String.format(
+        Locale.ROOT, " %8.3f %12.2f %6.2f", duckDb.getMedianSeconds(), duckDb.getMeanCpuSeconds(), duckDbRatios.getLast());
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
+  private void printLine(String format, Object... arguments) {
+    output.println(String.format(Locale.ROOT, format, arguments));
+  }
+}

@@ -1,0 +1,88 @@
+package dev.trivet.benchmark;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.cluster.LocalCluster;
+import dev.trivet.cluster.Profile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** A local cluster that stops when it is closed or the JVM exits, also on Ctrl-C. */
+public final class ManagedCluster implements AutoCloseable {
+  private final Path directory;
+  private final boolean isTemporary;
+  private @Nullable LocalCluster cluster;
+  private volatile boolean isReleased;
+
+  private ManagedCluster(Path directory, boolean isTemporary) {
+    this.directory = directory;
+    this.isTemporary = isTemporary;
+  }
+
+  /** Starts a cluster in {@code directory}, or if it is null in one that closing deletes. */
+  public static ManagedCluster start(@Nullable Path directory, Profile profile, int basePort) throws IOException {
+    ManagedCluster managed =
+        new ManagedCluster(directory == null ? Files.createTempDirectory("trivet-") : directory, directory == null);
+    Thread owner = Thread.currentThread();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> managed.closeOnExit(owner)));
+    managed.startNodes(profile, basePort);
+    return managed;
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public LocalCluster getCluster() {
+    return requireNonNull(cluster);
+  }
+
+  /** Returns the CPU time that the operating system has counted for all nodes. */
+  public Duration getCpuTime() {
+    return getCluster().getNodes().stream()
+        .flatMap(node -> node.findProcess().flatMap(process -> process.info().totalCpuDuration()).stream())
+        .reduce(Duration.ZERO, Duration::plus);
+  }
+
+  /** Leaves the nodes running and the directory in place. */
+  public void keepRunning() {
+    isReleased = true;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (isReleased) {
+      return;
+    }
+    isReleased = true;
+    if (cluster != null) {
+      // A pending interrupt would abort the wait for the processes.
+      Thread.interrupted();
+      cluster.stop();
+      cluster.close();
+    }
+    try {
+      if (isTemporary) {
+        FileCache.deleteRecursively(directory);
+      }
+    } catch (IOException error) {
+      throw new UncheckedIOException("cannot delete " + directory, error);
+    }
+  }
+
+  /** Synchronized, so that closing waits until a start has finished or stopped its own nodes. */
+  private synchronized void startNodes(Profile profile, int basePort) {
+    cluster = LocalCluster.start(directory, profile, basePort);
+  }
+
+  private void closeOnExit(Thread owner) {
+    if (!isReleased) {
+      owner.interrupt();
+      close();
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.trivet.benchmark;
+
+import dev.trivet.benchmark.Workload.Query;
+import dev.trivet.cluster.Profile;
+import dev.trivet.loader.SqlUrl;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Times queries one at a time on a loaded cluster, and verifies every answer. */
+public record QueryBenchmark(Dataset dataset, List<Query> queries, Profile profile, Options options) {
+  /**
+   * How the queries run.
+   *
+   * @param warmupCount untimed passes over all queries, before the first timed run
+   * @param settings the session's settings, applied after {@code trivet.buffer_cache = off}
+   * @param comparesDuckDb whether DuckDB, with its tables loaded, runs after each of Trivet's runs
+   */
+  public record Options(int warmupCount, int runCount, Map<String, String> settings, boolean comparesDuckDb) {}
+
+  private record Case(Query query, QueryTimer trivet, @Nullable QueryTimer duckDb) {
+    void run(boolean isWarmup) {
+      trivet.run(isWarmup);
+      if (duckDb != null) {
+        duckDb.run(isWarmup);
+      }
+    }
+  }
+
+  /** Prints the report, and returns whether every answer was right. */
+  public boolean run(String url, Supplier<Duration> clusterCpuClock, PrintWriter output) throws IOException, SQLException {
+    try (Connection trivet = SqlUrl.parse(url).connect();
+        Connection duckDb = options.comparesDuckDb() ? dataset.openDuckDb("TABLE") : null) {
+      Jdbc.execute(trivet, "SET trivet.buffer_cache = off");
+      for (Map.Entry<String, String> setting : options.settings().entrySet()) {
+        Jdbc.execute(trivet, "SET " + setting.getKey() + " = " + Jdbc.quoteLiteral(setting.getValue()));
+      }
+      List<Case> cases = new ArrayList<>();
+      for (Query query : queries) {
+        AnswerVerifier verifier = new AnswerVerifier(query.sql(), dataset.getReferenceAnswer(query));
+        cases.add(
+            new Case(
+                query,
+                new QueryTimer(query, verifier, trivet, clusterCpuClock),
+                duckDb == null ? null : new QueryTimer(query, verifier, duckDb, QueryBenchmark::getOwnCpuTime)));
+      }
+      return runCases(cases, trivet, new BenchmarkReport(profile, options.comparesDuckDb(), output));
+    }
+  }
+
+  private boolean runCases(List<Case> cases, Connection trivet, BenchmarkReport report) throws SQLException {
+    for (int pass = 0; pass < options.warmupCount(); pass++) {
+      cases.forEach(next -> next.run(true));
+    }
+    report.printHeader();
+    for (Case next : cases) {
+      for (int run = 0; run < options.runCount(); run++) {
+        next.run(false);
+      }
+      String failure = next.trivet().getFailure();
+      if (failure == null) {
+        report.printQuery(next.query().name(), next.trivet(), ResourceUse.measure(trivet, next.query().sql()), next.duckDb());
+      } else {
+        report.printFailure(next.query().name(), failure);
+      }
+    }
+    report.printSummary();
+    return cases.stream().allMatch(next -> next.trivet().getFailure() == null);
+  }
+
+  private static Duration getOwnCpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.trivet.cli;
+
+import dev.trivet.benchmark.SiltmarkWorkload;
+import dev.trivet.benchmark.SpillWorkload;
+import dev.trivet.benchmark.WorkloadFiles;
+import dev.trivet.benchmark.tpc.TpcdsWorkload;
+import dev.trivet.benchmark.tpc.TpchWorkload;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code trivet benchmark} commands. Each exits with 1 unless every answer is right. */
+@Command(
+    name = "benchmark",
+    description = "Generate data, load it, time queries and verify their answers against DuckDB.",
+    footer = {"", "Example:", "  trivet benchmark queries --profile small-5 --scale-factor 0.1"})
+final class BenchmarkCommand {
+  private static final String EXAMPLE = "%nExample:%n  trivet benchmark ";
+
+  static final class ScaleOption {
+    private static final double MAX_SCALE_FACTOR = 100_000;
+
+    @Option(names = "--scale-factor", required = true, paramLabel = "N", description = "The data size, in about 1 GB of CSV.")
+    double value;
+
+    double getValue() {
+      if (!(value > 0 && value <= MAX_SCALE_FACTOR)) {
+        throw new TrivetException(
+            SqlState.INVALID_PARAMETER_VALUE, "--scale-factor must be above 0 and at most 100000, not " + value);
+      }
+      return value;
+    }
+  }
+
+  static final class SeedOption {
+    @Option(names = "--seed", paramLabel = "N", description = "The seed of Siltmark's rows, or of TPC-DS's query parameters. Default: ${DEFAULT-VALUE}.")
+    long value = SiltmarkWorkload.DEFAULT_SEED;
+  }
+
+  @Command(
+      name = "queries",
+      description = "Run Siltmark's 12 joins one at a time.",
+      footer = EXAMPLE + "queries --profile siltmark-240 --scale-factor 30 --layout keyed")
+  int runSiltmark(
+      @Mixin BenchmarkOptions options,
+      @Mixin ScaleOption scale,
+      @Mixin SeedOption seed,
+      @Option(names = "--query-directory", paramLabel = "DIR", description = "Run the .sql files of DIR in place of workload/queries.")
+          @Nullable Path queryDirectory)
+      throws IOException, SQLException {
+    Path queries = queryDirectory == null ? WorkloadFiles.findDirectory().resolve("queries") : queryDirectory;
+    return options.run(new SiltmarkWorkload(scale.getValue(), seed.value, queries));
+  }
+
+  @Command(
+      name = "tpch",
+      description = "Run the 22 queries of TPC-H.",
+      footer = EXAMPLE + "tpch --profile unthrottled-8 --scale-factor 1 --compare-duckdb")
+  int runTpch(@Mixin BenchmarkOptions options, @Mixin ScaleOption scale) throws IOException, SQLException {
+    return options.run(new TpchWorkload(scale.getValue()));
+  }
+
+  @Command(
+      name = "tpcds",
+      description = "Run the 99 queries of TPC-DS.",
+      footer = EXAMPLE + "tpcds --profile unthrottled-8 --scale-factor 1 --runs 1 --warmups 0")
+  int runTpcds(@Mixin BenchmarkOptions options, @Mixin ScaleOption scale, @Mixin SeedOption seed) throws IOException, SQLException {
+    return options.run(new TpcdsWorkload(scale.getValue(), seed.value));
+  }
+
+  @Command(
+      name = "spill",
+      description = "Run joins of 1 to 10 times the cluster's memory, and one with a key of 5 times a worker's.",
+      footer = EXAMPLE + "spill --profile low-memory-4")
+  int runSpill(@Mixin BenchmarkOptions options) throws IOException, SQLException {
+    return options.run(new SpillWorkload(options.readProfile()));
+  }
+}
