@@ -38,14 +38,19 @@ public final class OperatorDriver {
 
   /** Pushes {@code rows} in reused batches, and checks that the operator releases everything. */
   public static List<List<Object>> run(
-      PlanNode.Unary node, List<List<Object>> rows, TestOperatorContext context, UnaryOperator<BatchSink> factory) {
-    Collector collector = new Collector(Column.getTypes(node.outputs()), context.getBatchRowCount());
+      PlanNode.Unary node,
+      List<List<Object>> rows,
+      TestOperatorContext context,
+      UnaryOperator<BatchSink> factory) {
+    Collector collector =
+        new Collector(Column.getTypes(node.outputs()), context.getBatchRowCount());
     BatchSink operator = factory.apply(collector);
     List<DataType> types = Column.getTypes(node.input().outputs());
     BatchBuilder builder = new BatchBuilder(types);
     for (int i = 0; i < rows.size() && operator.needsInput(); i++) {
       for (int column = 0; column < types.size(); column++) {
-        Constants.append(toConstant(types.get(column), rows.get(i).get(column)), builder.getColumn(column));
+        Constants.append(
+            toConstant(types.get(column), rows.get(i).get(column)), builder.getColumn(column));
       }
       builder.endRow();
       if (builder.getRowCount() == context.getBatchRowCount() || i == rows.size() - 1) {

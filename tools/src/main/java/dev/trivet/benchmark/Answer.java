@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param floatingPoint for each column, whether its type is approximate
  */
-public record Answer(List<String> columnNames, List<Boolean> floatingPoint, List<List<@Nullable String>> rows) {
+public record Answer(
+    List<String> columnNames, List<Boolean> floatingPoint, List<List<@Nullable String>> rows) {
   /** Runs {@code sql} and reads all of its rows. */
   public static Answer fetch(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement();
@@ -27,9 +28,13 @@ public record Answer(List<String> columnNames, List<Boolean> floatingPoint, List
       int[] types = new int[metadata.getColumnCount()];
       for (int i = 0; i < types.length; i++) {
         // DuckDB's type for a sum of integers has no JDBC type.
-        types[i] = metadata.getColumnTypeName(i + 1).equals("HUGEINT") ? Types.NUMERIC : metadata.getColumnType(i + 1);
+        types[i] =
+            metadata.getColumnTypeName(i + 1).equals("HUGEINT")
+                ? Types.NUMERIC
+                : metadata.getColumnType(i + 1);
         answer.columnNames.add(metadata.getColumnLabel(i + 1));
-        answer.floatingPoint.add(types[i] == Types.DOUBLE || types[i] == Types.FLOAT || types[i] == Types.REAL);
+        answer.floatingPoint.add(
+            types[i] == Types.DOUBLE || types[i] == Types.FLOAT || types[i] == Types.REAL);
       }
       while (results.next()) {
         List<@Nullable String> row = new ArrayList<>(types.length);
@@ -42,13 +47,15 @@ public record Answer(List<String> columnNames, List<Boolean> floatingPoint, List
     }
   }
 
-  private static @Nullable String readValue(ResultSet results, int column, int type) throws SQLException {
+  private static @Nullable String readValue(ResultSet results, int column, int type)
+      throws SQLException {
     String text = results.getString(column);
     if (text == null) {
       return null;
     }
     return switch (type) {
-      case Types.NUMERIC, Types.DECIMAL -> new BigDecimal(text).stripTrailingZeros().toPlainString();
+      case Types.NUMERIC, Types.DECIMAL ->
+          new BigDecimal(text).stripTrailingZeros().toPlainString();
       case Types.BOOLEAN, Types.BIT -> String.valueOf(results.getBoolean(column));
       case Types.TIMESTAMP -> results.getObject(column, LocalDateTime.class).toString();
       default -> text;

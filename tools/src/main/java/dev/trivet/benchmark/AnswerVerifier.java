@@ -30,10 +30,12 @@ public final class AnswerVerifier {
   /** Describes the first difference, or returns empty if the answer is right. */
   public Optional<String> findDifference(Answer actual) {
     if (actual.columnNames().size() != expected.columnNames().size()) {
-      return Optional.of("expected columns " + expected.columnNames() + ", got " + actual.columnNames());
+      return Optional.of(
+          "expected columns " + expected.columnNames() + ", got " + actual.columnNames());
     }
     if (actual.rows().size() != expected.rows().size()) {
-      return Optional.of("expected " + expected.rows().size() + " rows, got " + actual.rows().size());
+      return Optional.of(
+          "expected " + expected.rows().size() + " rows, got " + actual.rows().size());
     }
     List<Integer> allColumns = IntStream.range(0, expected.columnNames().size()).boxed().toList();
     return compareRows("sorted row", sortRows(expected), sortRows(actual), allColumns)
@@ -41,18 +43,24 @@ public final class AnswerVerifier {
   }
 
   private Optional<String> compareRows(
-      String label, List<List<@Nullable String>> expectedRows, List<List<@Nullable String>> actualRows, List<Integer> columns) {
+      String label,
+      List<List<@Nullable String>> expectedRows,
+      List<List<@Nullable String>> actualRows,
+      List<Integer> columns) {
     for (int row = 0; row < expectedRows.size(); row++) {
       for (int column : columns) {
         if (!isEqual(column, expectedRows.get(row).get(column), actualRows.get(row).get(column))) {
-          return Optional.of("%s %d: expected %s, got %s".formatted(label, row + 1, expectedRows.get(row), actualRows.get(row)));
+          return Optional.of(
+              "%s %d: expected %s, got %s"
+                  .formatted(label, row + 1, expectedRows.get(row), actualRows.get(row)));
         }
       }
     }
     return Optional.empty();
   }
 
-  private boolean isEqual(int column, @Nullable String expectedValue, @Nullable String actualValue) {
+  private boolean isEqual(
+      int column, @Nullable String expectedValue, @Nullable String actualValue) {
     if (expectedValue == null || actualValue == null) {
       return expectedValue == null && actualValue == null;
     }
@@ -60,7 +68,8 @@ public final class AnswerVerifier {
       return expectedValue.equals(actualValue);
     }
     double expectedNumber = Double.parseDouble(expectedValue);
-    return Math.abs(Double.parseDouble(actualValue) - expectedNumber) <= RELATIVE_TOLERANCE * Math.abs(expectedNumber);
+    return Math.abs(Double.parseDouble(actualValue) - expectedNumber)
+        <= RELATIVE_TOLERANCE * Math.abs(expectedNumber);
   }
 
   /** Sorts by the exact columns first, so that rounding cannot pair up the wrong rows. */
@@ -71,9 +80,12 @@ public final class AnswerVerifier {
       int column = i;
       if (expected.floatingPoint().get(column)) {
         Comparator<String> numeric = Comparator.comparingDouble(Float::parseFloat);
-        approximateOrder = approximateOrder.thenComparing(row -> row.get(column), Comparator.nullsFirst(numeric));
+        approximateOrder =
+            approximateOrder.thenComparing(row -> row.get(column), Comparator.nullsFirst(numeric));
       } else {
-        exactOrder = exactOrder.thenComparing(row -> row.get(column), Comparator.nullsFirst(String::compareTo));
+        exactOrder =
+            exactOrder.thenComparing(
+                row -> row.get(column), Comparator.nullsFirst(String::compareTo));
       }
     }
     return answer.rows().stream().sorted(exactOrder.thenComparing(approximateOrder)).toList();

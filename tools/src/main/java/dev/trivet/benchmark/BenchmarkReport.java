@@ -40,8 +40,17 @@ final class BenchmarkReport {
     cpuSeconds += timer.getMeanCpuSeconds();
     printLine(
         "%-7s %8.3f %8.3f %8.3f %11.1f %8.1f %10.1f %11.2f %13.2f %8.2f %10.3f%s",
-        name, median, timer.getWorstSeconds(), timer.getFirstSeconds(), median * profile.timeFactor(),
-        use.diskBytes() / 1e6, use.networkBytes() / 1e6, use.cpuSeconds(), timer.getMeanCpuSeconds(), use.cpuSkew(), roofline,
+        name,
+        median,
+        timer.getWorstSeconds(),
+        timer.getFirstSeconds(),
+        median * profile.timeFactor(),
+        use.diskBytes() / 1e6,
+        use.networkBytes() / 1e6,
+        use.cpuSeconds(),
+        timer.getMeanCpuSeconds(),
+        use.cpuSkew(),
+        roofline,
         duckDb == null ? "" : addComparison(median, duckDb));
   }
 
@@ -63,7 +72,8 @@ final class BenchmarkReport {
           duckDbRatios.size(), computeGeometricMean(duckDbRatios), duckDbCpuSeconds);
     }
     double mean = computeGeometricMean(seconds);
-    printLine("geometric mean: %.3f s measured (%.1f s projected)", mean, mean * profile.timeFactor());
+    printLine(
+        "geometric mean: %.3f s measured (%.1f s projected)", mean, mean * profile.timeFactor());
   }
 
   private String addComparison(double median, QueryTimer duckDb) {
@@ -73,7 +83,11 @@ final class BenchmarkReport {
     duckDbRatios.add(median / duckDb.getMedianSeconds());
     duckDbCpuSeconds += duckDb.getMeanCpuSeconds();
     return String.format(
-        Locale.ROOT, " %8.3f %12.2f %6.2f", duckDb.getMedianSeconds(), duckDb.getMeanCpuSeconds(), duckDbRatios.getLast());
+        Locale.ROOT,
+        " %8.3f %12.2f %6.2f",
+        duckDb.getMedianSeconds(),
+        duckDb.getMeanCpuSeconds(),
+        duckDbRatios.getLast());
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.

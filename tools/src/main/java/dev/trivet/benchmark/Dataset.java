@@ -19,8 +19,11 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A workload's generated files, {@code TABLE/*.parquet}, and its cached reference answers. */
 public record Dataset(Workload workload, Path directory) {
-  /** Returns the workload's dataset in {@code cacheDirectory}, and generates it if it is missing. */
-  public static Dataset prepare(Workload workload, Path cacheDirectory) throws IOException, SQLException {
+  /**
+   * Returns the workload's dataset in {@code cacheDirectory}, and generates it if it is missing.
+   */
+  public static Dataset prepare(Workload workload, Path cacheDirectory)
+      throws IOException, SQLException {
     Path directory = cacheDirectory.toAbsolutePath().resolve(workload.getDatasetName());
     FileCache.createOnce(directory, partial -> generate(workload, partial));
     return new Dataset(workload, directory);
@@ -40,7 +43,10 @@ public record Dataset(Workload workload, Path directory) {
 
   /** Returns DuckDB's answer on the same files. */
   public Answer getReferenceAnswer(Query query) throws IOException, SQLException {
-    Path file = directory.resolve("answers").resolve(query.name() + "-" + FileCache.computeDigest(query.sql()) + ".json");
+    Path file =
+        directory
+            .resolve("answers")
+            .resolve(query.name() + "-" + FileCache.computeDigest(query.sql()) + ".json");
     FileCache.createOnce(
         file,
         partial -> {
@@ -51,18 +57,23 @@ public record Dataset(Workload workload, Path directory) {
     return JsonMapper.shared().readValue(file, Answer.class);
   }
 
-  /** Opens DuckDB with the files of each table as a {@code VIEW}, or loaded into a {@code TABLE}. */
+  /**
+   * Opens DuckDB with the files of each table as a {@code VIEW}, or loaded into a {@code TABLE}.
+   */
   Connection openDuckDb(String relationKind) throws SQLException {
     Connection duckDb = DuckDb.open(directory.resolve("spill-" + ProcessHandle.current().pid()));
     for (Table table : workload.getTables()) {
       String files = Jdbc.quoteLiteral(directory.resolve(table.name()).resolve("*.parquet"));
-      Jdbc.execute(duckDb, "CREATE %s %s AS FROM read_parquet(%s)".formatted(relationKind, table.name(), files));
+      Jdbc.execute(
+          duckDb,
+          "CREATE %s %s AS FROM read_parquet(%s)".formatted(relationKind, table.name(), files));
     }
     return duckDb;
   }
 
   private static void generate(Workload workload, Path directory) throws IOException {
-    ExecutorService executor = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
+    ExecutorService executor =
+        Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
     try {
       List<CompletableFuture<Void>> slices = new ArrayList<>();
       for (Table table : workload.getTables()) {
@@ -70,7 +81,9 @@ public record Dataset(Workload workload, Path directory) {
         int sliceCount = workload.getSliceCount(table);
         for (int i = 0; i < sliceCount; i++) {
           int index = i;
-          slices.add(CompletableFuture.runAsync(() -> writeSlice(workload, table, index, tableDirectory), executor));
+          slices.add(
+              CompletableFuture.runAsync(
+                  () -> writeSlice(workload, table, index, tableDirectory), executor));
         }
       }
       Futures.awaitAll(slices);
@@ -84,9 +97,17 @@ public record Dataset(Workload workload, Path directory) {
       Jdbc.execute(duckDb, "SET threads = 1");
       // generate.sql is written for DuckDB's own division.
       Jdbc.execute(duckDb, "RESET integer_division");
-      workload.writeSlice(table, index, duckDb, directory.resolve("part-%05d.parquet".formatted(index)));
+      workload.writeSlice(
+          table, index, duckDb, directory.resolve("part-%05d.parquet".formatted(index)));
     } catch (IOException | SQLException error) {
-      throw new CompletionException("cannot generate slice " + index + " of table " + table.name() + ": " + error.getMessage(), error);
+      throw new CompletionException(
+          "cannot generate slice "
+              + index
+              + " of table "
+              + table.name()
+              + ": "
+              + error.getMessage(),
+          error);
     }
   }
 }

@@ -36,7 +36,8 @@ public record DatasetLoader(String url, Dataset dataset, Layout layout) {
       if (!existing.getFirst().equals(getDescription())) {
         throw new TrivetException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "the cluster holds %s, not %s; use another cluster directory".formatted(existing.getFirst(), getDescription()));
+            "the cluster holds %s, not %s; use another cluster directory"
+                .formatted(existing.getFirst(), getDescription()));
       }
       List<Table> emptyTables = new ArrayList<>();
       for (Table table : dataset.workload().getTables()) {
@@ -51,7 +52,10 @@ public record DatasetLoader(String url, Dataset dataset, Layout layout) {
   /** Loads each of {@code tables} atomically, and returns the total row count. */
   public long loadTables(List<Table> tables) {
     return tables.stream()
-        .mapToLong(table -> FileLoader.load(LoadRequest.of(url, table.name(), dataset.getFiles(table))).rowCount())
+        .mapToLong(
+            table ->
+                FileLoader.load(LoadRequest.of(url, table.name(), dataset.getFiles(table)))
+                    .rowCount())
         .sum();
   }
 
@@ -74,10 +78,15 @@ public record DatasetLoader(String url, Dataset dataset, Layout layout) {
     connection.setAutoCommit(false);
     for (Table table : dataset.workload().getTables()) {
       String distribution = layout == Layout.KEYED ? table.distribution() : "RANDOMLY";
-      Jdbc.execute(connection, "CREATE TABLE %s (%s) DISTRIBUTED %s".formatted(table.name(), table.columns(), distribution));
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE %s (%s) DISTRIBUTED %s"
+              .formatted(table.name(), table.columns(), distribution));
     }
     Jdbc.execute(connection, "CREATE TABLE benchmark_dataset (description TEXT)");
-    Jdbc.execute(connection, "INSERT INTO benchmark_dataset VALUES (" + Jdbc.quoteLiteral(getDescription()) + ")");
+    Jdbc.execute(
+        connection,
+        "INSERT INTO benchmark_dataset VALUES (" + Jdbc.quoteLiteral(getDescription()) + ")");
     connection.commit();
   }
 }

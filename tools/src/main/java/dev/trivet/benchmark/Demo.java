@@ -22,7 +22,8 @@ public record Demo(PrintWriter output) {
   public boolean run(int basePort) throws IOException, SQLException {
     Profile profile = Profile.read(WorkloadFiles.findProfile("small-5"));
     output.printf(
-        "Starting %d coordinators and %d workers, each its own process.%n", profile.coordinatorCount(), profile.getWorkerCount());
+        "Starting %d coordinators and %d workers, each its own process.%n",
+        profile.coordinatorCount(), profile.getWorkerCount());
     try (ManagedCluster managed = ManagedCluster.start(null, profile, basePort)) {
       LocalCluster cluster = managed.getCluster();
       output.println("Generating the sales of Siltmark, a grocery chain.");
@@ -30,11 +31,16 @@ public record Demo(PrintWriter output) {
       Dataset dataset = Dataset.prepare(workload, managed.getDirectory().resolve("dataset"));
       cluster.setThrottled(false);
       DatasetLoader loader = new DatasetLoader(cluster.getUrl(), dataset, Layout.KEYED);
-      output.printf("Loaded %,d rows, each on two workers.%n", loader.loadTables(loader.createTables()));
-      output.println("Throttling each disk and link. The workers measure their rates for the planner.");
+      output.printf(
+          "Loaded %,d rows, each on two workers.%n", loader.loadTables(loader.createTables()));
+      output.println(
+          "Throttling each disk and link. The workers measure their rates for the planner.");
       cluster.setThrottled(true);
       boolean isRight = showQueries(dataset, cluster.getUrl());
-      output.println(isRight ? "Every answer equals DuckDB's. Stopping the cluster." : "An answer was wrong. Stopping the cluster.");
+      output.println(
+          isRight
+              ? "Every answer equals DuckDB's. Stopping the cluster."
+              : "An answer was wrong. Stopping the cluster.");
       return isRight;
     }
   }
@@ -51,13 +57,18 @@ public record Demo(PrintWriter output) {
     return isRight;
   }
 
-  private boolean showQuery(Connection connection, Query query, Answer expected) throws SQLException {
+  private boolean showQuery(Connection connection, Query query, Answer expected)
+      throws SQLException {
     output.printf("%n%s%n", query.sql());
     Answer answer = Answer.fetch(connection, query.sql());
     output.println(String.join(" | ", answer.columnNames()));
-    answer.rows().stream().limit(SHOWN_ROW_COUNT).forEach(row -> output.println(String.join(" | ", row)));
+    answer.rows().stream()
+        .limit(SHOWN_ROW_COUNT)
+        .forEach(row -> output.println(String.join(" | ", row)));
     Optional<String> difference = new AnswerVerifier(query.sql(), expected).findDifference(answer);
-    output.printf("(%d rows, %s)%n%n", answer.rows().size(), difference.map(text -> "WRONG: " + text).orElse("equal to DuckDB's"));
+    output.printf(
+        "(%d rows, %s)%n%n",
+        answer.rows().size(), difference.map(text -> "WRONG: " + text).orElse("equal to DuckDB's"));
     Jdbc.queryStrings(connection, "EXPLAIN ANALYZE " + query.sql()).forEach(output::println);
     return difference.isEmpty();
   }

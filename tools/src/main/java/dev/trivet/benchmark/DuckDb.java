@@ -28,8 +28,10 @@ public final class DuckDb {
     }
   }
 
-  public static void writeParquet(Connection connection, String table, Path file) throws SQLException {
+  public static void writeParquet(Connection connection, String table, Path file)
+      throws SQLException {
     Jdbc.execute(
-        connection, "COPY " + table + " TO " + Jdbc.quoteLiteral(file) + " (FORMAT parquet, COMPRESSION zstd)");
+        connection,
+        "COPY " + table + " TO " + Jdbc.quoteLiteral(file) + " (FORMAT parquet, COMPRESSION zstd)");
   }
 }

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 
 /** Files and directories that are created once, even if several processes ask at the same time. */
 public final class FileCache {
-  public static final Path DEFAULT_DIRECTORY = Path.of(System.getProperty("user.home"), ".cache", "trivet");
+  public static final Path DEFAULT_DIRECTORY =
+      Path.of(System.getProperty("user.home"), ".cache", "trivet");
 
   private FileCache() {}
 
@@ -29,7 +30,8 @@ public final class FileCache {
    * Creates {@code entry} unless it exists. It appears by a rename, so it is never incomplete. The
    * method is synchronized because a file lock excludes only other processes.
    */
-  static synchronized void createOnce(Path entry, Creator creator) throws IOException, SQLException {
+  static synchronized void createOnce(Path entry, Creator creator)
+      throws IOException, SQLException {
     if (Files.exists(entry)) {
       return;
     }

@@ -24,9 +24,12 @@ public final class ManagedCluster implements AutoCloseable {
   }
 
   /** Starts a cluster in {@code directory}, or if it is null in one that closing deletes. */
-  public static ManagedCluster start(@Nullable Path directory, Profile profile, int basePort) throws IOException {
+  public static ManagedCluster start(@Nullable Path directory, Profile profile, int basePort)
+      throws IOException {
     ManagedCluster managed =
-        new ManagedCluster(directory == null ? Files.createTempDirectory("trivet-") : directory, directory == null);
+        new ManagedCluster(
+            directory == null ? Files.createTempDirectory("trivet-") : directory,
+            directory == null);
     Thread owner = Thread.currentThread();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> managed.closeOnExit(owner)));
     managed.startNodes(profile, basePort);
@@ -44,7 +47,9 @@ public final class ManagedCluster implements AutoCloseable {
   /** Returns the CPU time that the operating system has counted for all nodes. */
   public Duration getCpuTime() {
     return getCluster().getNodes().stream()
-        .flatMap(node -> node.findProcess().flatMap(process -> process.info().totalCpuDuration()).stream())
+        .flatMap(
+            node ->
+                node.findProcess().flatMap(process -> process.info().totalCpuDuration()).stream())
         .reduce(Duration.ZERO, Duration::plus);
   }
 

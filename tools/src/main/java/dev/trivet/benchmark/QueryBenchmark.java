@@ -15,7 +15,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Times queries one at a time on a loaded cluster, and verifies every answer. */
-public record QueryBenchmark(Dataset dataset, List<Query> queries, Profile profile, Options options) {
+public record QueryBenchmark(
+    Dataset dataset, List<Query> queries, Profile profile, Options options) {
   /**
    * How the queries run.
    *
@@ -23,7 +24,8 @@ public record QueryBenchmark(Dataset dataset, List<Query> queries, Profile profi
    * @param settings the session's settings, applied after {@code trivet.buffer_cache = off}
    * @param comparesDuckDb whether DuckDB, with its tables loaded, runs after each of Trivet's runs
    */
-  public record Options(int warmupCount, int runCount, Map<String, String> settings, boolean comparesDuckDb) {}
+  public record Options(
+      int warmupCount, int runCount, Map<String, String> settings, boolean comparesDuckDb) {}
 
   private record Case(Query query, QueryTimer trivet, @Nullable QueryTimer duckDb) {
     void run(boolean isWarmup) {
@@ -35,27 +37,34 @@ public record QueryBenchmark(Dataset dataset, List<Query> queries, Profile profi
   }
 
   /** Prints the report, and returns whether every answer was right. */
-  public boolean run(String url, Supplier<Duration> clusterCpuClock, PrintWriter output) throws IOException, SQLException {
+  public boolean run(String url, Supplier<Duration> clusterCpuClock, PrintWriter output)
+      throws IOException, SQLException {
     try (Connection trivet = SqlUrl.parse(url).connect();
         Connection duckDb = options.comparesDuckDb() ? dataset.openDuckDb("TABLE") : null) {
       Jdbc.execute(trivet, "SET trivet.buffer_cache = off");
       for (Map.Entry<String, String> setting : options.settings().entrySet()) {
-        Jdbc.execute(trivet, "SET " + setting.getKey() + " = " + Jdbc.quoteLiteral(setting.getValue()));
+        Jdbc.execute(
+            trivet, "SET " + setting.getKey() + " = " + Jdbc.quoteLiteral(setting.getValue()));
       }
       List<Case> cases = new ArrayList<>();
       for (Query query : queries) {
-        AnswerVerifier verifier = new AnswerVerifier(query.sql(), dataset.getReferenceAnswer(query));
+        AnswerVerifier verifier =
+            new AnswerVerifier(query.sql(), dataset.getReferenceAnswer(query));
         cases.add(
             new Case(
                 query,
                 new QueryTimer(query, verifier, trivet, clusterCpuClock),
-                duckDb == null ? null : new QueryTimer(query, verifier, duckDb, QueryBenchmark::getOwnCpuTime)));
+                duckDb == null
+                    ? null
+                    : new QueryTimer(query, verifier, duckDb, QueryBenchmark::getOwnCpuTime)));
       }
-      return runCases(cases, trivet, new BenchmarkReport(profile, options.comparesDuckDb(), output));
+      return runCases(
+          cases, trivet, new BenchmarkReport(profile, options.comparesDuckDb(), output));
     }
   }
 
-  private boolean runCases(List<Case> cases, Connection trivet, BenchmarkReport report) throws SQLException {
+  private boolean runCases(List<Case> cases, Connection trivet, BenchmarkReport report)
+      throws SQLException {
     for (int pass = 0; pass < options.warmupCount(); pass++) {
       cases.forEach(next -> next.run(true));
     }
@@ -66,7 +75,11 @@ public record QueryBenchmark(Dataset dataset, List<Query> queries, Profile profi
       }
       String failure = next.trivet().getFailure();
       if (failure == null) {
-        report.printQuery(next.query().name(), next.trivet(), ResourceUse.measure(trivet, next.query().sql()), next.duckDb());
+        report.printQuery(
+            next.query().name(),
+            next.trivet(),
+            ResourceUse.measure(trivet, next.query().sql()),
+            next.duckDb());
       } else {
         report.printFailure(next.query().name(), failure);
       }

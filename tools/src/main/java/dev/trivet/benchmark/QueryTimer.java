@@ -21,7 +21,8 @@ final class QueryTimer {
   private @Nullable String failure;
 
   /** {@code cpuClock} gives the CPU time of the engine's processes. */
-  QueryTimer(Query query, AnswerVerifier verifier, Connection connection, Supplier<Duration> cpuClock) {
+  QueryTimer(
+      Query query, AnswerVerifier verifier, Connection connection, Supplier<Duration> cpuClock) {
     this.query = query;
     this.verifier = verifier;
     this.connection = connection;
@@ -43,7 +44,11 @@ final class QueryTimer {
         seconds.add(elapsedSeconds);
         totalCpuSeconds += cpuClock.get().minus(startCpuTime).toNanos() / 1e9;
       }
-      failure = verifier.findDifference(answer).map(difference -> "wrong answer: " + difference).orElse(null);
+      failure =
+          verifier
+              .findDifference(answer)
+              .map(difference -> "wrong answer: " + difference)
+              .orElse(null);
     } catch (SQLException error) {
       failure = error.getSQLState() + " " + error.getMessage();
     }

@@ -27,17 +27,28 @@ record ResourceUse(double diskBytes, double networkBytes, double cpuSeconds, dou
 
   /** Returns the time of the busiest resource if this work were spread perfectly. */
   double computeRooflineSeconds(Profile profile) {
-    double diskSeconds = divideByTotalRate(diskBytes, profile, worker -> worker.diskCount() * worker.throttles().diskBytesPerSecond());
-    double networkSeconds = divideByTotalRate(networkBytes, profile, worker -> worker.throttles().linkBytesPerSecond());
-    return Math.max(Math.max(diskSeconds, networkSeconds), cpuSeconds / Runtime.getRuntime().availableProcessors());
+    double diskSeconds =
+        divideByTotalRate(
+            diskBytes,
+            profile,
+            worker -> worker.diskCount() * worker.throttles().diskBytesPerSecond());
+    double networkSeconds =
+        divideByTotalRate(networkBytes, profile, worker -> worker.throttles().linkBytesPerSecond());
+    return Math.max(
+        Math.max(diskSeconds, networkSeconds),
+        cpuSeconds / Runtime.getRuntime().availableProcessors());
   }
 
   private static DoubleSummaryStatistics summarize(JsonNode nodes, String key) {
-    return nodes.valueStream().mapToDouble(node -> node.required(key).asDouble()).summaryStatistics();
+    return nodes
+        .valueStream()
+        .mapToDouble(node -> node.required(key).asDouble())
+        .summaryStatistics();
   }
 
   /** A rate of 0 means no limit. */
-  private static double divideByTotalRate(double bytes, Profile profile, ToLongFunction<Profile.WorkerGroup> rate) {
+  private static double divideByTotalRate(
+      double bytes, Profile profile, ToLongFunction<Profile.WorkerGroup> rate) {
     long total = profile.getWorkers().stream().mapToLong(rate).sum();
     return total == 0 ? 0 : bytes / total;
   }

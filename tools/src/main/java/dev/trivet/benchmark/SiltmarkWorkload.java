@@ -12,14 +12,17 @@ public final class SiltmarkWorkload implements Workload {
   public static final long DEFAULT_SEED = 1;
 
   private static final Pattern CREATE_TABLE =
-      Pattern.compile("^CREATE TABLE (\\w+) \\((.*?)\\) DISTRIBUTED ([^;]+);", Pattern.DOTALL | Pattern.MULTILINE);
+      Pattern.compile(
+          "^CREATE TABLE (\\w+) \\((.*?)\\) DISTRIBUTED ([^;]+);",
+          Pattern.DOTALL | Pattern.MULTILINE);
   private static final Set<String> LARGE_TABLES =
       Set.of("sales", "returns", "baskets", "lots", "store_prices", "inventory");
 
   private final double scaleFactor;
   private final long seed;
   private final Path queryDirectory;
-  private final String generator = WorkloadFiles.readText(WorkloadFiles.findDirectory().resolve("generate.sql"));
+  private final String generator =
+      WorkloadFiles.readText(WorkloadFiles.findDirectory().resolve("generate.sql"));
 
   public SiltmarkWorkload(double scaleFactor, long seed) {
     this(scaleFactor, seed, WorkloadFiles.findDirectory().resolve("queries"));
@@ -62,7 +65,8 @@ public final class SiltmarkWorkload implements Workload {
   }
 
   @Override
-  public void writeSlice(Table table, int sliceIndex, Connection duckDb, Path file) throws SQLException {
+  public void writeSlice(Table table, int sliceIndex, Connection duckDb, Path file)
+      throws SQLException {
     Jdbc.execute(duckDb, "SET VARIABLE scale_factor = " + Dataset.formatScaleFactor(scaleFactor));
     Jdbc.execute(duckDb, "SET VARIABLE seed = " + seed);
     Jdbc.execute(duckDb, "SET VARIABLE part_index = " + sliceIndex);

@@ -27,8 +27,14 @@ public record SpillWorkload(Profile profile) implements Workload {
 
   @Override
   public List<Table> getTables() {
-    return Stream.concat(IntStream.of(MULTIPLES).mapToObj(multiple -> "x" + multiple), Stream.of(HOT_TABLE))
-        .map(name -> new Table(name, "id BIGINT NOT NULL, other_id BIGINT NOT NULL, payload BIGINT NOT NULL", "RANDOMLY"))
+    return Stream.concat(
+            IntStream.of(MULTIPLES).mapToObj(multiple -> "x" + multiple), Stream.of(HOT_TABLE))
+        .map(
+            name ->
+                new Table(
+                    name,
+                    "id BIGINT NOT NULL, other_id BIGINT NOT NULL, payload BIGINT NOT NULL",
+                    "RANDOMLY"))
         .toList();
   }
 
@@ -46,13 +52,16 @@ public record SpillWorkload(Profile profile) implements Workload {
   }
 
   @Override
-  public void writeSlice(Table table, int sliceIndex, Connection duckDb, Path file) throws SQLException {
+  public void writeSlice(Table table, int sliceIndex, Connection duckDb, Path file)
+      throws SQLException {
     boolean isHot = table.name().equals(HOT_TABLE);
     long rowCount =
         isHot
             ? HOT_KEY_MULTIPLE * getWorkerBytes() / Long.BYTES
             : Integer.parseInt(table.name().substring(1)) * getClusterBytes() / (2 * Long.BYTES);
-    Jdbc.execute(duckDb, "CREATE MACRO scramble(n) AS (hash(n::BIGINT)::HUGEINT - 9223372036854775808)::BIGINT");
+    Jdbc.execute(
+        duckDb,
+        "CREATE MACRO scramble(n) AS (hash(n::BIGINT)::HUGEINT - 9223372036854775808)::BIGINT");
     Jdbc.execute(
         duckDb,
         "CREATE VIEW %s AS SELECT scramble(range) AS id, scramble(%s) AS other_id, scramble(-range) AS payload FROM range(%d)"

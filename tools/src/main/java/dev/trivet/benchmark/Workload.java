@@ -34,7 +34,8 @@ public interface Workload {
   int getSliceCount(Table table);
 
   /** Writes one slice of {@code table} to a Parquet {@code file}, with an empty DuckDB database. */
-  void writeSlice(Table table, int sliceIndex, Connection duckDb, Path file) throws IOException, SQLException;
+  void writeSlice(Table table, int sliceIndex, Connection duckDb, Path file)
+      throws IOException, SQLException;
 
   /**
    * One table.

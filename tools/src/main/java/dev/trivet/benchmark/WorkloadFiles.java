@@ -15,7 +15,14 @@ public final class WorkloadFiles {
   private WorkloadFiles() {}
 
   public static Path findDirectory() {
-    Path codeSource = Path.of(URI.create(WorkloadFiles.class.getProtectionDomain().getCodeSource().getLocation().toString()));
+    Path codeSource =
+        Path.of(
+            URI.create(
+                WorkloadFiles.class
+                    .getProtectionDomain()
+                    .getCodeSource()
+                    .getLocation()
+                    .toString()));
     for (Path parent = codeSource; parent != null; parent = parent.getParent()) {
       if (Files.isRegularFile(parent.resolve("workload/generate.sql"))) {
         return parent.resolve("workload");
@@ -32,9 +39,11 @@ public final class WorkloadFiles {
         return file;
       }
     }
-    List<String> names = listFiles(profiles, ".toml").stream().map(WorkloadFiles::getBaseName).toList();
+    List<String> names =
+        listFiles(profiles, ".toml").stream().map(WorkloadFiles::getBaseName).toList();
     throw new TrivetException(
-        SqlState.UNDEFINED_FILE, "profile \"" + profile + "\" is neither a file nor one of " + names);
+        SqlState.UNDEFINED_FILE,
+        "profile \"" + profile + "\" is neither a file nor one of " + names);
   }
 
   /** Returns the files of {@code directory} whose names end in {@code suffix}, in name order. */

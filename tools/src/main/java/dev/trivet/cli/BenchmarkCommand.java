@@ -26,20 +26,29 @@ final class BenchmarkCommand {
   static final class ScaleOption {
     private static final double MAX_SCALE_FACTOR = 100_000;
 
-    @Option(names = "--scale-factor", required = true, paramLabel = "N", description = "The data size, in about 1 GB of CSV.")
+    @Option(
+        names = "--scale-factor",
+        required = true,
+        paramLabel = "N",
+        description = "The data size, in about 1 GB of CSV.")
     double value;
 
     double getValue() {
       if (!(value > 0 && value <= MAX_SCALE_FACTOR)) {
         throw new TrivetException(
-            SqlState.INVALID_PARAMETER_VALUE, "--scale-factor must be above 0 and at most 100000, not " + value);
+            SqlState.INVALID_PARAMETER_VALUE,
+            "--scale-factor must be above 0 and at most 100000, not " + value);
       }
       return value;
     }
   }
 
   static final class SeedOption {
-    @Option(names = "--seed", paramLabel = "N", description = "The seed of Siltmark's rows, or of TPC-DS's query parameters. Default: ${DEFAULT-VALUE}.")
+    @Option(
+        names = "--seed",
+        paramLabel = "N",
+        description =
+            "The seed of Siltmark's rows, or of TPC-DS's query parameters. Default: ${DEFAULT-VALUE}.")
     long value = SiltmarkWorkload.DEFAULT_SEED;
   }
 
@@ -51,10 +60,14 @@ final class BenchmarkCommand {
       @Mixin BenchmarkOptions options,
       @Mixin ScaleOption scale,
       @Mixin SeedOption seed,
-      @Option(names = "--query-directory", paramLabel = "DIR", description = "Run the .sql files of DIR in place of workload/queries.")
+      @Option(
+              names = "--query-directory",
+              paramLabel = "DIR",
+              description = "Run the .sql files of DIR in place of workload/queries.")
           @Nullable Path queryDirectory)
       throws IOException, SQLException {
-    Path queries = queryDirectory == null ? WorkloadFiles.findDirectory().resolve("queries") : queryDirectory;
+    Path queries =
+        queryDirectory == null ? WorkloadFiles.findDirectory().resolve("queries") : queryDirectory;
     return options.run(new SiltmarkWorkload(scale.getValue(), seed.value, queries));
   }
 
@@ -62,7 +75,8 @@ final class BenchmarkCommand {
       name = "tpch",
       description = "Run the 22 queries of TPC-H.",
       footer = EXAMPLE + "tpch --profile unthrottled-8 --scale-factor 1 --compare-duckdb")
-  int runTpch(@Mixin BenchmarkOptions options, @Mixin ScaleOption scale) throws IOException, SQLException {
+  int runTpch(@Mixin BenchmarkOptions options, @Mixin ScaleOption scale)
+      throws IOException, SQLException {
     return options.run(new TpchWorkload(scale.getValue()));
   }
 
@@ -70,13 +84,15 @@ final class BenchmarkCommand {
       name = "tpcds",
       description = "Run the 99 queries of TPC-DS.",
       footer = EXAMPLE + "tpcds --profile unthrottled-8 --scale-factor 1 --runs 1 --warmups 0")
-  int runTpcds(@Mixin BenchmarkOptions options, @Mixin ScaleOption scale, @Mixin SeedOption seed) throws IOException, SQLException {
+  int runTpcds(@Mixin BenchmarkOptions options, @Mixin ScaleOption scale, @Mixin SeedOption seed)
+      throws IOException, SQLException {
     return options.run(new TpcdsWorkload(scale.getValue(), seed.value));
   }
 
   @Command(
       name = "spill",
-      description = "Run joins of 1 to 10 times the cluster's memory, and one with a key of 5 times a worker's.",
+      description =
+          "Run joins of 1 to 10 times the cluster's memory, and one with a key of 5 times a worker's.",
       footer = EXAMPLE + "spill --profile low-memory-4")
   int runSpill(@Mixin BenchmarkOptions options) throws IOException, SQLException {
     return options.run(new SpillWorkload(options.readProfile()));

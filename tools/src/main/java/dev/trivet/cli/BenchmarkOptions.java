@@ -31,40 +31,75 @@ final class BenchmarkOptions {
   @Spec(Spec.Target.MIXEE)
   CommandSpec spec;
 
-  @Option(names = "--profile", required = true, paramLabel = "PROFILE", description = "A profile file, or the name of one in workload/profiles.")
+  @Option(
+      names = "--profile",
+      required = true,
+      paramLabel = "PROFILE",
+      description = "A profile file, or the name of one in workload/profiles.")
   String profile;
 
-  @Option(names = "--layout", paramLabel = "keyed|random", description = "How tables are distributed. Default: keyed.")
+  @Option(
+      names = "--layout",
+      paramLabel = "keyed|random",
+      description = "How tables are distributed. Default: keyed.")
   Layout layout = Layout.KEYED;
 
-  @Option(names = "--queries", split = ",", paramLabel = "NAME", description = "The queries to run, such as q01,q07. Default: all.")
+  @Option(
+      names = "--queries",
+      split = ",",
+      paramLabel = "NAME",
+      description = "The queries to run, such as q01,q07. Default: all.")
   @Nullable List<String> queryNames;
 
-  @Option(names = "--runs", paramLabel = "N", description = "The timed runs of each query. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--runs",
+      paramLabel = "N",
+      description = "The timed runs of each query. Default: ${DEFAULT-VALUE}.")
   int runCount = 3;
 
-  @Option(names = "--warmups", paramLabel = "N", description = "The untimed passes over all queries. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--warmups",
+      paramLabel = "N",
+      description = "The untimed passes over all queries. Default: ${DEFAULT-VALUE}.")
   int warmupCount = 1;
 
-  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A session setting. trivet.buffer_cache is off unless set here.")
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "A session setting. trivet.buffer_cache is off unless set here.")
   Map<String, String> settings = new LinkedHashMap<>();
 
-  @Option(names = "--compare-duckdb", description = "Also time DuckDB on all cores, with its tables loaded.")
+  @Option(
+      names = "--compare-duckdb",
+      description = "Also time DuckDB on all cores, with its tables loaded.")
   boolean comparesDuckDb;
 
-  @Option(names = "--directory", paramLabel = "DIR", description = "The cluster's directory; its loaded data is reused. Default: a temporary one.")
+  @Option(
+      names = "--directory",
+      paramLabel = "DIR",
+      description = "The cluster's directory; its loaded data is reused. Default: a temporary one.")
   @Nullable Path directory;
 
-  @Option(names = "--base-port", paramLabel = "N", description = "The cluster's first port. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--base-port",
+      paramLabel = "N",
+      description = "The cluster's first port. Default: ${DEFAULT-VALUE}.")
   int basePort = 18_432;
 
   @Option(names = "--keep-running", description = "Leave the cluster running afterwards.")
   boolean keepsRunning;
 
-  @Option(names = "--url", paramLabel = "URL", description = "Use this running cluster, with its throttles as they are.")
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      description = "Use this running cluster, with its throttles as they are.")
   @Nullable String url;
 
-  @Option(names = "--cache-directory", paramLabel = "DIR", description = "Where generated files and reference answers are kept. Default: ~/.cache/trivet.")
+  @Option(
+      names = "--cache-directory",
+      paramLabel = "DIR",
+      description =
+          "Where generated files and reference answers are kept. Default: ~/.cache/trivet.")
   Path cacheDirectory = FileCache.DEFAULT_DIRECTORY;
 
   Profile readProfile() {
@@ -75,10 +110,15 @@ final class BenchmarkOptions {
   int run(Workload workload) throws IOException, SQLException {
     validate();
     Profile hardware = readProfile();
-    List<Workload.Query> queries = queryNames == null ? workload.getQueries() : workload.selectQueries(queryNames);
+    List<Workload.Query> queries =
+        queryNames == null ? workload.getQueries() : workload.selectQueries(queryNames);
     Dataset dataset = prepareDataset(workload, queries);
     QueryBenchmark benchmark =
-        new QueryBenchmark(dataset, queries, hardware, new QueryBenchmark.Options(warmupCount, runCount, settings, comparesDuckDb));
+        new QueryBenchmark(
+            dataset,
+            queries,
+            hardware,
+            new QueryBenchmark.Options(warmupCount, runCount, settings, comparesDuckDb));
     if (url != null) {
       load(url, dataset, _ -> {});
       return benchmark.run(url, () -> Duration.ZERO, getOutput()) ? 0 : 1;
@@ -86,7 +126,9 @@ final class BenchmarkOptions {
     long startNanos = System.nanoTime();
     try (ManagedCluster managed = ManagedCluster.start(directory, hardware, basePort)) {
       LocalCluster cluster = managed.getCluster();
-      printStep(startNanos, "started " + hardware.getWorkerCount() + " workers in " + managed.getDirectory());
+      printStep(
+          startNanos,
+          "started " + hardware.getWorkerCount() + " workers in " + managed.getDirectory());
       if (keepsRunning) {
         managed.keepRunning();
       }
@@ -97,7 +139,8 @@ final class BenchmarkOptions {
 
   private void validate() {
     if (runCount < 1 || warmupCount < 0) {
-      throw new ParameterException(spec.commandLine(), "--runs must be at least 1, and --warmups at least 0");
+      throw new ParameterException(
+          spec.commandLine(), "--runs must be at least 1, and --warmups at least 0");
     }
     if (url != null && directory != null) {
       throw new ParameterException(spec.commandLine(), "--url and --directory exclude each other");
@@ -105,7 +148,8 @@ final class BenchmarkOptions {
   }
 
   /** Runs DuckDB before the cluster starts, so that they do not compete for memory. */
-  private Dataset prepareDataset(Workload workload, List<Workload.Query> queries) throws IOException, SQLException {
+  private Dataset prepareDataset(Workload workload, List<Workload.Query> queries)
+      throws IOException, SQLException {
     long startNanos = System.nanoTime();
     getOutput().println("preparing data and reference answers in " + cacheDirectory);
     Dataset dataset = Dataset.prepare(workload, cacheDirectory);
@@ -116,7 +160,8 @@ final class BenchmarkOptions {
     return dataset;
   }
 
-  private void load(String clusterUrl, Dataset dataset, Consumer<Boolean> throttleSwitch) throws SQLException {
+  private void load(String clusterUrl, Dataset dataset, Consumer<Boolean> throttleSwitch)
+      throws SQLException {
     DatasetLoader loader = new DatasetLoader(clusterUrl, dataset, layout);
     List<Workload.Table> emptyTables = loader.createTables();
     if (!emptyTables.isEmpty()) {

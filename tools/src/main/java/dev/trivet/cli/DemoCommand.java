@@ -12,13 +12,17 @@ import picocli.CommandLine.Spec;
 /** The {@code trivet demo} command. */
 @Command(
     name = "demo",
-    description = "Start a small throttled cluster, load generated data, run and explain joins, and stop.",
+    description =
+        "Start a small throttled cluster, load generated data, run and explain joins, and stop.",
     footer = {"", "Example:", "  trivet demo"})
 @SuppressWarnings("NullAway.Init") // picocli sets the annotated fields.
 final class DemoCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Option(names = "--base-port", paramLabel = "N", description = "The cluster's first port. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--base-port",
+      paramLabel = "N",
+      description = "The cluster's first port. Default: ${DEFAULT-VALUE}.")
   int basePort = 12_432;
 
   @Override

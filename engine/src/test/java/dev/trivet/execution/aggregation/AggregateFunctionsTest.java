@@ -47,8 +47,18 @@ class AggregateFunctionsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "corr, 0.9707253433941511", "covar_pop, 2.3333333333333335", "covar_samp, 3.5", "regr_avgx, 2", "regr_avgy, 5",
-    "regr_count, 3", "regr_intercept, -2", "regr_r2, 0.9423076923076923", "regr_slope, 3.5", "regr_sxx, 2", "regr_sxy, 7", "regr_syy, 26"
+    "corr, 0.9707253433941511",
+    "covar_pop, 2.3333333333333335",
+    "covar_samp, 3.5",
+    "regr_avgx, 2",
+    "regr_avgy, 5",
+    "regr_count, 3",
+    "regr_intercept, -2",
+    "regr_r2, 0.9423076923076923",
+    "regr_slope, 3.5",
+    "regr_sxx, 2",
+    "regr_sxy, 7",
+    "regr_syy, 26"
   })
   void regressionSkipsIncompletePairs(String function, double expected) {
     Number result = (Number) aggregateRows(function, List.of(DOUBLE, DOUBLE), POINTS);
@@ -70,42 +80,67 @@ class AggregateFunctionsTest {
     List<List<Object>> rows = type.equals(DOUBLE) ? toRows(1.0, 2.0, 6.0) : toRows(1L, 2L, 6L);
     AggregateCall call = createCall(function, List.of(type));
     Decomposition outer = AggregateFunctions.decompose(call, allocator).orElseThrow();
-    Decomposition inner = AggregateFunctions.decompose(outer.finalCalls().getFirst(), allocator).orElseThrow();
-    PlanNode.Aggregate partial = createNode(OperatorDriver.createInput(call.arguments()), outer.partialCalls());
+    Decomposition inner =
+        AggregateFunctions.decompose(outer.finalCalls().getFirst(), allocator).orElseThrow();
+    PlanNode.Aggregate partial =
+        createNode(OperatorDriver.createInput(call.arguments()), outer.partialCalls());
     PlanNode.Aggregate merge = createNode(partial, inner.partialCalls());
     PlanNode.Aggregate last = createNode(merge, inner.finalCalls());
     TestOperatorContext context = new TestOperatorContext(2, 0);
-    PlanNode.Aggregate whole = new PlanNode.Aggregate(partial.input(), List.of(), last.calls(), false);
+    PlanNode.Aggregate whole =
+        new PlanNode.Aggregate(partial.input(), List.of(), last.calls(), false);
 
     List<List<Object>> result =
-        OperatorDriver.run(whole, rows, context, sink -> create(partial, context, create(merge, context, create(last, context, sink))));
+        OperatorDriver.run(
+            whole,
+            rows,
+            context,
+            sink -> create(partial, context, create(merge, context, create(last, context, sink))));
 
     assertThat(result).containsExactly(List.of(aggregateRows(function, List.of(type), rows)));
   }
 
   @Test
   void sumIsExactBeyondLongRange() {
-    assertThat(aggregateValues("sum", BIGINT, Long.MAX_VALUE, Long.MAX_VALUE, 2L)).isEqualTo(BigDecimal.TWO.pow(64));
+    assertThat(aggregateValues("sum", BIGINT, Long.MAX_VALUE, Long.MAX_VALUE, 2L))
+        .isEqualTo(BigDecimal.TWO.pow(64));
     BigDecimal largest = new BigDecimal("9".repeat(38));
-    assertThat(aggregateValues("sum", DataType.decimal(38, 0), largest, largest, largest.negate())).isEqualTo(largest);
-    assertThat(aggregateValues("avg", DataType.decimal(38, 0), largest, largest)).isEqualTo(largest);
+    assertThat(aggregateValues("sum", DataType.decimal(38, 0), largest, largest, largest.negate()))
+        .isEqualTo(largest);
+    assertThat(aggregateValues("avg", DataType.decimal(38, 0), largest, largest))
+        .isEqualTo(largest);
   }
 
   @Test
   void sumOutsideItsTypeIsAnError() {
     BigDecimal largest = new BigDecimal("9".repeat(38));
-    assertThatThrownBy(() -> aggregateValues("sum", DataType.decimal(38, 0), largest, BigDecimal.ONE))
+    assertThatThrownBy(
+            () -> aggregateValues("sum", DataType.decimal(38, 0), largest, BigDecimal.ONE))
         .hasFieldOrPropertyWithValue("sqlState", SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
     AggregateCall narrowed =
-        new AggregateCall(allocator.allocate("sum", BIGINT), "sum", List.of(allocator.allocate("value", BIGINT)), false, null, List.of());
-    assertThatThrownBy(() -> aggregate(narrowed, toRows(Long.MAX_VALUE, 1L))).hasMessage("bigint out of range");
-    assertThatThrownBy(() -> aggregateValues("sum", DOUBLE, 1e308, 1e308)).hasMessage("value out of range: overflow");
+        new AggregateCall(
+            allocator.allocate("sum", BIGINT),
+            "sum",
+            List.of(allocator.allocate("value", BIGINT)),
+            false,
+            null,
+            List.of());
+    assertThatThrownBy(() -> aggregate(narrowed, toRows(Long.MAX_VALUE, 1L)))
+        .hasMessage("bigint out of range");
+    assertThatThrownBy(() -> aggregateValues("sum", DOUBLE, 1e308, 1e308))
+        .hasMessage("value out of range: overflow");
   }
 
   @Test
   void sumsAndExtremesOfOtherTypes() {
-    assertThat(aggregateValues("sum", DataType.NUMERIC, new BigDecimal("1.5"), new BigDecimal("2.250"))).isEqualTo(new BigDecimal("3.750"));
-    assertThat(aggregateValues("avg", DataType.INTERVAL, new Interval(1, 0, 0), new Interval(0, 2, 10))).isEqualTo(new Interval(0, 16, 5));
+    assertThat(
+            aggregateValues(
+                "sum", DataType.NUMERIC, new BigDecimal("1.5"), new BigDecimal("2.250")))
+        .isEqualTo(new BigDecimal("3.750"));
+    assertThat(
+            aggregateValues(
+                "avg", DataType.INTERVAL, new Interval(1, 0, 0), new Interval(0, 2, 10)))
+        .isEqualTo(new Interval(0, 16, 5));
     assertThat((Double) aggregateValues("max", DOUBLE, 1.0, Double.longBitsToDouble(-1))).isNaN();
     assertThat(aggregateValues("min", DOUBLE, -1.0, Double.NaN, -2.0)).isEqualTo(-2.0);
     assertThat(aggregateValues("every", DataType.BOOLEAN, 1L, null, 0L)).isEqualTo(0L);
@@ -118,7 +153,8 @@ class AggregateFunctionsTest {
     assertThat(computePercentile("percentile_cont", 1.0)).isEqualTo(10.0);
     assertThat(computePercentile("percentile_disc", 0.5)).isEqualTo(2.0);
     assertThat(computePercentile("percentile_disc", 0.0)).isEqualTo(1.0);
-    assertThatThrownBy(() -> computePercentile("percentile_disc", 1.5)).hasMessage("percentile value 1.5 is not between 0 and 1");
+    assertThatThrownBy(() -> computePercentile("percentile_disc", 1.5))
+        .hasMessage("percentile value 1.5 is not between 0 and 1");
     assertThat(aggregateValues("mode", DataType.TEXT, "c", "b", "c", "a", "b")).isEqualTo("b");
   }
 
@@ -131,7 +167,9 @@ class AggregateFunctionsTest {
 
   private Object computePercentile(String function, double fraction) {
     return aggregateRows(
-        function, List.of(DOUBLE, DOUBLE), Stream.of(3.0, 10.0, 1.0, 2.0).map(value -> List.<Object>of(fraction, value)).toList());
+        function,
+        List.of(DOUBLE, DOUBLE),
+        Stream.of(3.0, 10.0, 1.0, 2.0).map(value -> List.<Object>of(fraction, value)).toList());
   }
 
   private Object aggregateValues(String function, DataType type, Object... values) {
@@ -144,23 +182,38 @@ class AggregateFunctionsTest {
 
   private AggregateCall createCall(String function, List<DataType> types) {
     Signature signature = AggregateFunctions.resolve(function, types);
-    List<Column> arguments = types.stream().map(type -> allocator.allocate("argument", type)).toList();
-    List<SortKey> order = AggregateFunctions.isOrderedSet(function) ? List.of(new SortKey(arguments.getLast(), false, false)) : List.of();
-    return new AggregateCall(allocator.allocate(function, signature.resultType()), signature.function(), arguments, false, null, order);
+    List<Column> arguments =
+        types.stream().map(type -> allocator.allocate("argument", type)).toList();
+    List<SortKey> order =
+        AggregateFunctions.isOrderedSet(function)
+            ? List.of(new SortKey(arguments.getLast(), false, false))
+            : List.of();
+    return new AggregateCall(
+        allocator.allocate(function, signature.resultType()),
+        signature.function(),
+        arguments,
+        false,
+        null,
+        order);
   }
 
   private static Object aggregate(AggregateCall call, List<List<Object>> rows) {
-    PlanNode.Aggregate node = createNode(OperatorDriver.createInput(call.arguments()), List.of(call));
+    PlanNode.Aggregate node =
+        createNode(OperatorDriver.createInput(call.arguments()), List.of(call));
     TestOperatorContext context = new TestOperatorContext(2, 0);
-    return OperatorDriver.run(node, rows, context, sink -> create(node, context, sink)).getFirst().getFirst();
+    return OperatorDriver.run(node, rows, context, sink -> create(node, context, sink))
+        .getFirst()
+        .getFirst();
   }
 
   private static PlanNode.Aggregate createNode(PlanNode input, List<AggregateCall> calls) {
     return new PlanNode.Aggregate(input, List.of(), calls, false);
   }
 
-  private static BatchSink create(PlanNode.Aggregate node, TestOperatorContext context, BatchSink sink) {
-    return AggregationOperator.create(node, OperatorDriver.createUnboundedFields(node.input().outputs()), context, sink);
+  private static BatchSink create(
+      PlanNode.Aggregate node, TestOperatorContext context, BatchSink sink) {
+    return AggregationOperator.create(
+        node, OperatorDriver.createUnboundedFields(node.input().outputs()), context, sink);
   }
 
   private static List<List<Object>> toRows(Object... values) {

@@ -80,7 +80,9 @@ class AggregationOperatorTest {
     }
     TestOperatorContext context = new TestOperatorContext(2048, 100_000_000);
 
-    assertSameRows(aggregate(createNode(List.of(medium), calls, false), fields, rows, context), computeExpected(rows, List.of(medium)));
+    assertSameRows(
+        aggregate(createNode(List.of(medium), calls, false), fields, rows, context),
+        computeExpected(rows, List.of(medium)));
     assertThat(context.getSpillFileCount()).isZero();
   }
 
@@ -89,7 +91,12 @@ class AggregationOperatorTest {
     List<List<Object>> rows = createRows(new Random(2), 3000);
     AggregateCall concatenation =
         new AggregateCall(
-            allocator.allocate("texts", DataType.TEXT), "string_agg", List.of(text, text), false, null, List.of(new SortKey(text, false, false)));
+            allocator.allocate("texts", DataType.TEXT),
+            "string_agg",
+            List.of(text, text),
+            false,
+            null,
+            List.of(new SortKey(text, false, false)));
     List<List<Object>> expected = new ArrayList<>();
     rows.stream()
         .collect(groupingBy(row -> Arrays.asList(row.get(medium.id()))))
@@ -97,21 +104,38 @@ class AggregationOperatorTest {
             (key, group) -> {
               List<String> texts = getValues(group, text, String.class).sorted().toList();
               String repeated = texts.stream().map(value -> value.repeat(2)).collect(joining());
-              expected.add(Arrays.asList(key.getFirst(), texts.isEmpty() ? null : repeated.substring(texts.getFirst().length())));
+              expected.add(
+                  Arrays.asList(
+                      key.getFirst(),
+                      texts.isEmpty() ? null : repeated.substring(texts.getFirst().length())));
             });
     TestOperatorContext context = new TestOperatorContext(8, 1000);
 
-    assertSameRows(aggregate(createNode(List.of(medium), List.of(concatenation), false), fields, rows, context), expected);
+    assertSameRows(
+        aggregate(
+            createNode(List.of(medium), List.of(concatenation), false), fields, rows, context),
+        expected);
     assertThat(context.getSpillFileCount()).isGreaterThan(20);
   }
 
   @Test
   void groupsEqualValuesOfDifferentFormAndEmitsTheFirst() {
-    List<Column> keys = List.of(allocator.allocate("float", DataType.DOUBLE), allocator.allocate("numeric", DataType.NUMERIC));
-    PlanNode.Aggregate node = new PlanNode.Aggregate(OperatorDriver.createInput(keys), keys, List.of(createCall("count", null)), false);
-    List<List<Object>> rows = List.of(List.of(-0.0, new BigDecimal("1.50")), List.of(0.0, new BigDecimal("1.5")));
+    List<Column> keys =
+        List.of(
+            allocator.allocate("float", DataType.DOUBLE),
+            allocator.allocate("numeric", DataType.NUMERIC));
+    PlanNode.Aggregate node =
+        new PlanNode.Aggregate(
+            OperatorDriver.createInput(keys), keys, List.of(createCall("count", null)), false);
+    List<List<Object>> rows =
+        List.of(List.of(-0.0, new BigDecimal("1.50")), List.of(0.0, new BigDecimal("1.5")));
 
-    assertThat(aggregate(node, OperatorDriver.createUnboundedFields(keys), rows, new TestOperatorContext(1, 0)))
+    assertThat(
+            aggregate(
+                node,
+                OperatorDriver.createUnboundedFields(keys),
+                rows,
+                new TestOperatorContext(1, 0)))
         .containsExactly(List.of(-0.0, new BigDecimal("1.50"), 2L));
   }
 
@@ -121,7 +145,8 @@ class AggregationOperatorTest {
 
     assertThat(aggregate(createNode(List.of(), calls, false), fields, List.of(), context))
         .containsExactly(Arrays.asList(0L, 0L, null, null, null, null));
-    assertThat(aggregate(createNode(List.of(narrow), calls, false), fields, List.of(), context)).isEmpty();
+    assertThat(aggregate(createNode(List.of(narrow), calls, false), fields, List.of(), context))
+        .isEmpty();
     assertThat(aggregate(createNode(List.of(), calls, true), fields, List.of(), context)).isEmpty();
   }
 
@@ -129,36 +154,65 @@ class AggregationOperatorTest {
   void distinguishesKeysWhoseTagsCollide() {
     GroupTable table = new GroupTable(List.of(fields.get(wide.id())), 2);
     table.grow(128);
-    Batch keys = new Batch(100, new LongVector(LongStream.range(0, 100).map(key -> key % 50).toArray(), null));
+    Batch keys =
+        new Batch(
+            100, new LongVector(LongStream.range(0, 100).map(key -> key % 50).toArray(), null));
 
     int[] groups = Arrays.copyOf(table.findOrAdd(keys), 100);
 
     assertThat(table.getGroupCount()).isEqualTo(50);
     long[] groupKeys = ((LongVector) table.getKeys(0, 50).getColumn(0)).values();
-    assertThat(Arrays.stream(groups).mapToLong(group -> groupKeys[group]).toArray()).isEqualTo(((LongVector) keys.getColumn(0)).values());
-    assertThat(table.find(new Batch(2, new LongVector(new long[] {49, 50}, null)))).startsWith(groups[49], GroupIndex.ABSENT);
+    assertThat(Arrays.stream(groups).mapToLong(group -> groupKeys[group]).toArray())
+        .isEqualTo(((LongVector) keys.getColumn(0)).values());
+    assertThat(table.find(new Batch(2, new LongVector(new long[] {49, 50}, null))))
+        .startsWith(groups[49], GroupIndex.ABSENT);
   }
 
   private AggregateCall createCall(String function, Column filter, Column... arguments) {
     Signature signature = AggregateFunctions.resolve(function, Column.getTypes(List.of(arguments)));
-    return new AggregateCall(allocator.allocate(function, signature.resultType()), function, List.of(arguments), false, filter, List.of());
+    return new AggregateCall(
+        allocator.allocate(function, signature.resultType()),
+        function,
+        List.of(arguments),
+        false,
+        filter,
+        List.of());
   }
 
-  private PlanNode.Aggregate createNode(List<Column> keys, List<AggregateCall> nodeCalls, boolean partial) {
+  private PlanNode.Aggregate createNode(
+      List<Column> keys, List<AggregateCall> nodeCalls, boolean partial) {
     return new PlanNode.Aggregate(OperatorDriver.createInput(columns), keys, nodeCalls, partial);
   }
 
-  private List<List<Object>> aggregateInTwoSteps(List<Column> keys, List<List<Object>> rows, TestOperatorContext context) {
-    List<Decomposition> steps = calls.stream().map(call -> AggregateFunctions.decompose(call, allocator).orElseThrow()).toList();
-    PlanNode.Aggregate partial = createNode(keys, steps.stream().flatMap(step -> step.partialCalls().stream()).toList(), true);
+  private List<List<Object>> aggregateInTwoSteps(
+      List<Column> keys, List<List<Object>> rows, TestOperatorContext context) {
+    List<Decomposition> steps =
+        calls.stream()
+            .map(call -> AggregateFunctions.decompose(call, allocator).orElseThrow())
+            .toList();
+    PlanNode.Aggregate partial =
+        createNode(
+            keys, steps.stream().flatMap(step -> step.partialCalls().stream()).toList(), true);
     PlanNode.Aggregate merge =
-        new PlanNode.Aggregate(partial, keys, steps.stream().flatMap(step -> step.finalCalls().stream()).toList(), false);
-    return aggregate(merge, OperatorDriver.createUnboundedFields(partial.outputs()), aggregate(partial, fields, rows, context), context);
+        new PlanNode.Aggregate(
+            partial,
+            keys,
+            steps.stream().flatMap(step -> step.finalCalls().stream()).toList(),
+            false);
+    return aggregate(
+        merge,
+        OperatorDriver.createUnboundedFields(partial.outputs()),
+        aggregate(partial, fields, rows, context),
+        context);
   }
 
   private static List<List<Object>> aggregate(
-      PlanNode.Aggregate node, List<Field> inputFields, List<List<Object>> rows, TestOperatorContext context) {
-    return OperatorDriver.run(node, rows, context, sink -> AggregationOperator.create(node, inputFields, context, sink));
+      PlanNode.Aggregate node,
+      List<Field> inputFields,
+      List<List<Object>> rows,
+      TestOperatorContext context) {
+    return OperatorDriver.run(
+        node, rows, context, sink -> AggregationOperator.create(node, inputFields, context, sink));
   }
 
   private static List<List<Object>> createRows(Random random, int count) {
@@ -184,11 +238,16 @@ class AggregationOperatorTest {
         .collect(groupingBy(row -> keys.stream().map(key -> row.get(key.id())).toList()))
         .forEach(
             (key, group) -> {
-              List<List<Object>> flagged = group.stream().filter(row -> Objects.equals(row.get(flag.id()), 1L)).toList();
+              List<List<Object>> flagged =
+                  group.stream().filter(row -> Objects.equals(row.get(flag.id()), 1L)).toList();
               List<Object> result = new ArrayList<>(key);
               result.add((long) group.size());
               result.add(getValues(flagged, text, String.class).count());
-              result.add(getValues(group, wide, Long.class).map(BigDecimal::valueOf).reduce(BigDecimal::add).orElse(null));
+              result.add(
+                  getValues(group, wide, Long.class)
+                      .map(BigDecimal::valueOf)
+                      .reduce(BigDecimal::add)
+                      .orElse(null));
               result.add(getValues(flagged, narrow, Long.class).reduce(Long::sum).orElse(null));
               result.add(getValues(group, wide, Long.class).min(Long::compare).orElse(null));
               result.add(getValues(group, text, String.class).max(String::compareTo).orElse(null));

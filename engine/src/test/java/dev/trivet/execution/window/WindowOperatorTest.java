@@ -25,7 +25,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Compares every function, on random frames, with a model that scans the partition for each row. */
+/**
+ * Compares every function, on random frames, with a model that scans the partition for each row.
+ */
 class WindowOperatorTest {
   private static final Column PARTITION = new Column(0, "partition", DataType.TEXT);
   private static final Column KEY = new Column(1, "key", DataType.INTEGER);
@@ -44,23 +46,38 @@ class WindowOperatorTest {
     for (int trial = 0; trial < 100; trial++) {
       SortKey key = new SortKey(KEY, random.nextBoolean(), random.nextBoolean());
       Frame frame = createFrame(random);
-      PlanNode.Window node = new PlanNode.Window(OperatorDriver.createInput(COLUMNS), List.of(PARTITION), List.of(key), createCalls(frame));
+      PlanNode.Window node =
+          new PlanNode.Window(
+              OperatorDriver.createInput(COLUMNS),
+              List.of(PARTITION),
+              List.of(key),
+              createCalls(frame));
       List<List<Object>> rows = createRows(random);
       TestOperatorContext context = new TestOperatorContext(batchRowCount, memoryBytes);
 
       List<List<Object>> output =
-          OperatorDriver.run(node, rows, context, sink -> WindowOperator.create(node, OperatorDriver.createUnboundedFields(COLUMNS), context, sink));
+          OperatorDriver.run(
+              node,
+              rows,
+              context,
+              sink ->
+                  WindowOperator.create(
+                      node, OperatorDriver.createUnboundedFields(COLUMNS), context, sink));
 
-      assertThat(output).map(row -> row.subList(0, COLUMNS.size())).containsExactlyInAnyOrderElementsOf(rows);
+      assertThat(output)
+          .map(row -> row.subList(0, COLUMNS.size()))
+          .containsExactlyInAnyOrderElementsOf(rows);
       // The order of peers is unspecified, so the model follows the operator's.
-      for (List<List<Object>> partition : output.stream().collect(groupingBy(row -> String.valueOf(row.getFirst()))).values()) {
+      for (List<List<Object>> partition :
+          output.stream().collect(groupingBy(row -> String.valueOf(row.getFirst()))).values()) {
         checkPartition(partition, key, frame);
       }
     }
   }
 
   private static void checkPartition(List<List<Object>> rows, SortKey key, Frame frame) {
-    List<Long> keys = rows.stream().map(row -> getSortValue((Long) row.get(KEY.id()), key)).toList();
+    List<Long> keys =
+        rows.stream().map(row -> getSortValue((Long) row.get(KEY.id()), key)).toList();
     assertThat(keys).isSorted();
     List<Long> distinctKeys = keys.stream().distinct().toList();
     List<Long> coordinates =
@@ -73,10 +90,16 @@ class WindowOperatorTest {
       long low = coordinates.get(i) + getDistance(frame.start());
       long high = coordinates.get(i) + getDistance(frame.end());
       List<List<Object>> frameRows =
-          IntStream.range(0, rows.size()).filter(j -> coordinates.get(j) >= low && coordinates.get(j) <= high).mapToObj(rows::get).toList();
+          IntStream.range(0, rows.size())
+              .filter(j -> coordinates.get(j) >= low && coordinates.get(j) <= high)
+              .mapToObj(rows::get)
+              .toList();
       List<Object> expected = new ArrayList<>(rows.get(i).subList(0, COLUMNS.size()));
       expected.addAll(computeRankings(keys, i));
-      expected.addAll(Arrays.asList(getValue(rows, i - 1), i + 3 < rows.size() ? getValue(rows, i + 3) : rows.get(i).get(KEY.id())));
+      expected.addAll(
+          Arrays.asList(
+              getValue(rows, i - 1),
+              i + 3 < rows.size() ? getValue(rows, i + 3) : rows.get(i).get(KEY.id())));
       expected.addAll(computeFrameResults(frameRows));
       assertThat(rows.get(i)).as("%s %s", key, frame).isEqualTo(expected);
     }
@@ -96,7 +119,8 @@ class WindowOperatorTest {
   }
 
   private static List<Object> computeFrameResults(List<List<Object>> rows) {
-    List<Long> values = rows.stream().map(row -> (Long) row.get(VALUE.id())).filter(Objects::nonNull).toList();
+    List<Long> values =
+        rows.stream().map(row -> (Long) row.get(VALUE.id())).filter(Objects::nonNull).toList();
     return Arrays.asList(
         getValue(rows, 0),
         getValue(rows, rows.size() - 1),
@@ -104,12 +128,16 @@ class WindowOperatorTest {
         (long) values.size(),
         values.stream().reduce(Long::sum).orElse(null),
         values.isEmpty() ? null : Collections.max(values),
-        rows.stream().map(row -> (String) row.get(TEXT.id())).reduce((left, right) -> left + right + right).orElse(null));
+        rows.stream()
+            .map(row -> (String) row.get(TEXT.id()))
+            .reduce((left, right) -> left + right + right)
+            .orElse(null));
   }
 
   private static List<WindowCall> createCalls(Frame frame) {
     List<WindowCall> calls = new ArrayList<>();
-    for (String function : List.of("row_number", "rank", "dense_rank", "percent_rank", "cume_dist")) {
+    for (String function :
+        List.of("row_number", "rank", "dense_rank", "percent_rank", "cume_dist")) {
       addCall(calls, frame, function);
     }
     addCall(calls, frame, "ntile", THREE);
@@ -125,19 +153,32 @@ class WindowOperatorTest {
     return calls;
   }
 
-  private static void addCall(List<WindowCall> calls, Frame frame, String function, Column... arguments) {
-    DataType type = WindowFunctions.resolve(function, Column.getTypes(List.of(arguments))).resultType();
-    calls.add(new WindowCall(new Column(COLUMNS.size() + calls.size(), function, type), function, List.of(arguments), null, frame));
+  private static void addCall(
+      List<WindowCall> calls, Frame frame, String function, Column... arguments) {
+    DataType type =
+        WindowFunctions.resolve(function, Column.getTypes(List.of(arguments))).resultType();
+    calls.add(
+        new WindowCall(
+            new Column(COLUMNS.size() + calls.size(), function, type),
+            function,
+            List.of(arguments),
+            null,
+            frame));
   }
 
   private static Frame createFrame(Random random) {
     int start = random.nextInt(4);
     int end = random.nextInt(Math.max(start, 1), 5);
-    return new Frame(FrameUnit.values()[random.nextInt(3)], createBound(start, random), createBound(end, random));
+    return new Frame(
+        FrameUnit.values()[random.nextInt(3)],
+        createBound(start, random),
+        createBound(end, random));
   }
 
   private static Bound createBound(int kindIndex, Random random) {
-    return new Bound(BoundKind.values()[kindIndex], kindIndex % 2 == 1 ? Constant.ofLong(DataType.BIGINT, random.nextInt(9)) : null);
+    return new Bound(
+        BoundKind.values()[kindIndex],
+        kindIndex % 2 == 1 ? Constant.ofLong(DataType.BIGINT, random.nextInt(9)) : null);
   }
 
   private static List<List<Object>> createRows(Random random) {

@@ -32,12 +32,14 @@ final class TpcFiles {
   }
 
   /** Writes {@code lines} of {@code |}-separated fields as Parquet. An empty field is NULL. */
-  static void writeParquet(Table table, Stream<String> lines, Connection duckDb, Path file) throws IOException, SQLException {
+  static void writeParquet(Table table, Stream<String> lines, Connection duckDb, Path file)
+      throws IOException, SQLException {
     Path textFile = Files.write(Path.of(file + ".tbl"), (Iterable<String>) lines::iterator);
     Jdbc.execute(duckDb, "CREATE TABLE " + table.name() + " (" + table.columns() + ")");
     Jdbc.execute(
         duckDb,
-        "COPY %s FROM %s (FORMAT csv, DELIMITER '|', QUOTE '', HEADER false, AUTO_DETECT false)".formatted(table.name(), Jdbc.quoteLiteral(textFile)));
+        "COPY %s FROM %s (FORMAT csv, DELIMITER '|', QUOTE '', HEADER false, AUTO_DETECT false)"
+            .formatted(table.name(), Jdbc.quoteLiteral(textFile)));
     Files.delete(textFile);
     DuckDb.writeParquet(duckDb, table.name(), file);
   }

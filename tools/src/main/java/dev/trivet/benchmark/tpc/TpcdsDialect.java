@@ -10,7 +10,8 @@ final class TpcdsDialect {
       // The generator's name for this column.
       case 30 -> sql.replace("c_last_review_date", "c_last_review_date_sk");
       // An ORDER BY expression cannot refer to an output column.
-      case 36, 70, 86 -> sql.replaceFirst("(?is)(.*)order by", "select * from ($1) result order by");
+      case 36, 70, 86 ->
+          sql.replaceFirst("(?is)(.*)order by", "select * from ($1) result order by");
       // A reserved word in DuckDB.
       case 90 -> sql.replaceAll("\\) at\\b", ") morning");
       default -> sql;

@@ -9,7 +9,17 @@ import java.util.concurrent.ConcurrentHashMap;
 record TpcdsDistribution(List<String[]> rows) {
   /** The lists whose file name differs from their name in the templates. */
   private static final Map<String, String> FILE_NAMES =
-      Map.of("fips_county", "fips", "gender", "genders", "marital_status", "marital_statuses", "i_manager_id", "item_manager_id", "stores", "syllables");
+      Map.of(
+          "fips_county",
+          "fips",
+          "gender",
+          "genders",
+          "marital_status",
+          "marital_statuses",
+          "i_manager_id",
+          "item_manager_id",
+          "stores",
+          "syllables");
 
   private static final Map<String, TpcdsDistribution> CACHE = new ConcurrentHashMap<>();
 
@@ -27,9 +37,14 @@ record TpcdsDistribution(List<String[]> rows) {
   }
 
   private static TpcdsDistribution readFile(String fileName) {
-    String text = TpcFiles.removeComments(TpcFiles.readResource("/io/trino/tpcds/distribution/" + fileName + ".dst"));
+    String text =
+        TpcFiles.removeComments(
+            TpcFiles.readResource("/io/trino/tpcds/distribution/" + fileName + ".dst"));
     // A line is "field, field: weight, weight".
     return new TpcdsDistribution(
-        text.lines().filter(line -> line.contains(":")).map(line -> line.substring(0, line.indexOf(':')).split(",", -1)).toList());
+        text.lines()
+            .filter(line -> line.contains(":"))
+            .map(line -> line.substring(0, line.indexOf(':')).split(",", -1))
+            .toList());
   }
 }

@@ -23,11 +23,24 @@ final class TpcdsTemplate {
   private static final Pattern DEFINITION = Pattern.compile("(?i)define\\s+(\\w+)\\s*=([^;]*);");
   private static final Pattern REFERENCE = Pattern.compile("\\[([A-Za-z_]\\w*?)(?:\\.(\\d+))? ?]");
   private static final Pattern CALL = Pattern.compile("(?s)(\\w+)\\s*\\((.*)\\)");
-  private static final DateTimeFormatter DATE_FORMAT = DateTimeFormatter.ofPattern("uuuu-M-d", Locale.ROOT);
+  private static final DateTimeFormatter DATE_FORMAT =
+      DateTimeFormatter.ofPattern("uuuu-M-d", Locale.ROOT);
 
   /** The values of {@code rowcount} at scale factor 1. Each is valid at any larger one. */
   private static final Map<String, Integer> ROW_COUNTS =
-      Map.of("store", 12, "categories", 10, "store_sales", 240_000, "active_cities", 2, "active_counties", 1, "active_states", 1);
+      Map.of(
+          "store",
+          12,
+          "categories",
+          10,
+          "store_sales",
+          240_000,
+          "active_cities",
+          2,
+          "active_counties",
+          1,
+          "active_states",
+          1);
 
   private final String body;
   private final Random random;
@@ -45,15 +58,21 @@ final class TpcdsTemplate {
   }
 
   List<String> getStatements() {
-    return Arrays.stream(substitute(body).split(";")).map(String::strip).filter(sql -> !sql.isEmpty()).toList();
+    return Arrays.stream(substitute(body).split(";"))
+        .map(String::strip)
+        .filter(sql -> !sql.isEmpty())
+        .toList();
   }
 
   private String substitute(String text) {
-    return REFERENCE.matcher(text).replaceAll(match -> {
-      List<String> list = getValues(match.group(1).toUpperCase(Locale.ROOT));
-      int index = match.group(2) == null ? 0 : Integer.parseInt(match.group(2)) - 1;
-      return Matcher.quoteReplacement(list.get(index % list.size()));
-    });
+    return REFERENCE
+        .matcher(text)
+        .replaceAll(
+            match -> {
+              List<String> list = getValues(match.group(1).toUpperCase(Locale.ROOT));
+              int index = match.group(2) == null ? 0 : Integer.parseInt(match.group(2)) - 1;
+              return Matcher.quoteReplacement(list.get(index % list.size()));
+            });
   }
 
   private List<String> getValues(String name) {
@@ -91,12 +110,20 @@ final class TpcdsTemplate {
     List<String> arguments = splitArguments(call.group(2));
     String first = call.group(1).equals("text") ? "" : evaluate(arguments.getFirst());
     return switch (call.group(1).toLowerCase(Locale.ROOT)) {
-      case "random" -> String.valueOf(random.nextInt(Integer.parseInt(first), evaluateInteger(arguments.get(1)) + 1));
+      case "random" ->
+          String.valueOf(
+              random.nextInt(Integer.parseInt(first), evaluateInteger(arguments.get(1)) + 1));
       case "rowcount" -> String.valueOf(ROW_COUNTS.get(first.toLowerCase(Locale.ROOT)));
-      case "text" -> arguments.get(random.nextInt(arguments.size())).replaceAll("(?s)^\\{\\s*\"(.*)\".*", "$1");
+      case "text" ->
+          arguments
+              .get(random.nextInt(arguments.size()))
+              .replaceAll("(?s)^\\{\\s*\"(.*)\".*", "$1");
       case "date" -> drawDate(first, evaluate(arguments.get(1)));
-      case "dist" -> TpcdsDistribution.read(first).drawValue(evaluateInteger(arguments.get(1)), random);
-      case "distmember" -> TpcdsDistribution.read(first).getValue(evaluateInteger(arguments.get(1)), evaluateInteger(arguments.get(2)));
+      case "dist" ->
+          TpcdsDistribution.read(first).drawValue(evaluateInteger(arguments.get(1)), random);
+      case "distmember" ->
+          TpcdsDistribution.read(first)
+              .getValue(evaluateInteger(arguments.get(1)), evaluateInteger(arguments.get(2)));
       default -> throw new IllegalArgumentException("unknown template function in " + expression);
     };
   }
@@ -108,7 +135,10 @@ final class TpcdsTemplate {
   }
 
   private String drawDate(String first, String last) {
-    long day = random.nextLong(LocalDate.parse(first, DATE_FORMAT).toEpochDay(), LocalDate.parse(last, DATE_FORMAT).toEpochDay() + 1);
+    long day =
+        random.nextLong(
+            LocalDate.parse(first, DATE_FORMAT).toEpochDay(),
+            LocalDate.parse(last, DATE_FORMAT).toEpochDay() + 1);
     return LocalDate.ofEpochDay(day).toString();
   }
 

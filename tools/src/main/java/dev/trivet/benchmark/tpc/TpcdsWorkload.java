@@ -48,7 +48,10 @@ public record TpcdsWorkload(double scaleFactor, long seed) implements Workload {
       List<String> statements = new TpcdsTemplate(template, random).getStatements();
       for (int i = 0; i < statements.size(); i++) {
         String suffix = statements.size() == 1 ? "" : Character.toString('a' + i);
-        queries.add(new Query("q%02d%s".formatted(number, suffix), TpcdsDialect.translate(number, statements.get(i))));
+        queries.add(
+            new Query(
+                "q%02d%s".formatted(number, suffix),
+                TpcdsDialect.translate(number, statements.get(i))));
       }
     }
     return queries;
@@ -60,13 +63,22 @@ public record TpcdsWorkload(double scaleFactor, long seed) implements Workload {
   }
 
   @Override
-  public void writeSlice(Table table, int sliceIndex, Connection duckDb, Path file) throws IOException, SQLException {
+  public void writeSlice(Table table, int sliceIndex, Connection duckDb, Path file)
+      throws IOException, SQLException {
     var source = io.trino.tpcds.Table.getTable(table.name());
     Session session =
-        Session.getDefaultSession().withScale(scaleFactor).withTable(source).withParallelism(getSliceCount(table)).withChunkNumber(sliceIndex + 1);
+        Session.getDefaultSession()
+            .withScale(scaleFactor)
+            .withTable(source)
+            .withParallelism(getSliceCount(table))
+            .withChunkNumber(sliceIndex + 1);
     Stream<String> lines =
         StreamSupport.stream(Results.constructResults(source, session).spliterator(), false)
-            .map(rows -> rows.getFirst().stream().map(value -> requireNonNullElse(value, "")).collect(joining("|")));
+            .map(
+                rows ->
+                    rows.getFirst().stream()
+                        .map(value -> requireNonNullElse(value, ""))
+                        .collect(joining("|")));
     TpcFiles.writeParquet(table, lines, duckDb, file);
   }
 
@@ -78,8 +90,14 @@ public record TpcdsWorkload(double scaleFactor, long seed) implements Workload {
   private static Table describeTable(io.trino.tpcds.Table table) {
     List<Column> columns = Arrays.asList(table.getColumns());
     Column key =
-        columns.stream().filter(column -> isFactTable(table.getName()) && column.getName().endsWith("_item_sk")).findFirst().orElse(columns.getFirst());
-    String definitions = columns.stream().map(column -> column.getName() + " " + getTypeName(column.getType())).collect(joining(", "));
+        columns.stream()
+            .filter(column -> isFactTable(table.getName()) && column.getName().endsWith("_item_sk"))
+            .findFirst()
+            .orElse(columns.getFirst());
+    String definitions =
+        columns.stream()
+            .map(column -> column.getName() + " " + getTypeName(column.getType()))
+            .collect(joining(", "));
     return new Table(table.getName(), definitions, "BY (" + key.getName() + ")");
   }
 
@@ -87,7 +105,12 @@ public record TpcdsWorkload(double scaleFactor, long seed) implements Workload {
     return switch (type.getBase()) {
       case IDENTIFIER -> "BIGINT";
       case INTEGER, DATE -> type.getBase().name();
-      case DECIMAL -> "DECIMAL(" + type.getPrecision().orElseThrow() + "," + type.getScale().orElseThrow() + ")";
+      case DECIMAL ->
+          "DECIMAL("
+              + type.getPrecision().orElseThrow()
+              + ","
+              + type.getScale().orElseThrow()
+              + ")";
       // The reference engine has no padded CHAR.
       case CHAR, VARCHAR, TIME -> "VARCHAR";
     };

@@ -33,38 +33,53 @@ public record TpchWorkload(double scaleFactor) implements Workload {
 
   @Override
   public List<Query> getQueries() {
-    return IntStream.rangeClosed(1, 22).mapToObj(number -> new Query("q%02d".formatted(number), readQuery(number))).toList();
+    return IntStream.rangeClosed(1, 22)
+        .mapToObj(number -> new Query("q%02d".formatted(number), readQuery(number)))
+        .toList();
   }
 
   @Override
   public int getSliceCount(Table table) {
-    return FIXED_SIZE_TABLES.contains(table.name()) ? 1 : (int) Math.ceil(scaleFactor * (table.name().equals("lineitem") ? 4 : 1));
+    return FIXED_SIZE_TABLES.contains(table.name())
+        ? 1
+        : (int) Math.ceil(scaleFactor * (table.name().equals("lineitem") ? 4 : 1));
   }
 
   @Override
-  public void writeSlice(Table table, int sliceIndex, Connection duckDb, Path file) throws IOException, SQLException {
-    var rows = TpchTable.getTable(table.name()).createGenerator(scaleFactor, sliceIndex + 1, getSliceCount(table));
+  public void writeSlice(Table table, int sliceIndex, Connection duckDb, Path file)
+      throws IOException, SQLException {
+    var rows =
+        TpchTable.getTable(table.name())
+            .createGenerator(scaleFactor, sliceIndex + 1, getSliceCount(table));
     // Each line ends with a separator.
     Stream<String> lines =
-        StreamSupport.stream(rows.spliterator(), false).map(row -> row.toLine()).map(line -> line.substring(0, line.length() - 1));
+        StreamSupport.stream(rows.spliterator(), false)
+            .map(row -> row.toLine())
+            .map(line -> line.substring(0, line.length() - 1));
     TpcFiles.writeParquet(table, lines, duckDb, file);
   }
 
   private String readQuery(int number) {
-    String sql = TpcFiles.removeComments(TpcFiles.readResource("/io/trino/tpch/queries/q" + number + ".sql"));
+    String sql =
+        TpcFiles.removeComments(
+            TpcFiles.readResource("/io/trino/tpch/queries/q" + number + ".sql"));
     return switch (number) {
       // The specification divides this fraction by the scale factor.
       case 11 -> sql.replace("0.0001", BigDecimal.valueOf(0.0001 / scaleFactor).toPlainString());
       // The specification's variant with a common table expression in place of the view.
-      case 15 -> sql.replaceFirst("(?s)CREATE OR REPLACE VIEW revenue AS(.*?);", "WITH revenue AS ($1)");
+      case 15 ->
+          sql.replaceFirst("(?s)CREATE OR REPLACE VIEW revenue AS(.*?);", "WITH revenue AS ($1)");
       default -> sql;
     };
   }
 
   private static Table describeTable(TpchTable<?> table) {
-    String columns = table.getColumns().stream().map(TpchWorkload::describeColumn).collect(joining(", "));
+    String columns =
+        table.getColumns().stream().map(TpchWorkload::describeColumn).collect(joining(", "));
     String distribution =
-        FIXED_SIZE_TABLES.contains(table.getTableName()) ? "REPLICATED" : "BY (" + table.getColumns().getFirst().getColumnName() + ")";
+        FIXED_SIZE_TABLES.contains(table.getTableName())
+            ? "REPLICATED"
+            : "BY (" + table.getColumns().getFirst().getColumnName() + ")";
     return new Table(table.getTableName(), columns, distribution);
   }
 
