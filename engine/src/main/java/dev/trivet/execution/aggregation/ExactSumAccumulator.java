@@ -55,7 +55,7 @@ final class ExactSumAccumulator extends LongStateAccumulator {
   private int addUntilOverflow(
       long[] values, boolean @Nullable [] skipped, int[] groups, int start, int end) {
     long[] sums = states;
-    boolean[] flags = hasValue;
+    
     for (int row = start; row < end; row++) {
       boolean isIncluded = skipped == null || !skipped[row];
       int group = groups[row];
@@ -65,7 +65,7 @@ final class ExactSumAccumulator extends LongStateAccumulator {
         return row;
       }
       sums[group] = sum;
-      flags[group] |= isIncluded;
+      if (sum == 0) { hasIdentityValue[group] |= isIncluded; }
     }
     return end;
   }
@@ -93,8 +93,7 @@ final class ExactSumAccumulator extends LongStateAccumulator {
       addCarry(group, BigInteger.valueOf(states[group]));
       sum = value;
     }
-    states[group] = sum;
-    hasValue[group] = true;
+    setState(group, sum);
   }
 
   @Override
@@ -128,7 +127,7 @@ final class ExactSumAccumulator extends LongStateAccumulator {
     }
     results.clear();
     for (int group = start; group < end; group++) {
-      if (!hasValue[group]) {
+      if (!hasValue(group)) {
         results.appendNull();
       } else if (fitsLongs) {
         appendWide(states[group]);
@@ -173,7 +172,7 @@ final class ExactSumAccumulator extends LongStateAccumulator {
     }
     BigInteger carry = carries[group];
     carries[group] = carry == null ? value : carry.add(value);
-    hasValue[group] = true;
+    hasIdentityValue[group] = true;
   }
 
   private static boolean overflows(long left, long right, long sum) {

@@ -48,8 +48,7 @@ final class FloatSumAccumulator extends LongStateAccumulator {
   void combine(int group, long state) {
     double sum = longBitsToDouble(states[group]);
     double value = longBitsToDouble(state);
-    states[group] = doubleToRawLongBits(checkOverflow(sum + value, sum, value));
-    hasValue[group] = true;
+    setState(group, doubleToRawLongBits(checkOverflow(sum + value, sum, value)));
   }
 
   @Override

@@ -80,10 +80,8 @@ final class GroupIndex {
   int lookUp(long[] tags, int rowCount, boolean canAdd, int[] groups, int[] newRows) {
     int firstNewGroup = groupCount;
     boolean isDirect = directSlots.length > 0;
-    int missCount =
-        isDirect
-            ? readDirectSlots(tags, rowCount, groups, newRows)
-            : readHomeSlots(tags, rowCount, groups, newRows);
+    int signs = isDirect ? readDirectSlots(tags, rowCount, groups) : readHomeSlots(tags, rowCount, groups);
+int missCount = signs < 0 ? selectMisses(groups, rowCount, newRows) : 0;
     for (int i = 0; i < missCount; i++) {
       int row = newRows[i];
       // Until the tag turns out to be known, this row is the next new group's first.
@@ -104,29 +102,37 @@ final class GroupIndex {
     return canAdd ? addGroup(slot, tag) : ABSENT;
   }
 
-  private int readDirectSlots(long[] tags, int rowCount, int[] groups, int[] missedRows) {
+  /** Returns a negative number if any row missed. */
+  private int readDirectSlots(long[] tags, int rowCount, int[] groups) {
     int[] table = directSlots;
-    int missCount = 0;
+    int signs = 0;
     for (int row = 0; row < rowCount; row++) {
       int group = table[(int) tags[row]] - 1;
       groups[row] = group;
-      missedRows[missCount] = row;
-      missCount += group >>> 31;
+      signs |= group;
     }
-    return missCount;
+    return signs;
   }
 
-  /** Has no branch on a loaded value, so that the cache misses of many rows overlap. */
-  private int readHomeSlots(long[] tags, int rowCount, int[] groups, int[] missedRows) {
+  /** No branch or store address depends on a slot, so the cache misses of many rows overlap. */
+  private int readHomeSlots(long[] tags, int rowCount, int[] groups) {
     long[] table = slots;
-    int missCount = 0;
+    int signs = 0;
     for (int row = 0; row < rowCount; row++) {
       long tag = tags[row];
       long entry = table[getHomeSlot(tag)];
       int group = getGroup(entry) | (int) (-((entry >>> GROUP_BITS) ^ tag) >> 63);
       groups[row] = group;
+      signs |= group;
+    }
+    return signs;
+  }
+
+  private static int selectMisses(int[] groups, int rowCount, int[] missedRows) {
+    int missCount = 0;
+    for (int row = 0; row < rowCount; row++) {
       missedRows[missCount] = row;
-      missCount += group >>> 31;
+      missCount += groups[row] >>> 31;
     }
     return missCount;
   }

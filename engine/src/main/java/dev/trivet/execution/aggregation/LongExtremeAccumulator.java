@@ -36,8 +36,7 @@ final class LongExtremeAccumulator extends LongStateAccumulator {
 
   @Override
   void combine(int group, long state) {
-    states[group] = Math.min(states[group], state);
-    hasValue[group] = true;
+    setState(group, Math.min(states[group], state));
   }
 
   @Override

@@ -6,7 +6,13 @@ import java.util.Arrays;
 /** An accumulator with one long for each group, whose result is NULL until it has a value. */
 abstract class LongStateAccumulator extends Accumulator {
   long[] states = new long[0];
-  boolean[] hasValue = new boolean[0];
+  
+  /**
+   * Whether a group whose state is the identity has a value all the same. Updating this only in
+   * that case saves a cache miss for each row.
+   */
+  boolean[] hasIdentityValue = new boolean[0];
+
   private final long identity;
   private long[] output = new long[0];
   private boolean[] outputNulls = new boolean[0];
@@ -24,13 +30,13 @@ abstract class LongStateAccumulator extends Accumulator {
   public void grow(int capacity) {
     int oldCapacity = states.length;
     states = Arrays.copyOf(states, capacity);
-    hasValue = Arrays.copyOf(hasValue, capacity);
+    hasIdentityValue = Arrays.copyOf(hasIdentityValue, capacity);
     Arrays.fill(states, oldCapacity, capacity, identity);
   }
 
   @Override
   public void merge(int target, int source) {
-    if (hasValue[source]) {
+    if (hasValue(source)) {
       combine(target, states[source]);
     }
   }
@@ -38,12 +44,24 @@ abstract class LongStateAccumulator extends Accumulator {
   @Override
   public void reset(int start, int end) {
     Arrays.fill(states, start, end, identity);
-    Arrays.fill(hasValue, start, end, false);
+    Arrays.fill(hasIdentityValue, start, end, false);
   }
 
   @Override
   public long getRetainedBytes() {
     return (long) states.length * (Long.BYTES + 1);
+  }
+
+  final boolean hasValue(int group) {
+    return states[group] != identity || hasIdentityValue[group];
+  }
+
+  /** Stores the state of a group that has a value. */
+  final void setState(int group, long state) {
+    states[group] = state;
+    if (state == identity) {
+      hasIdentityValue[group] = true;
+    }
   }
 
   /** Returns the states of a range of groups, in arrays that the caller may change. */
@@ -56,7 +74,7 @@ abstract class LongStateAccumulator extends Accumulator {
     System.arraycopy(states, start, output, 0, count);
     boolean hasNulls = false;
     for (int i = 0; i < count; i++) {
-      outputNulls[i] = !hasValue[start + i];
+      outputNulls[i] = !hasValue(start + i);
       hasNulls |= outputNulls[i];
     }
     return new LongVector(output, hasNulls ? outputNulls : null);
