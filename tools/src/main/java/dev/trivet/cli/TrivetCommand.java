@@ -22,11 +22,13 @@ import picocli.CommandLine.ScopeType;
       "In a checkout also: ./trivet test [--all], ./trivet package"
     },
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       LoadCommand.class,
       NodeCommand.CoordinatorCommand.class,
       NodeCommand.WorkerCommand.class,
       DeclareGoneCommand.class,
+      BenchmarkCommand.class,
     })
 public final class TrivetCommand {
   @Option(

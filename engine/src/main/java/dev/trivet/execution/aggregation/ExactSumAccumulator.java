@@ -25,7 +25,6 @@ final class ExactSumAccumulator extends LongStateAccumulator {
   private final DataType type;
   private final DataType resultType;
   private final VectorBuilder results;
-  private final byte[] scratch = new byte[Long.BYTES];
   private @Nullable BigInteger[] carries = new BigInteger[0];
 
   ExactSumAccumulator(CallInput input, DataType type, DataType resultType) {
@@ -55,7 +54,7 @@ final class ExactSumAccumulator extends LongStateAccumulator {
   private int addUntilOverflow(
       long[] values, boolean @Nullable [] skipped, int[] groups, int start, int end) {
     long[] sums = states;
-    
+
     for (int row = start; row < end; row++) {
       boolean isIncluded = skipped == null || !skipped[row];
       int group = groups[row];
@@ -65,7 +64,9 @@ final class ExactSumAccumulator extends LongStateAccumulator {
         return row;
       }
       sums[group] = sum;
-      if (sum == 0) { hasIdentityValue[group] |= isIncluded; }
+      if (sum == 0) {
+        hasIdentityValue[group] |= isIncluded;
+      }
     }
     return end;
   }
@@ -130,7 +131,7 @@ final class ExactSumAccumulator extends LongStateAccumulator {
       if (!hasValue(group)) {
         results.appendNull();
       } else if (fitsLongs) {
-        appendWide(states[group]);
+        ((BytesVectorBuilder) results).appendTwosComplement(states[group]);
       } else {
         BigInteger carry = getCarry(group);
         BigInteger sum =
@@ -152,14 +153,6 @@ final class ExactSumAccumulator extends LongStateAccumulator {
       fits &= states[group] <= maximum && states[group] >= -maximum;
     }
     return fits;
-  }
-
-  private void appendWide(long value) {
-    int length = (Long.SIZE - Long.numberOfLeadingZeros(value ^ (value >> 63))) / Byte.SIZE + 1;
-    for (int i = 0; i < length; i++) {
-      scratch[i] = (byte) (value >> (Byte.SIZE * (length - 1 - i)));
-    }
-    ((BytesVectorBuilder) results).append(scratch, 0, length);
   }
 
   private @Nullable BigInteger getCarry(int group) {

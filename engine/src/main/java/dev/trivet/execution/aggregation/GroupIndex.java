@@ -80,8 +80,9 @@ final class GroupIndex {
   int lookUp(long[] tags, int rowCount, boolean canAdd, int[] groups, int[] newRows) {
     int firstNewGroup = groupCount;
     boolean isDirect = directSlots.length > 0;
-    int signs = isDirect ? readDirectSlots(tags, rowCount, groups) : readHomeSlots(tags, rowCount, groups);
-int missCount = signs < 0 ? selectMisses(groups, rowCount, newRows) : 0;
+    int signs =
+        isDirect ? readDirectSlots(tags, rowCount, groups) : readHomeSlots(tags, rowCount, groups);
+    int missCount = signs < 0 ? selectMisses(groups, rowCount, newRows) : 0;
     for (int i = 0; i < missCount; i++) {
       int row = newRows[i];
       // Until the tag turns out to be known, this row is the next new group's first.

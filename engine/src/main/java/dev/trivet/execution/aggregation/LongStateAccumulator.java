@@ -6,7 +6,7 @@ import java.util.Arrays;
 /** An accumulator with one long for each group, whose result is NULL until it has a value. */
 abstract class LongStateAccumulator extends Accumulator {
   long[] states = new long[0];
-  
+
   /**
    * Whether a group whose state is the identity has a value all the same. Updating this only in
    * that case saves a cache miss for each row.
