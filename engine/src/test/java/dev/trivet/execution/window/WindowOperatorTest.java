@@ -87,8 +87,9 @@ class WindowOperatorTest {
           case GROUPS -> keys.stream().map(value -> (long) distinctKeys.indexOf(value)).toList();
         };
     for (int i = 0; i < rows.size(); i++) {
-      long low = coordinates.get(i) + getDistance(frame.start());
-      long high = coordinates.get(i) + getDistance(frame.end());
+      // NULL plus an offset is NULL, so such a bound falls on the row's peers.
+long offsetFactor = frame.unit() == FrameUnit.RANGE && rows.get(i).get(KEY.id()) == null ? 0 : 1;
+long low = coordinates.get(i) + getDistance(frame.start(), offsetFactor); long high = coordinates.get(i) + getDistance(frame.end(), offsetFactor);
       List<List<Object>> frameRows =
           IntStream.range(0, rows.size())
               .filter(j -> coordinates.get(j) >= low && coordinates.get(j) <= high)
@@ -202,12 +203,12 @@ class WindowOperatorTest {
     return key.descending() ? -value : value;
   }
 
-  private static long getDistance(Bound bound) {
+  private static long getDistance(Bound bound, long offsetFactor) {
     return switch (bound.kind()) {
       case UNBOUNDED_PRECEDING -> Integer.MIN_VALUE;
-      case PRECEDING -> -bound.offset().longValue();
+      case PRECEDING -> -bound.offset().longValue() * offsetFactor;
       case CURRENT_ROW -> 0;
-      case FOLLOWING -> bound.offset().longValue();
+      case FOLLOWING -> bound.offset().longValue() * offsetFactor;
       case UNBOUNDED_FOLLOWING -> Integer.MAX_VALUE;
     };
   }
