@@ -17,8 +17,6 @@ public record SpillWorkload(Profile profile) implements Workload {
   private static final int[] MULTIPLES = {1, 2, 5, 10};
   private static final int HOT_KEY_MULTIPLE = 5;
   private static final String HOT_TABLE = "hot_key";
-  private static final String JOIN =
-      "SELECT count(*), count(*) FILTER (WHERE a.payload < b.payload) FROM %s a JOIN %s b ON a.id = b.other_id";
 
   @Override
   public String getDatasetName() {
@@ -42,7 +40,7 @@ public record SpillWorkload(Profile profile) implements Workload {
   public List<Query> getQueries() {
     return getTables().stream()
         .map(Table::name)
-        .map(name -> new Query(name, JOIN.formatted(name.equals(HOT_TABLE) ? "x10" : name, name)))
+        .map(name -> new Query(name, formatJoin(name.equals(HOT_TABLE) ? "x10" : name, name)))
         .toList();
   }
 
@@ -67,6 +65,11 @@ public record SpillWorkload(Profile profile) implements Workload {
         "CREATE VIEW %s AS SELECT scramble(range) AS id, scramble(%s) AS other_id, scramble(-range) AS payload FROM range(%d)"
             .formatted(table.name(), isHot ? "7" : (rowCount - 1) + " - range", rowCount));
     DuckDb.writeParquet(duckDb, table.name(), file);
+  }
+
+  private static String formatJoin(String left, String right) {
+    return "SELECT count(*), count(*) FILTER (WHERE a.payload < b.payload)"
+        + " FROM %s a JOIN %s b ON a.id = b.other_id".formatted(left, right);
   }
 
   private long getClusterBytes() {

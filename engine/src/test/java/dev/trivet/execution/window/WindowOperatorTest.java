@@ -88,8 +88,10 @@ class WindowOperatorTest {
         };
     for (int i = 0; i < rows.size(); i++) {
       // NULL plus an offset is NULL, so such a bound falls on the row's peers.
-long offsetFactor = frame.unit() == FrameUnit.RANGE && rows.get(i).get(KEY.id()) == null ? 0 : 1;
-long low = coordinates.get(i) + getDistance(frame.start(), offsetFactor); long high = coordinates.get(i) + getDistance(frame.end(), offsetFactor);
+      long offsetFactor =
+          frame.unit() == FrameUnit.RANGE && rows.get(i).get(KEY.id()) == null ? 0 : 1;
+      long low = coordinates.get(i) + getDistance(frame.start(), offsetFactor);
+      long high = coordinates.get(i) + getDistance(frame.end(), offsetFactor);
       List<List<Object>> frameRows =
           IntStream.range(0, rows.size())
               .filter(j -> coordinates.get(j) >= low && coordinates.get(j) <= high)

@@ -32,6 +32,7 @@ final class TpcFiles {
   }
 
   /** Writes {@code lines} of {@code |}-separated fields as Parquet. An empty field is NULL. */
+  @SuppressWarnings("StreamToIterable") // Files.write iterates once.
   static void writeParquet(Table table, Stream<String> lines, Connection duckDb, Path file)
       throws IOException, SQLException {
     Path textFile = Files.write(Path.of(file + ".tbl"), (Iterable<String>) lines::iterator);
