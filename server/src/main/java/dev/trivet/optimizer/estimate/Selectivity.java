@@ -1,5 +1,6 @@
 package dev.trivet.optimizer.estimate;
 
+import org.jspecify.annotations.Nullable;
 import dev.trivet.columnar.DataType;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -16,6 +17,8 @@ import java.util.function.Function;
 /** Estimates the fraction of rows that satisfy a predicate, where there is no sample to test. */
 final class Selectivity {
   private static final double RANGE_SELECTIVITY = 1.0 / 3;
+  private static final double MIN_RANGE_SELECTIVITY = 0.05;
+  private static final int INTEGRATION_STEP_COUNT = 16;
   private static final double PATTERN_SELECTIVITY = 0.1;
   private static final double UNKNOWN_SELECTIVITY = 0.5;
 
@@ -71,12 +74,45 @@ final class Selectivity {
     return switch (call.function()) {
       case "=", "is_not_distinct_from" -> estimateEquality(call);
       case "<>" -> Math.max(UNKNOWN_SELECTIVITY, 1 - estimateEquality(call));
-      case "<", "<=", ">", ">=" -> RANGE_SELECTIVITY;
+      case "<", "<=" -> estimateLessThan(call.arguments().getFirst(), call.arguments().getLast());
+      case ">", ">=" -> estimateLessThan(call.arguments().getLast(), call.arguments().getFirst());
       case "not" -> Math.max(PATTERN_SELECTIVITY, 1 - estimate(call.arguments().getFirst()));
       case "is_null" -> describe(call.arguments().getFirst()).nullFraction();
       case "like", "ilike" -> PATTERN_SELECTIVITY;
       default -> UNKNOWN_SELECTIVITY;
     };
+  }
+
+  /** Assumes that both operands are independent and uniform within their ranges. */
+  private double estimateLessThan(Expression smaller, Expression larger) {
+    ColumnEstimate.Range low = findRange(smaller);
+    ColumnEstimate.Range high = findRange(larger);
+    if (low == null || high == null) {
+      return RANGE_SELECTIVITY;
+    }
+    double sum = 0;
+    for (int step = 0; step < INTEGRATION_STEP_COUNT; step++) {
+      double value = low.minimum() + (low.maximum() - low.minimum()) * (step + 0.5) / INTEGRATION_STEP_COUNT;
+      sum += high.getOverlapFraction(new ColumnEstimate.Range(value, high.maximum()));
+    }
+    return Math.max(MIN_RANGE_SELECTIVITY, sum / INTEGRATION_STEP_COUNT);
+  }
+
+  private ColumnEstimate.@Nullable Range findRange(Expression expression) {
+    if (expression instanceof Constant constant && constant.type().isOrderedLong() && constant.longValue() != null) {
+      return new ColumnEstimate.Range(constant.longValue().doubleValue(), constant.longValue().doubleValue());
+    }
+    if (expression instanceof Call call && (call.function().equals("+") || call.function().equals("-"))) {
+      ColumnEstimate.Range left = findRange(call.arguments().getFirst());
+      ColumnEstimate.Range right = findRange(call.arguments().getLast());
+      if (left == null || right == null) {
+        return null;
+      }
+      return call.function().equals("+")
+          ? new ColumnEstimate.Range(left.minimum() + right.minimum(), left.maximum() + right.maximum())
+          : new ColumnEstimate.Range(left.minimum() - right.maximum(), left.maximum() - right.minimum());
+    }
+    return expression instanceof Column column ? columns.apply(column).range() : null;
   }
 
   private double estimateEquality(Call call) {
