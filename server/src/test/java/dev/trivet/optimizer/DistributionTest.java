@@ -126,6 +126,19 @@ class DistributionTest {
   }
 
   @Test
+  void aggregatesBeforeLookingUpAWideGroupingColumn() {
+    OptimizedPlan plan = KEYED.plan("SELECT product_name, sum(net_amount) FROM sales JOIN products USING (product_id) GROUP BY 1");
+    Join join = findNodes(plan, Join.class).getFirst();
+    assertThat(Plans.findNodes(join, Aggregate.class)).isNotEmpty().flatExtracting(Aggregate::keys).extracting(Column::name).containsOnly("product_id");
+  }
+
+  @Test
+  void doesNotAggregateEarlyWhatCouldFailOnRowsThatTheJoinDrops() {
+    OptimizedPlan plan = KEYED.plan("SELECT product_name, sum(1 / quantity) FROM sales JOIN products USING (product_id) GROUP BY 1");
+    assertThat(Plans.findNodes(findNodes(plan, Join.class).getFirst(), Aggregate.class)).isEmpty();
+  }
+
+  @Test
   void needsNoExchangeOnOneLane() {
     OptimizedPlan plan = TestPlanner.create(1, 0, 1e8, 1e9, 1L << 40).planQuery(8);
     assertThat(plan.plan().fragments()).hasSize(1);

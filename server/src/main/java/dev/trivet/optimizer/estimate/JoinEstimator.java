@@ -117,6 +117,16 @@ public final class JoinEstimator {
     return count;
   }
 
+  /** Returns how many distinct combinations {@code keys} have in the join of the inputs in {@code mask}. */
+  public double countCombinations(List<Expression> keys, long mask) {
+    List<Column> columns = keys.stream().filter(Column.class::isInstance).map(Column.class::cast).toList();
+    double count = allColumns.countKeyCombinations(columns);
+    for (Expression key : keys) {
+      count *= key instanceof Column ? 1 : describe(key).distinctCount();
+    }
+    return Math.min(count, estimateRowCount(mask));
+  }
+
   /** Returns the estimate of the join of all inputs, with all of their columns. */
   Estimate estimateResult() {
     Map<Column, ColumnEstimate> columns = new HashMap<>(allColumns.columns());

@@ -61,9 +61,9 @@ public record JoinGraph(
     }
   }
 
-  /** Returns whether {@code node} is a join, or a filter that can become part of a join's graph. */
+  /** Returns whether {@code node} is a join, or a filter or projection that can become part of a join's graph. */
   public static boolean isRoot(PlanNode node) {
-    return node instanceof Join || (node instanceof Filter && JoinGraphBuilder.canFlatten(node));
+    return node instanceof Join || JoinGraphBuilder.canFlatten(node);
   }
 
   public static boolean contains(long mask, long subset) {
@@ -77,6 +77,29 @@ public record JoinGraph(
   /** Returns the set that holds only the input which defines {@code column}. */
   public long getMask(Column column) {
     return 1L << requireNonNull(inputIndexes.get(column), () -> "no join input defines " + column);
+  }
+
+  /** Returns the set of the inputs that define {@code columns}. */
+  public long getMask(Set<Column> columns) {
+    return columns.stream().mapToLong(this::getMask).reduce(0, (first, second) -> first | second);
+  }
+
+  /** Returns the columns of the inputs in {@code mask} that the joins with the other inputs read. */
+  public List<Column> findSharedColumns(long mask) {
+    List<Expression> read = new ArrayList<>();
+    for (KeyClass keyClass : keyClasses) {
+      if (!contains(mask, keyClass.mask())) {
+        keyClass.members().stream().filter(member -> contains(mask, getMask(member))).limit(1).forEach(read::add);
+      }
+    }
+    conditions.stream().filter(condition -> !isEvaluated(condition, mask)).forEach(condition -> read.add(condition.predicate()));
+    for (int index = 0; index < inputs.size(); index++) {
+      DependentJoin join = inputs.get(index).dependentJoin();
+      if (join != null && !contains(mask, 1L << index)) {
+        join.conditions().forEach(condition -> read.add(condition.predicate()));
+      }
+    }
+    return PlanNodes.findColumns(read).stream().filter(column -> contains(mask, getMask(column))).toList();
   }
 
   /** Returns the join of the dependent input that {@code mask} consists of, or else null. */

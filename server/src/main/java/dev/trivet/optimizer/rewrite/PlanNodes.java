@@ -167,7 +167,7 @@ public final class PlanNodes {
   }
 
   /** Returns a logical join, which has its whole condition in the residual. */
-  static Join createJoin(
+  public static Join createJoin(
       JoinType type,
       PlanNode left,
       PlanNode right,

@@ -50,6 +50,23 @@ final class JoinConnectivity {
         || JoinGraph.contains(right, getNeighbors(right));
   }
 
+  /**
+   * Returns whether the inputs in {@code mask} can be joined in index order, without other inputs and
+   * without a cross product.
+   */
+  boolean isConnected(long mask) {
+    long reached = Long.lowestOneBit(mask) & independentMask;
+    for (long previous = 0; reached != previous; ) {
+      previous = reached;
+      reached |= getNeighbors(reached) & mask;
+    }
+    for (long rest = mask & ~independentMask; rest != 0 && reached != 0; rest &= rest - 1) {
+      JoinGraph.DependentJoin join = requireNonNull(graph.findDependentJoin(Long.lowestOneBit(rest)));
+      reached |= JoinGraph.contains(reached, join.requiredMask()) ? Long.lowestOneBit(rest) : 0;
+    }
+    return reached != 0 && reached == mask;
+  }
+
   private long getNeighbors(long mask) {
     long all = 0;
     for (long rest = mask; rest != 0; rest &= rest - 1) {

@@ -46,6 +46,12 @@ final class RelationPlanner {
   /** For each shared input that is already planned, its stored output. */
   private final Map<Integer, StoredInput> storedInputs = new HashMap<>();
 
+  /** Eager aggregation plans the same join inputs again. */
+  private final IdentityHashMap<PlanNode, Map<List<List<Column>>, Frontier>> frontiers = new IdentityHashMap<>();
+
+  /** The aggregates that eager aggregation created, which are not split again. */
+  private final Set<Aggregate> eagerAggregates = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private record StoredInput(ReadOutput read, Candidate candidate) {}
 
   RelationPlanner(SearchContext context, PlanBuilder builder) {
@@ -71,6 +77,11 @@ final class RelationPlanner {
   }
 
   private Frontier plan(PlanNode node, List<List<Column>> colocatingKeys) {
+    Map<List<List<Column>>, Frontier> planned = frontiers.computeIfAbsent(node, _ -> new HashMap<>());
+    return planned.computeIfAbsent(colocatingKeys, _ -> findCandidates(node, colocatingKeys));
+  }
+
+  private Frontier findCandidates(PlanNode node, List<List<Column>> colocatingKeys) {
     if (JoinGraph.isRoot(node)) {
       return planJoins(node);
     }
@@ -88,7 +99,7 @@ final class RelationPlanner {
               plan(project.input(), mapToInput(project, colocatingKeys)));
       case Expand expand -> planProjections(expand, expand.projections(), plan(expand.input()));
       case Aggregate aggregate ->
-          new AggregatePlanner(context, aggregate).plan(plan(aggregate.input()), colocatingKeys);
+          planAggregate(aggregate, colocatingKeys);
       case Window window -> plan(window.input()).map(candidate -> planWindow(window, candidate));
       case Sort sort -> plan(sort.input()).map(candidate -> planInnerSort(sort, candidate));
       case Union union -> createFrontier(planUnion(union));
@@ -116,6 +127,17 @@ final class RelationPlanner {
         root,
         List.of(graph.outputExpressions()),
         node -> PlanNodes.createProject(node, root.outputs(), graph.outputExpressions()));
+  }
+
+  private Frontier planAggregate(Aggregate aggregate, List<List<Column>> colocatingKeys) {
+    Frontier frontier = new AggregatePlanner(context, aggregate).plan(plan(aggregate.input()), colocatingKeys);
+    if (!eagerAggregates.contains(aggregate)) {
+      for (EagerAggregation.Proposal proposal : EagerAggregation.propose(context, aggregate)) {
+        eagerAggregates.addAll(proposal.aggregates());
+        plan(proposal.root(), colocatingKeys).getCandidates().forEach(frontier::add);
+      }
+    }
+    return frontier.trim();
   }
 
   private Frontier planFilter(Filter filter, Frontier inputs) {

@@ -1,0 +1,48 @@
+/** Writes part of a {@link JoinGraph} back as a tree of logical joins. */
+public final class JoinTrees {
+  private JoinTrees() {}
+
+  /**
+   * Joins the inputs in {@code mask} to {@code base}, which is the join of those in {@code baseMask}
+   * and emits {@link JoinGraph#findSharedColumns} of them. With a null {@code base}, the lowest input
+   * of {@code mask} is the base, and must be independent.
+   */
+  public static PlanNode joinInputs(JoinGraph graph, @Nullable PlanNode base, long baseMask, long mask) {
+    PlanNode plan = base;
+    for (int index = 0; index < graph.inputs().size(); index++) {
+      if (JoinGraph.contains(mask, 1L << index)) {
+        JoinGraph.Input input = graph.inputs().get(index);
+        plan = plan == null ? input.node() : addInput(plan, input);
+      }
+    }
+    Set<Column> visible = Set.copyOf(requireNonNull(plan).outputs());
+    List<Expression> conjuncts = new ArrayList<>();
+    for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
+      List<Column> members = keyClass.members().stream().filter(visible::contains).toList();
+      members.stream().skip(1).forEach(member -> conjuncts.add(Predicates.createEquality(members.getFirst(), member)));
+    }
+    for (JoinGraph.Condition condition : graph.conditions()) {
+      if (graph.isEvaluated(condition, baseMask | mask) && !graph.isEvaluated(condition, baseMask)) {
+        conjuncts.add(condition.predicate());
+      }
+    }
+    return PlanNodes.createFilter(plan, conjuncts);
+  }
+
+  private static PlanNode addInput(PlanNode left, JoinGraph.Input input) {
+    JoinGraph.DependentJoin join = input.dependentJoin();
+    List<Column> allColumns = PlanNodes.concat(left.outputs(), input.node().outputs());
+    if (join == null) {
+      return PlanNodes.createJoin(JoinType.INNER, left, input.node(), Constant.TRUE, allColumns, null);
+    }
+    Column mark = join.mark();
+    List<Column> outputs =
+        switch (join.type()) {
+          case SEMI, ANTI -> left.outputs();
+          case MARK -> PlanNodes.concat(left.outputs(), List.of(requireNonNull(mark)));
+          default -> allColumns;
+        };
+    Expression condition = Expressions.combineConjuncts(join.conditions().stream().map(JoinGraph.Condition::predicate).toList());
+    return PlanNodes.createJoin(join.type(), left, input.node(), condition, outputs, mark);
+  }
+}

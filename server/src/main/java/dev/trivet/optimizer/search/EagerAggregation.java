@@ -1,0 +1,125 @@
+/**
+ * Proposes plans that aggregate before the last joins: those that only look up grouping columns.
+ * The early aggregate groups by the join keys instead, and a second one merges its groups. That is
+ * exact even if a late input has duplicate keys, because each duplicate repeats a whole group.
+ */
+final class EagerAggregation {
+  /** Groups that fit in the processor's caches on every lane. */
+  private static final double FEW_GROUPS = 50_000;
+
+  private static final double MIN_REDUCTION = 4;
+
+  /** Fewer rows do not repay the second aggregate and its exchange. */
+  private static final double MIN_ROW_COUNT = 1000;
+
+  private final Aggregate aggregate;
+  private final SplitAggregates split;
+  private final JoinEstimator joins;
+  private final JoinGraph graph;
+  private final JoinConnectivity connectivity;
+  private final Map<Column, Expression> definitions;
+  private final List<Column> arguments;
+
+  /** A plan with the outputs of the original aggregate, and its two aggregates. */
+  record Proposal(PlanNode root, List<Aggregate> aggregates) {}
+
+  private EagerAggregation(Aggregate aggregate, SplitAggregates split, JoinEstimator joins) {
+    this.aggregate = aggregate;
+    this.split = split;
+    this.joins = joins;
+    graph = joins.getGraph();
+    connectivity = new JoinConnectivity(graph);
+    definitions = PlanNodes.mapByIndex(aggregate.input().outputs(), graph.outputExpressions());
+    arguments = PlanNodes.findInputColumns(List.of(), aggregate.calls());
+  }
+
+  /** Returns up to two equivalent plans, for the cost model to compare with {@code aggregate}. */
+  static List<Proposal> propose(SearchContext context, Aggregate aggregate) {
+    if (!JoinGraph.isRoot(aggregate.input()) || context.settings().strategy() != Strategy.BALANCED) {
+      return List.of();
+    }
+    SplitAggregates split = SplitAggregates.split(aggregate.calls(), context.allocator());
+    return split == null ? List.of() : new EagerAggregation(aggregate, split, context.estimator().getJoinEstimator(aggregate.input())).propose();
+  }
+
+  private List<Proposal> propose() {
+    // The early aggregate also sees rows that a late join drops, and those must raise no error.
+    boolean canMove =
+        arguments.stream().map(this::resolve).noneMatch(ExpressionProperties::canFail)
+            && graph.conditions().stream().noneMatch(condition -> ExpressionProperties.isVolatile(condition.predicate()));
+    long fewGroupsMask = 0;
+    long reducingMask = 0;
+    for (long early = canMove ? removeOneInput(graph.getFullMask()) : 0; early != 0; early = removeOneInput(early)) {
+      double groupCount = countGroups(early);
+      double rowCount = joins.estimateRowCount(early);
+      if (rowCount >= MIN_ROW_COUNT && groupCount * MIN_REDUCTION <= rowCount) {
+        reducingMask = early;
+        fewGroupsMask = groupCount <= FEW_GROUPS ? early : fewGroupsMask;
+      }
+    }
+    return LongStream.of(fewGroupsMask, reducingMask).filter(mask -> mask != 0).distinct().mapToObj(this::createProposal).toList();
+  }
+
+  /** Returns {@code early} without the input whose deferral leaves the fewest groups, or 0 if none can wait. */
+  private long removeOneInput(long early) {
+    long argumentMask = graph.getMask(PlanNodes.findColumns(arguments.stream().map(this::resolve).toList()));
+    long best = 0;
+    double fewestGroups = Double.POSITIVE_INFINITY;
+    for (long rest = early & ~argumentMask; rest != 0; rest &= rest - 1) {
+      long input = Long.lowestOneBit(rest);
+      JoinGraph.DependentJoin join = graph.findDependentJoin(input);
+      if ((join == null || join.type() == JoinType.LEFT) && connectivity.isConnected(early & ~input)) {
+        double groupCount = countGroups(early & ~input);
+        if (groupCount < fewestGroups) {
+          best = early & ~input;
+          fewestGroups = groupCount;
+        }
+      }
+    }
+    return best;
+  }
+
+  private double countGroups(long early) {
+    List<Expression> keys = findEarlyKeys(early).stream().map(this::resolve).toList();
+    // Without keys an empty input would become a group, and equal keys must be interchangeable.
+    boolean isValid = !keys.isEmpty() && keys.stream().allMatch(key -> key.type().isCanonical());
+    return isValid ? joins.countCombinations(keys, early) : Double.POSITIVE_INFINITY;
+  }
+
+  /** Returns the grouping keys that the early inputs determine, and the columns that later steps read. */
+  private List<Column> findEarlyKeys(long early) {
+    Set<Column> keys = new LinkedHashSet<>(graph.findSharedColumns(early));
+    for (Column key : aggregate.keys()) {
+      if (isComputedEarly(key, early)) {
+        keys.add(key);
+      } else {
+        Expressions.findColumns(resolve(key)).stream().filter(column -> JoinGraph.contains(early, graph.getMask(column))).forEach(keys::add);
+      }
+    }
+    return List.copyOf(keys);
+  }
+
+  private boolean isComputedEarly(Column key, long early) {
+    return JoinGraph.contains(early, graph.getMask(Expressions.findColumns(resolve(key)))) && !ExpressionProperties.canFail(resolve(key));
+  }
+
+  private Proposal createProposal(long early) {
+    List<Column> earlyKeys = findEarlyKeys(early);
+    List<Column> earlyColumns = PlanNodes.concat(earlyKeys, arguments).stream().distinct().toList();
+    PlanNode earlyRows = PlanNodes.defineColumns(JoinTrees.joinInputs(graph, null, 0, early), earlyColumns, definitions);
+    Aggregate first = new Aggregate(earlyRows, earlyKeys, split.partialCalls(), false);
+    Map<Column, Expression> lateDefinitions = new HashMap<>(definitions);
+    lateDefinitions.keySet().removeAll(Set.copyOf(earlyKeys));
+    PlanNode lateRows =
+        PlanNodes.defineColumns(
+            JoinTrees.joinInputs(graph, first, early, graph.getFullMask() & ~early),
+            PlanNodes.findInputColumns(aggregate.keys(), split.finalCalls()),
+            lateDefinitions);
+    Aggregate second = new Aggregate(lateRows, aggregate.keys(), split.finalCalls(), false);
+    return new Proposal(PlanNodes.defineColumns(second, aggregate.outputs(), split.results()), List.of(first, second));
+  }
+
+  private Expression resolve(Column column) {
+    return Expressions.substitute(column, definitions);
+  }
+}
