@@ -4,10 +4,13 @@ import static dev.trivet.optimizer.TestPlanner.findNodes;
 import static dev.trivet.optimizer.TestPlanner.findScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.plan.Column;
+import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.Plans;
 import dev.trivet.plan.Routing;
 import dev.trivet.plan.Routing.Owners;
 import java.util.List;
@@ -127,14 +130,22 @@ class DistributionTest {
 
   @Test
   void aggregatesBeforeLookingUpAWideGroupingColumn() {
-    OptimizedPlan plan = KEYED.plan("SELECT product_name, sum(net_amount) FROM sales JOIN products USING (product_id) GROUP BY 1");
+    OptimizedPlan plan =
+        KEYED.plan(
+            "SELECT product_name, sum(net_amount) FROM sales JOIN products USING (product_id) GROUP BY 1");
     Join join = findNodes(plan, Join.class).getFirst();
-    assertThat(Plans.findNodes(join, Aggregate.class)).isNotEmpty().flatExtracting(Aggregate::keys).extracting(Column::name).containsOnly("product_id");
+    assertThat(Plans.findNodes(join, Aggregate.class))
+        .isNotEmpty()
+        .flatExtracting(Aggregate::keys)
+        .extracting(Column::name)
+        .containsOnly("product_id");
   }
 
   @Test
   void doesNotAggregateEarlyWhatCouldFailOnRowsThatTheJoinDrops() {
-    OptimizedPlan plan = KEYED.plan("SELECT product_name, sum(1 / quantity) FROM sales JOIN products USING (product_id) GROUP BY 1");
+    OptimizedPlan plan =
+        KEYED.plan(
+            "SELECT product_name, sum(1 / quantity) FROM sales JOIN products USING (product_id) GROUP BY 1");
     assertThat(Plans.findNodes(findNodes(plan, Join.class).getFirst(), Aggregate.class)).isEmpty();
   }
 

@@ -117,9 +117,13 @@ public final class JoinEstimator {
     return count;
   }
 
-  /** Returns how many distinct combinations {@code keys} have in the join of the inputs in {@code mask}. */
+  /**
+   * Returns how many distinct combinations {@code keys} have in the join of the inputs in {@code
+   * mask}.
+   */
   public double countCombinations(List<Expression> keys, long mask) {
-    List<Column> columns = keys.stream().filter(Column.class::isInstance).map(Column.class::cast).toList();
+    List<Column> columns =
+        keys.stream().filter(Column.class::isInstance).map(Column.class::cast).toList();
     double count = allColumns.countKeyCombinations(columns);
     for (Expression key : keys) {
       count *= key instanceof Column ? 1 : describe(key).distinctCount();

@@ -2,15 +2,17 @@ package dev.trivet.optimizer.estimate;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Join;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +63,10 @@ public record JoinGraph(
     }
   }
 
-  /** Returns whether {@code node} is a join, or a filter or projection that can become part of a join's graph. */
+  /**
+   * Returns whether {@code node} is a join, or a filter or projection that can become part of a
+   * join's graph.
+   */
   public static boolean isRoot(PlanNode node) {
     return node instanceof Join || JoinGraphBuilder.canFlatten(node);
   }
@@ -84,22 +89,31 @@ public record JoinGraph(
     return columns.stream().mapToLong(this::getMask).reduce(0, (first, second) -> first | second);
   }
 
-  /** Returns the columns of the inputs in {@code mask} that the joins with the other inputs read. */
+  /**
+   * Returns the columns of the inputs in {@code mask} that the joins with the other inputs read.
+   */
   public List<Column> findSharedColumns(long mask) {
     List<Expression> read = new ArrayList<>();
     for (KeyClass keyClass : keyClasses) {
       if (!contains(mask, keyClass.mask())) {
-        keyClass.members().stream().filter(member -> contains(mask, getMask(member))).limit(1).forEach(read::add);
+        keyClass.members().stream()
+            .filter(member -> contains(mask, getMask(member)))
+            .limit(1)
+            .forEach(read::add);
       }
     }
-    conditions.stream().filter(condition -> !isEvaluated(condition, mask)).forEach(condition -> read.add(condition.predicate()));
+    conditions.stream()
+        .filter(condition -> !isEvaluated(condition, mask))
+        .forEach(condition -> read.add(condition.predicate()));
     for (int index = 0; index < inputs.size(); index++) {
       DependentJoin join = inputs.get(index).dependentJoin();
       if (join != null && !contains(mask, 1L << index)) {
         join.conditions().forEach(condition -> read.add(condition.predicate()));
       }
     }
-    return PlanNodes.findColumns(read).stream().filter(column -> contains(mask, getMask(column))).toList();
+    return PlanNodes.findColumns(read).stream()
+        .filter(column -> contains(mask, getMask(column)))
+        .toList();
   }
 
   /** Returns the join of the dependent input that {@code mask} consists of, or else null. */

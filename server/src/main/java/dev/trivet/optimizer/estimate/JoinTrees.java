@@ -1,13 +1,31 @@
+package dev.trivet.optimizer.estimate;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.Predicates;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** Writes part of a {@link JoinGraph} back as a tree of logical joins. */
 public final class JoinTrees {
   private JoinTrees() {}
 
   /**
-   * Joins the inputs in {@code mask} to {@code base}, which is the join of those in {@code baseMask}
-   * and emits {@link JoinGraph#findSharedColumns} of them. With a null {@code base}, the lowest input
-   * of {@code mask} is the base, and must be independent.
+   * Joins the inputs in {@code mask} to {@code base}, which is the join of those in {@code
+   * baseMask} and emits {@link JoinGraph#findSharedColumns} of them. With a null {@code base}, the
+   * lowest input of {@code mask} is the base, and must be independent.
    */
-  public static PlanNode joinInputs(JoinGraph graph, @Nullable PlanNode base, long baseMask, long mask) {
+  public static PlanNode joinInputs(
+      JoinGraph graph, @Nullable PlanNode base, long baseMask, long mask) {
     PlanNode plan = base;
     for (int index = 0; index < graph.inputs().size(); index++) {
       if (JoinGraph.contains(mask, 1L << index)) {
@@ -19,10 +37,13 @@ public final class JoinTrees {
     List<Expression> conjuncts = new ArrayList<>();
     for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
       List<Column> members = keyClass.members().stream().filter(visible::contains).toList();
-      members.stream().skip(1).forEach(member -> conjuncts.add(Predicates.createEquality(members.getFirst(), member)));
+      members.stream()
+          .skip(1)
+          .forEach(member -> conjuncts.add(Predicates.createEquality(members.getFirst(), member)));
     }
     for (JoinGraph.Condition condition : graph.conditions()) {
-      if (graph.isEvaluated(condition, baseMask | mask) && !graph.isEvaluated(condition, baseMask)) {
+      if (graph.isEvaluated(condition, baseMask | mask)
+          && !graph.isEvaluated(condition, baseMask)) {
         conjuncts.add(condition.predicate());
       }
     }
@@ -33,7 +54,8 @@ public final class JoinTrees {
     JoinGraph.DependentJoin join = input.dependentJoin();
     List<Column> allColumns = PlanNodes.concat(left.outputs(), input.node().outputs());
     if (join == null) {
-      return PlanNodes.createJoin(JoinType.INNER, left, input.node(), Constant.TRUE, allColumns, null);
+      return PlanNodes.createJoin(
+          JoinType.INNER, left, input.node(), Constant.TRUE, allColumns, null);
     }
     Column mark = join.mark();
     List<Column> outputs =
@@ -42,7 +64,9 @@ public final class JoinTrees {
           case MARK -> PlanNodes.concat(left.outputs(), List.of(requireNonNull(mark)));
           default -> allColumns;
         };
-    Expression condition = Expressions.combineConjuncts(join.conditions().stream().map(JoinGraph.Condition::predicate).toList());
+    Expression condition =
+        Expressions.combineConjuncts(
+            join.conditions().stream().map(JoinGraph.Condition::predicate).toList());
     return PlanNodes.createJoin(join.type(), left, input.node(), condition, outputs, mark);
   }
 }

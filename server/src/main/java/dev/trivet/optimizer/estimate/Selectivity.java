@@ -1,6 +1,5 @@
 package dev.trivet.optimizer.estimate;
 
-import org.jspecify.annotations.Nullable;
 import dev.trivet.columnar.DataType;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -13,6 +12,7 @@ import dev.trivet.plan.Expression.InList;
 import dev.trivet.plan.Expression.Or;
 import dev.trivet.plan.Expressions;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates the fraction of rows that satisfy a predicate, where there is no sample to test. */
 final class Selectivity {
@@ -92,25 +92,32 @@ final class Selectivity {
     }
     double sum = 0;
     for (int step = 0; step < INTEGRATION_STEP_COUNT; step++) {
-      double value = low.minimum() + (low.maximum() - low.minimum()) * (step + 0.5) / INTEGRATION_STEP_COUNT;
+      double value =
+          low.minimum() + (low.maximum() - low.minimum()) * (step + 0.5) / INTEGRATION_STEP_COUNT;
       sum += high.getOverlapFraction(new ColumnEstimate.Range(value, high.maximum()));
     }
     return Math.max(MIN_RANGE_SELECTIVITY, sum / INTEGRATION_STEP_COUNT);
   }
 
   private ColumnEstimate.@Nullable Range findRange(Expression expression) {
-    if (expression instanceof Constant constant && constant.type().isOrderedLong() && constant.longValue() != null) {
-      return new ColumnEstimate.Range(constant.longValue().doubleValue(), constant.longValue().doubleValue());
+    if (expression instanceof Constant constant
+        && constant.type().isOrderedLong()
+        && constant.longValue() != null) {
+      return new ColumnEstimate.Range(
+          constant.longValue().doubleValue(), constant.longValue().doubleValue());
     }
-    if (expression instanceof Call call && (call.function().equals("+") || call.function().equals("-"))) {
+    if (expression instanceof Call call
+        && (call.function().equals("+") || call.function().equals("-"))) {
       ColumnEstimate.Range left = findRange(call.arguments().getFirst());
       ColumnEstimate.Range right = findRange(call.arguments().getLast());
       if (left == null || right == null) {
         return null;
       }
       return call.function().equals("+")
-          ? new ColumnEstimate.Range(left.minimum() + right.minimum(), left.maximum() + right.maximum())
-          : new ColumnEstimate.Range(left.minimum() - right.maximum(), left.maximum() - right.minimum());
+          ? new ColumnEstimate.Range(
+              left.minimum() + right.minimum(), left.maximum() + right.maximum())
+          : new ColumnEstimate.Range(
+              left.minimum() - right.maximum(), left.maximum() - right.minimum());
     }
     return expression instanceof Column column ? columns.apply(column).range() : null;
   }

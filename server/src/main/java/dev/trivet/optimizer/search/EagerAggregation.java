@@ -1,3 +1,25 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.optimizer.PlannerSettings.Strategy;
+import dev.trivet.optimizer.estimate.JoinEstimator;
+import dev.trivet.optimizer.estimate.JoinGraph;
+import dev.trivet.optimizer.estimate.JoinTrees;
+import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.SplitAggregates;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+
 /**
  * Proposes plans that aggregate before the last joins: those that only look up grouping columns.
  * The early aggregate groups by the join keys instead, and a second one merges its groups. That is
@@ -35,21 +57,29 @@ final class EagerAggregation {
 
   /** Returns up to two equivalent plans, for the cost model to compare with {@code aggregate}. */
   static List<Proposal> propose(SearchContext context, Aggregate aggregate) {
-    if (!JoinGraph.isRoot(aggregate.input()) || context.settings().strategy() != Strategy.BALANCED) {
+    if (!JoinGraph.isRoot(aggregate.input())
+        || context.settings().strategy() != Strategy.BALANCED) {
       return List.of();
     }
     SplitAggregates split = SplitAggregates.split(aggregate.calls(), context.allocator());
-    return split == null ? List.of() : new EagerAggregation(aggregate, split, context.estimator().getJoinEstimator(aggregate.input())).propose();
+    return split == null
+        ? List.of()
+        : new EagerAggregation(
+                aggregate, split, context.estimator().getJoinEstimator(aggregate.input()))
+            .propose();
   }
 
   private List<Proposal> propose() {
     // The early aggregate also sees rows that a late join drops, and those must raise no error.
     boolean canMove =
         arguments.stream().map(this::resolve).noneMatch(ExpressionProperties::canFail)
-            && graph.conditions().stream().noneMatch(condition -> ExpressionProperties.isVolatile(condition.predicate()));
+            && graph.conditions().stream()
+                .noneMatch(condition -> ExpressionProperties.isVolatile(condition.predicate()));
     long fewGroupsMask = 0;
     long reducingMask = 0;
-    for (long early = canMove ? removeOneInput(graph.getFullMask()) : 0; early != 0; early = removeOneInput(early)) {
+    for (long early = canMove ? removeOneInput(graph.getFullMask()) : 0;
+        early != 0;
+        early = removeOneInput(early)) {
       double groupCount = countGroups(early);
       double rowCount = joins.estimateRowCount(early);
       if (rowCount >= MIN_ROW_COUNT && groupCount * MIN_REDUCTION <= rowCount) {
@@ -57,18 +87,27 @@ final class EagerAggregation {
         fewGroupsMask = groupCount <= FEW_GROUPS ? early : fewGroupsMask;
       }
     }
-    return LongStream.of(fewGroupsMask, reducingMask).filter(mask -> mask != 0).distinct().mapToObj(this::createProposal).toList();
+    return LongStream.of(fewGroupsMask, reducingMask)
+        .filter(mask -> mask != 0)
+        .distinct()
+        .mapToObj(this::createProposal)
+        .toList();
   }
 
-  /** Returns {@code early} without the input whose deferral leaves the fewest groups, or 0 if none can wait. */
+  /**
+   * Returns {@code early} without the input whose deferral leaves the fewest groups, or 0 if none
+   * can wait.
+   */
   private long removeOneInput(long early) {
-    long argumentMask = graph.getMask(PlanNodes.findColumns(arguments.stream().map(this::resolve).toList()));
+    long argumentMask =
+        graph.getMask(PlanNodes.findColumns(arguments.stream().map(this::resolve).toList()));
     long best = 0;
     double fewestGroups = Double.POSITIVE_INFINITY;
     for (long rest = early & ~argumentMask; rest != 0; rest &= rest - 1) {
       long input = Long.lowestOneBit(rest);
       JoinGraph.DependentJoin join = graph.findDependentJoin(input);
-      if ((join == null || join.type() == JoinType.LEFT) && connectivity.isConnected(early & ~input)) {
+      if ((join == null || join.type() == JoinType.LEFT)
+          && connectivity.isConnected(early & ~input)) {
         double groupCount = countGroups(early & ~input);
         if (groupCount < fewestGroups) {
           best = early & ~input;
@@ -86,27 +125,35 @@ final class EagerAggregation {
     return isValid ? joins.countCombinations(keys, early) : Double.POSITIVE_INFINITY;
   }
 
-  /** Returns the grouping keys that the early inputs determine, and the columns that later steps read. */
+  /**
+   * Returns the grouping keys that the early inputs determine, and the columns that later steps
+   * read.
+   */
   private List<Column> findEarlyKeys(long early) {
     Set<Column> keys = new LinkedHashSet<>(graph.findSharedColumns(early));
     for (Column key : aggregate.keys()) {
       if (isComputedEarly(key, early)) {
         keys.add(key);
       } else {
-        Expressions.findColumns(resolve(key)).stream().filter(column -> JoinGraph.contains(early, graph.getMask(column))).forEach(keys::add);
+        Expressions.findColumns(resolve(key)).stream()
+            .filter(column -> JoinGraph.contains(early, graph.getMask(column)))
+            .forEach(keys::add);
       }
     }
     return List.copyOf(keys);
   }
 
   private boolean isComputedEarly(Column key, long early) {
-    return JoinGraph.contains(early, graph.getMask(Expressions.findColumns(resolve(key)))) && !ExpressionProperties.canFail(resolve(key));
+    return JoinGraph.contains(early, graph.getMask(Expressions.findColumns(resolve(key))))
+        && !ExpressionProperties.canFail(resolve(key));
   }
 
   private Proposal createProposal(long early) {
     List<Column> earlyKeys = findEarlyKeys(early);
     List<Column> earlyColumns = PlanNodes.concat(earlyKeys, arguments).stream().distinct().toList();
-    PlanNode earlyRows = PlanNodes.defineColumns(JoinTrees.joinInputs(graph, null, 0, early), earlyColumns, definitions);
+    PlanNode earlyRows =
+        PlanNodes.defineColumns(
+            JoinTrees.joinInputs(graph, null, 0, early), earlyColumns, definitions);
     Aggregate first = new Aggregate(earlyRows, earlyKeys, split.partialCalls(), false);
     Map<Column, Expression> lateDefinitions = new HashMap<>(definitions);
     lateDefinitions.keySet().removeAll(Set.copyOf(earlyKeys));
@@ -116,7 +163,9 @@ final class EagerAggregation {
             PlanNodes.findInputColumns(aggregate.keys(), split.finalCalls()),
             lateDefinitions);
     Aggregate second = new Aggregate(lateRows, aggregate.keys(), split.finalCalls(), false);
-    return new Proposal(PlanNodes.defineColumns(second, aggregate.outputs(), split.results()), List.of(first, second));
+    return new Proposal(
+        PlanNodes.defineColumns(second, aggregate.outputs(), split.results()),
+        List.of(first, second));
   }
 
   private Expression resolve(Column column) {

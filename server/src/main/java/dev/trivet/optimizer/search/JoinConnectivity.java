@@ -1,5 +1,7 @@
 package dev.trivet.optimizer.search;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.optimizer.estimate.JoinGraph;
 
 /**
@@ -51,8 +53,8 @@ final class JoinConnectivity {
   }
 
   /**
-   * Returns whether the inputs in {@code mask} can be joined in index order, without other inputs and
-   * without a cross product.
+   * Returns whether the inputs in {@code mask} can be joined in index order, without other inputs
+   * and without a cross product.
    */
   boolean isConnected(long mask) {
     long reached = Long.lowestOneBit(mask) & independentMask;
@@ -61,7 +63,8 @@ final class JoinConnectivity {
       reached |= getNeighbors(reached) & mask;
     }
     for (long rest = mask & ~independentMask; rest != 0 && reached != 0; rest &= rest - 1) {
-      JoinGraph.DependentJoin join = requireNonNull(graph.findDependentJoin(Long.lowestOneBit(rest)));
+      JoinGraph.DependentJoin join =
+          requireNonNull(graph.findDependentJoin(Long.lowestOneBit(rest)));
       reached |= JoinGraph.contains(reached, join.requiredMask()) ? Long.lowestOneBit(rest) : 0;
     }
     return reached != 0 && reached == mask;

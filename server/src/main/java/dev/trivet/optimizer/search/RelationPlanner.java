@@ -29,10 +29,13 @@ import dev.trivet.plan.PlanNode.Window;
 import dev.trivet.plan.SortKey;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Finds the candidates for each node of a logical plan, bottom up. */
@@ -47,7 +50,8 @@ final class RelationPlanner {
   private final Map<Integer, StoredInput> storedInputs = new HashMap<>();
 
   /** Eager aggregation plans the same join inputs again. */
-  private final IdentityHashMap<PlanNode, Map<List<List<Column>>, Frontier>> frontiers = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanNode, Map<List<List<Column>>, Frontier>> frontiers =
+      new IdentityHashMap<>();
 
   /** The aggregates that eager aggregation created, which are not split again. */
   private final Set<Aggregate> eagerAggregates = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -77,7 +81,8 @@ final class RelationPlanner {
   }
 
   private Frontier plan(PlanNode node, List<List<Column>> colocatingKeys) {
-    Map<List<List<Column>>, Frontier> planned = frontiers.computeIfAbsent(node, _ -> new HashMap<>());
+    Map<List<List<Column>>, Frontier> planned =
+        frontiers.computeIfAbsent(node, _ -> new HashMap<>());
     return planned.computeIfAbsent(colocatingKeys, _ -> findCandidates(node, colocatingKeys));
   }
 
@@ -98,8 +103,7 @@ final class RelationPlanner {
               List.of(project.expressions()),
               plan(project.input(), mapToInput(project, colocatingKeys)));
       case Expand expand -> planProjections(expand, expand.projections(), plan(expand.input()));
-      case Aggregate aggregate ->
-          planAggregate(aggregate, colocatingKeys);
+      case Aggregate aggregate -> planAggregate(aggregate, colocatingKeys);
       case Window window -> plan(window.input()).map(candidate -> planWindow(window, candidate));
       case Sort sort -> plan(sort.input()).map(candidate -> planInnerSort(sort, candidate));
       case Union union -> createFrontier(planUnion(union));
@@ -130,7 +134,8 @@ final class RelationPlanner {
   }
 
   private Frontier planAggregate(Aggregate aggregate, List<List<Column>> colocatingKeys) {
-    Frontier frontier = new AggregatePlanner(context, aggregate).plan(plan(aggregate.input()), colocatingKeys);
+    Frontier frontier =
+        new AggregatePlanner(context, aggregate).plan(plan(aggregate.input()), colocatingKeys);
     if (!eagerAggregates.contains(aggregate)) {
       for (EagerAggregation.Proposal proposal : EagerAggregation.propose(context, aggregate)) {
         eagerAggregates.addAll(proposal.aggregates());
