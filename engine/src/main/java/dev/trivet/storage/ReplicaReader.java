@@ -6,7 +6,6 @@ import dev.trivet.io.IoAccount;
 import dev.trivet.io.Reply;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -114,18 +113,7 @@ final class ReplicaReader {
   private byte[] serveSlice(ReadSlice request, IoAccount account) {
     Section section = getSection(request.loadId, request.bucket);
     RowGroupIndex rowGroup = section.index().readRowGroups().get(request.rowGroup);
-    Slice slice = new Slice(rowGroup, request.columns, request.blocks);
-    List<ByteRange> ranges = new ArrayList<>();
-    slice.addRanges(section.offset(), ranges);
-    try {
-      byte[] data = section.file().startRead(ranges, account).get();
-      slice.verify(data, 0);
-      return data;
-    } catch (TrivetException e) {
-      PeerCalls.checkNotCanceled(e);
-      store.markCorrupt(section, e.getMessage());
-      throw e;
-    }
+    return store.readSlice(section, new Slice(rowGroup, request.columns, request.blocks), account);
   }
 
   private Section getSection(long loadId, int bucket) {

@@ -13,11 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,11 +37,17 @@ final class SectionStore {
     final Set<Integer> corruptBuckets = new HashSet<>();
     final List<StripedFile> files = new ArrayList<>();
     long indexBytes;
+
+    Stream<Section> streamIntactSections() {
+      return sections.values().stream()
+          .filter(section -> !corruptBuckets.contains(section.bucket()));
+    }
   }
 
   private final DiskSet disks;
   private final StorageMemory memory;
   private final Map<Long, LoadFiles> loads = new HashMap<>();
+  private final AtomicBoolean hasNewCorruption = new AtomicBoolean();
 
   /** Starts from the time, so that identifiers also grow across a disk that was absent. */
   private final AtomicLong lastFileId =
@@ -68,12 +76,35 @@ final class SectionStore {
         && !load.corruptBuckets.contains(bucket);
   }
 
+  /**
+   * Returns the verified bytes of a slice, followed by padding, or marks the section and throws.
+   */
+  byte[] readSlice(Section section, Slice slice, IoAccount account) {
+    List<ByteRange> ranges = new ArrayList<>();
+    slice.addRanges(section.offset(), ranges);
+    try {
+      byte[] data = section.file().startRead(ranges, account).get();
+      slice.verify(data, 0);
+      return data;
+    } catch (TrivetException e) {
+      PeerCalls.checkNotCanceled(e);
+      markCorrupt(section, e.getMessage());
+      throw e;
+    }
+  }
+
+  /** Returns whether a section was marked corrupt since the last call. */
+  boolean takeNewCorruption() {
+    return hasNewCorruption.getAndSet(false);
+  }
+
   /** Removes a section from the inventory, unless it has been replaced or deleted meanwhile. */
   synchronized void markCorrupt(Section section, String reason) {
     LoadFiles load = loads.get(section.file().loadId());
     if (load != null
         && section.equals(load.sections.get(section.bucket()))
         && load.corruptBuckets.add(section.bucket())) {
+      hasNewCorruption.set(true);
       LOG.error("bucket {} of load {}: {}", section.bucket(), section.file().loadId(), reason);
     }
   }
@@ -125,14 +156,15 @@ final class SectionStore {
     unusedFiles.forEach(StripedFile::delete);
   }
 
+  synchronized List<Section> listIntactSections() {
+    return loads.values().stream().flatMap(LoadFiles::streamIntactSections).toList();
+  }
+
   synchronized List<LoadInventory> listLoads() {
     List<LoadInventory> inventory = new ArrayList<>();
     loads.forEach(
         (loadId, load) -> {
-          IntStream intactBuckets =
-              load.sections.keySet().stream()
-                  .filter(bucket -> !load.corruptBuckets.contains(bucket))
-                  .mapToInt(Integer::intValue);
+          IntStream intactBuckets = load.streamIntactSections().mapToInt(Section::bucket);
           inventory.add(new LoadInventory(loadId, BucketSet.of(intactBuckets)));
         });
     return inventory;

@@ -4,6 +4,7 @@ import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Call;
+import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Reply;
@@ -24,6 +25,7 @@ public final class Storage implements AutoCloseable {
   private final SectionStore store;
   private final StagingArea staging;
   private final ReadAhead.Resources scanResources;
+  private final Thread scrubberThread;
 
   /**
    * Recovers the sections on {@code disks}, then registers the handlers.
@@ -60,6 +62,9 @@ public final class Storage implements AutoCloseable {
         request -> store.deleteSections(request.loadId(), request.buckets()::contains));
     transport.register(
         ListInventory.class, _ -> new Inventory(store.listLoads(), staging.listLoadIds()));
+    scrubberThread =
+        Thread.startVirtualThread(
+            new Scrubber(store, disks, Clock.getSystemClock())::runUntilInterrupted);
   }
 
   /**
@@ -70,9 +75,10 @@ public final class Storage implements AutoCloseable {
     return new TableScan(request, scanResources);
   }
 
-  /** Discards all staged rows. */
+  /** Stops the scrubber and discards all staged rows. */
   @Override
   public void close() {
+    scrubberThread.interrupt();
     staging.listLoadIds().forEach(staging::closeLoad);
   }
 

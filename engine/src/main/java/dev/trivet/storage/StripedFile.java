@@ -42,6 +42,15 @@ record StripedFile(long loadId, long fileId, int partCount, Map<Integer, Disk> p
         .sum();
   }
 
+  /** Throws unless the first byte of every part can be read. */
+  void probeParts(IoAccount account) {
+    List<ByteRange> ranges =
+        parts.keySet().stream()
+            .map(part -> new ByteRange((long) part * STRIPE_BYTES, (long) part * STRIPE_BYTES + 1))
+            .toList();
+    var _ = startRead(ranges, account).get();
+  }
+
   void delete() {
     parts.forEach((part, disk) -> DiskSet.runCleanup(() -> disk.delete(getPartName(part))));
   }

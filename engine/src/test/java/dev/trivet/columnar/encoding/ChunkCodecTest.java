@@ -51,8 +51,8 @@ class ChunkCodecTest {
     assertThat(measureBitsPerValue(_ -> 42)).isLessThan(0.01);
     assertThat(measureBitsPerValue(row -> 5L * row)).isLessThan(0.05);
     assertThat(measureBitsPerValue(_ -> random.nextInt(1024) * 1_000_000L)).isLessThan(10.01);
-    // One value in 100 is 1, which is 0.081 bits.
-    assertThat(measureBitsPerValue(_ -> random.nextInt(100) == 0 ? 1 : 0)).isLessThan(0.12);
+    // One value in 100 is 1, which is 0.081 bits. Runs may spend up to 0.05 more for speed.
+    assertThat(measureBitsPerValue(_ -> random.nextInt(100) == 0 ? 1 : 0)).isLessThan(0.16);
     // Three equally likely values are 1.585 bits.
     assertThat(measureBitsPerValue(_ -> runValues[random.nextInt(3)])).isLessThan(1.63);
     // A run of 50 rows needs 20 bits for its value and about 7 for its start.

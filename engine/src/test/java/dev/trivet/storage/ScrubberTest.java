@@ -1,0 +1,63 @@
+package dev.trivet.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.io.Disk;
+import dev.trivet.io.Futures;
+import dev.trivet.io.ManualClock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ScrubberTest {
+  private final ManualClock clock = new ManualClock();
+  private List<Path> files;
+  private SectionStore store;
+  private Scrubber scrubber;
+
+  @BeforeEach
+  void storeSections(@TempDir Path directory) throws IOException {
+    try (StorageCluster cluster = new StorageCluster(directory)) {
+      cluster.loadRows(EventTable.LAYOUT, EventTable.createRows(0, 20_000));
+      files = cluster.listFiles("a");
+      List<Disk> disks = cluster.getNode("a").disks();
+      store = new SectionStore(new DiskSet(disks), new StorageMemory(1 << 20, _ -> true));
+      scrubber = new Scrubber(store, disks, clock);
+    }
+  }
+
+  @Test
+  void findsAFlippedByteThatNoScanReads() throws IOException {
+    runPass();
+    assertThat(store.listIntactSections()).hasSize(StorageCluster.BUCKET_COUNT);
+    byte[] bytes = Files.readAllBytes(files.getFirst());
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(files.getFirst(), bytes);
+    runPass();
+    assertThat(store.listIntactSections()).hasSize(StorageCluster.BUCKET_COUNT - 1);
+  }
+
+  @Test
+  void aProbeMarksEverySectionOfAFileWithALostPart() throws IOException {
+    scrubber.probeFiles();
+    assertThat(store.listIntactSections()).hasSize(StorageCluster.BUCKET_COUNT);
+    Files.delete(files.getLast());
+    scrubber.probeFiles();
+    assertThat(store.listIntactSections()).isEmpty();
+  }
+
+  private void runPass() {
+    CompletableFuture<Void> pass =
+        CompletableFuture.runAsync(scrubber::verifyAllSections, Thread.ofPlatform()::start);
+    while (!pass.isDone()) {
+      clock.advance(Duration.ofSeconds(1));
+    }
+    Futures.await(pass);
+  }
+}
