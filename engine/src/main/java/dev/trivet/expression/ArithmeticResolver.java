@@ -1,6 +1,7 @@
 package dev.trivet.expression;
 
 import static dev.trivet.columnar.DataType.DATE;
+import static dev.trivet.columnar.DataType.DOUBLE;
 import static dev.trivet.columnar.DataType.INTEGER;
 import static dev.trivet.columnar.DataType.TIMESTAMP;
 import static dev.trivet.columnar.Interval.MICROSECONDS_PER_DAY;
@@ -40,6 +41,14 @@ final class ArithmeticResolver {
     }
     if (NumericMath.isExact(leftType) && NumericMath.isExact(rightType)) {
       return resolveDecimal(name, left, right);
+    }
+    if (CommonTypes.isNumber(leftType)
+        && CommonTypes.isNumber(rightType)
+        && !leftType.equals(rightType)
+        && !name.equals("%")) {
+      // REAL with any other number gives DOUBLE PRECISION.
+      return resolveAgain(
+          name, Casts.convert(left, DOUBLE, zone), Casts.convert(right, DOUBLE, zone), zone);
     }
     if (name.equals("+") && isAddedToDateTime(leftType) && CommonTypes.isDateTime(rightType)) {
       return resolveAgain(name, right, left, zone);

@@ -67,7 +67,7 @@ enum DateField {
   static DateField parse(String name, DataType type) {
     DateField field = find(name);
     if (field == null) {
-      throw Errors.createInvalidParameter("unit \"" + name + "\" not recognized for type " + type);
+      throw createUnrecognized(name, type);
     }
     return field;
   }
@@ -153,7 +153,7 @@ enum DateField {
   long truncate(DataType type, long timestamp) {
     Interval length = getLength();
     if (length == null) {
-      throw createUnsupported(type);
+      throw createNotTruncatable(type);
     }
     if (isTimeOfDay()) {
       return timestamp - Math.floorMod(timestamp, length.microseconds());
@@ -175,7 +175,7 @@ enum DateField {
   Interval truncate(Interval value) {
     Interval length = getLength();
     if (length == null || this == WEEK) {
-      throw createUnsupported(INTERVAL);
+      throw createNotTruncatable(INTERVAL);
     }
     if (length.months() > 0) {
       return new Interval(value.months() - value.months() % length.months(), 0, 0);
@@ -213,6 +213,15 @@ enum DateField {
 
   private String getName() {
     return name().toLowerCase(Locale.ROOT);
+  }
+
+  private TrivetException createNotTruncatable(DataType type) {
+    boolean isOnlyForExtract = ordinal() >= DOW.ordinal() && ordinal() <= EPOCH.ordinal();
+    return isOnlyForExtract ? createUnrecognized(getName(), type) : createUnsupported(type);
+  }
+
+  private static TrivetException createUnrecognized(String name, DataType type) {
+    return Errors.createInvalidParameter("unit \"" + name + "\" not recognized for type " + type);
   }
 
   private TrivetException createUnsupported(DataType type) {

@@ -79,11 +79,23 @@ final class PatternFunctions {
 
   private static long countMatches(Arguments row) {
     Matcher matcher = createMatcher(row, 2);
+    String text = row.getString(0);
     long count = 0;
-    while (matcher.find()) {
+    while (findNext(matcher, text)) {
       count++;
     }
     return count;
+  }
+
+  /** After an empty match RE2/J advances one UTF-16 unit, which may split a character. */
+  private static boolean findNext(Matcher matcher, String text) {
+    while (matcher.find()) {
+      if (matcher.start() == text.length()
+          || !Character.isLowSurrogate(text.charAt(matcher.start()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns a group of the first match, or the whole match if the pattern has no such group. */
@@ -99,7 +111,7 @@ final class PatternFunctions {
     Matcher matcher = createMatcher(row, 3);
     StringBuilder result = new StringBuilder();
     int copied = 0;
-    for (boolean found = matcher.find(); found; found = replacesAll && matcher.find()) {
+    for (boolean found = matcher.find(); found; found = replacesAll && findNext(matcher, text)) {
       appendReplacement(result.append(text, copied, matcher.start()), replacement, matcher);
       Strings.checkLength(result.length());
       copied = matcher.end();

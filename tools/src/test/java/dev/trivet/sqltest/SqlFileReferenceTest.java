@@ -2,6 +2,7 @@ package dev.trivet.sqltest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.benchmark.differential.PostgresServer;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

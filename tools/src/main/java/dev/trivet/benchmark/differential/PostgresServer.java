@@ -1,8 +1,10 @@
-package dev.trivet.sqltest;
+package dev.trivet.benchmark.differential;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.trivet.benchmark.FileCache;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -17,13 +19,14 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /** A private instance of Debian's PostgreSQL with the C collation, as the reference for results. */
-public final class PostgresServer implements AutoCloseable {
+public final class PostgresServer implements Reference {
   private static final Path INSTALLATIONS = Path.of("/usr/lib/postgresql");
   private static final String USER = "postgres";
   private static final boolean IS_ROOT = System.getProperty("user.name").equals("root");
 
   private final Path directory;
   private final int port;
+  private final Thread shutdownHook = new Thread(this::stopAtShutdown);
   private final String password = UUID.randomUUID().toString();
 
   private PostgresServer(Path directory, int port) {
@@ -36,9 +39,11 @@ public final class PostgresServer implements AutoCloseable {
     PostgresServer server =
         new PostgresServer(Files.createTempDirectory("postgres"), findFreePort());
     server.initialize();
+    Runtime.getRuntime().addShutdownHook(server.shutdownHook);
     return server;
   }
 
+  @Override
   public Connection connect() throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:" + port + "/postgres", USER, password);
@@ -46,12 +51,22 @@ public final class PostgresServer implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    runProgram("pg_ctl", "stop", "-D", "data", "-m", "immediate");
-    try (Stream<Path> files = Files.walk(directory)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(file);
-      }
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    stopServer();
+  }
+
+  /** The server is a daemon, which would outlive an interrupted run. */
+  private void stopAtShutdown() {
+    try {
+      stopServer();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+  }
+
+  private void stopServer() throws IOException {
+    runProgram("pg_ctl", "stop", "-D", "data", "-m", "immediate");
+    FileCache.deleteRecursively(directory);
   }
 
   private void initialize() throws IOException {

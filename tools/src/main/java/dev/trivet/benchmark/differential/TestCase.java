@@ -1,0 +1,46 @@
+package dev.trivet.benchmark.differential;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A query with the tables and the SET statements that it runs with. */
+record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
+  private static final Map<String, List<String>> SETTING_VALUES =
+      new TreeMap<>(
+          Map.of(
+              "strategy",
+                  List.of(
+                      "balanced",
+                      "left_deep",
+                      "right_deep",
+                      "segmented_by_memory",
+                      "materialize_all"),
+              "join_distribution", List.of("auto", "repartition"),
+              "runtime_filters", List.of("on", "off"),
+              "node_shares", List.of("measured", "uniform"),
+              "buffer_cache", List.of("on", "off"),
+              "mirror_outputs", List.of("auto", "auto", "on", "off"),
+              "batch_row_count", List.of("1", "2", "5", "10", "100", "2048", "8192"),
+              "query_memory_bytes", List.of("0", "0", "1000", "30000")));
+
+  static List<String> generateSettings(Choices choices) {
+    return SETTING_VALUES.entrySet().stream()
+        .map(
+            entry ->
+                "SET trivet.%s = '%s'".formatted(entry.getKey(), choices.pick(entry.getValue())))
+        .toList();
+  }
+
+  /** Returns a script that reproduces the case in psql. */
+  String formatScript(String failure) {
+    Stream<String> statements =
+        Stream.concat(
+            tables.stream().flatMap(table -> table.getCreateStatements(true).stream()),
+            Stream.concat(settings.stream(), Stream.of(query.toString())));
+    return statements.collect(
+        Collectors.joining(";\n", "-- " + failure.replace("\n", "\n-- ") + "\n", ";\n"));
+  }
+}
