@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 
 /** The command line of a node's JVM. journal/jvm-options.md has the measurements behind it. */
 public final class JavaCommand {
+  private static final String DIRECTIVES_FILE_NAME = "compiler-directives.json";
   private static final long MEGABYTE = 1 << 20;
 
   /** Exchange and I/O buffers, plans, and the collector's young generation. */
@@ -32,6 +33,25 @@ public final class JavaCommand {
 
   /** Returns the command that runs the node of {@code configFile}. */
   public static List<String> create(Path configFile) {
+    return create(configFile, List.of());
+  }
+
+  /** Returns options that cut a worker's compile time to a quarter, for a host that runs many. */
+  static List<String> createSharedHostOptions(Path directory) {
+    Path directivesFile = directory.resolve(DIRECTIVES_FILE_NAME);
+    ClusterDirectory.writeFile(
+        directivesFile, readResource(JavaCommand.class, DIRECTIVES_FILE_NAME));
+    return List.of(
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:CompilerDirectivesFile=" + directivesFile,
+        "-XX:FreqInlineSize=70",
+        "-XX:MaxInlineLevel=6",
+        "-XX:InlineSmallCode=700",
+        // A kernel returns after one batch, so on-stack replacement only compiles it twice.
+        "-XX:Tier4BackEdgeThreshold=400000");
+  }
+
+  static List<String> create(Path configFile, List<String> extraOptions) {
     NodeConfig config = NodeConfig.read(configFile);
     boolean isCoordinator = config.coordinatorOptions() != null;
     List<String> command = new ArrayList<>();
@@ -46,6 +66,7 @@ public final class JavaCommand {
             "-Dorg.slf4j.simpleLogger.showShortLogName=true",
             "-Dio.netty.leakDetection.level=disabled"));
     command.addAll(isCoordinator ? getCoordinatorOptions(config) : getWorkerOptions(config));
+    command.addAll(extraOptions);
     String variable = isCoordinator ? "TRIVET_COORDINATOR_OPTIONS" : "TRIVET_WORKER_OPTIONS";
     Stream.of(System.getenv().getOrDefault(variable, "").split("\\s+"))
         .filter(option -> !option.isEmpty())
@@ -89,19 +110,22 @@ public final class JavaCommand {
 
   /** Returns the engine module and the libraries that its build lists. */
   private static Stream<Path> getWorkerClassPath() {
-    Set<String> libraryNames;
-    try (InputStream list = requireNonNull(Worker.class.getResourceAsStream("libraries.txt"))) {
-      libraryNames =
-          Stream.of(new String(list.readAllBytes(), UTF_8).strip().split(File.pathSeparator))
-              .map(entry -> getArtifactName(Path.of(entry)))
-              .collect(Collectors.toSet());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    Set<String> libraryNames =
+        Stream.of(readResource(Worker.class, "libraries.txt").strip().split(File.pathSeparator))
+            .map(entry -> getArtifactName(Path.of(entry)))
+            .collect(Collectors.toSet());
     String engine = Worker.class.getProtectionDomain().getCodeSource().getLocation().toString();
     return Stream.concat(
         Stream.of(Path.of(URI.create(engine))),
         getOwnClassPath().filter(entry -> libraryNames.contains(getArtifactName(entry))));
+  }
+
+  private static String readResource(Class<?> owner, String name) {
+    try (InputStream contents = requireNonNull(owner.getResourceAsStream(name), name)) {
+      return new String(contents.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read resource " + name, e);
+    }
   }
 
   /** Drops the version, which Maven resolves separately for each module. */

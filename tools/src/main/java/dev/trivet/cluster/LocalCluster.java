@@ -124,9 +124,13 @@ public final class LocalCluster implements AutoCloseable {
       throw new TrivetException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "node " + nodeId + " is running already");
     }
-    ClusterDirectory.writeFile(
-        node.getConfigFile(), readLayout().formatConfig(node, getCoordinators()));
-    node.startProcess(JavaCommand.create(node.getConfigFile()));
+    ClusterLayout layout = readLayout();
+    ClusterDirectory.writeFile(node.getConfigFile(), layout.formatConfig(node, getCoordinators()));
+    List<String> options =
+        !node.isCoordinator() && layout.getLaneCount(node) == 1
+            ? JavaCommand.createSharedHostOptions(node.directory())
+            : List.of();
+    node.startProcess(JavaCommand.create(node.getConfigFile(), options));
   }
 
   /** Calls one node, for example with a fault of {@link IoControl}. */
