@@ -58,7 +58,7 @@ final class Frontier {
   void add(Candidate candidate) {
     Cost cost = candidate.cost();
     Work open = cost.getOpenWork();
-    double startSeconds = cost.earlierSeconds() + cost.readySeconds();
+    double startSeconds = cost.past().getSeconds();
     Entry entry =
         new Entry(
             candidate,

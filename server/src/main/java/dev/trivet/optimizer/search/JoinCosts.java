@@ -12,7 +12,7 @@ import dev.trivet.plan.JoinType;
 /** The cost and output distribution of one hash join whose inputs are already in place. */
 final class JoinCosts {
   /** Workers abandon a global runtime filter that has more keys. */
-  private static final double MAX_GLOBAL_FILTER_KEY_COUNT = 1_500_000;
+  static final double MAX_GLOBAL_FILTER_KEY_COUNT = 1_500_000;
 
   private static final double MAX_GLOBAL_FILTER_MATCH_FRACTION = 0.6;
 

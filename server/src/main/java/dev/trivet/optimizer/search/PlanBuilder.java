@@ -65,8 +65,8 @@ final class PlanBuilder {
 
   /** Adds the fragment that {@code materialized} reads, whose cost no other candidate includes. */
   ReadOutput addSharedFragment(Candidate materialized) {
-    sharedSeconds += materialized.cost().earlierSeconds();
-    sharedPeakBytes = Math.max(sharedPeakBytes, materialized.cost().earlierPeakBytes());
+    sharedSeconds += materialized.cost().past().fragmentSeconds();
+    sharedPeakBytes = Math.max(sharedPeakBytes, materialized.cost().past().fragmentPeakBytes());
     sharedResidentBytes += materialized.cost().heldBytes();
     return addStoredFragment((Step.Materialize) materialized.step());
   }
@@ -126,7 +126,7 @@ final class PlanBuilder {
     SegmentState state = new SegmentState(new ArrayList<>());
     PlanNode root = build(output, new Position(state, false, 1));
     if (context.usesRuntimeFilters()) {
-      root = new RuntimeFilterPlacer(joins).placeFilters(root);
+      root = new RuntimeFilterPlacer(context, joins).placeFilters(root);
     }
     state.nestedWork = state.nestedWork.add(writeWork.multiply(-1));
     addSegment(state, output, Segment.NO_JOIN, boundary);

@@ -29,22 +29,26 @@ final class RuntimeFilterPlacer {
   /** A filter that passes more rows does not repay its test. */
   private static final double MAX_MATCH_FRACTION = 0.7;
 
+  private static final double MIN_DROPPED_ROWS_PER_KEY = 2;
+
   /** Filter ids are unique in a query: the join's id times this, plus an index. */
   private static final int MAX_FILTERS_PER_JOIN = 8;
 
+  private final SearchContext context;
   private final Map<Integer, Step.HashJoin> steps;
   private final Map<Integer, List<RuntimeFilter>> filters = new HashMap<>();
   private final Map<Integer, Join> sources = new HashMap<>();
   private final IdentityHashMap<Scan, List<RuntimeFilter.Target>> targets = new IdentityHashMap<>();
 
-  RuntimeFilterPlacer(Map<Integer, Step.HashJoin> steps) {
+  RuntimeFilterPlacer(SearchContext context, Map<Integer, Step.HashJoin> steps) {
+    this.context = context;
     this.steps = steps;
   }
 
   PlanNode placeFilters(PlanNode root) {
     for (Join join : Plans.findNodes(root, Join.class)) {
       if (!join.type().keepsUnmatchedLeft()) {
-        placeJoinFilters(join, requireNonNull(steps.get(join.id())));
+        placeJoinFilters(join);
       }
     }
     for (Join join : Plans.findNodes(root, Join.class)) {
@@ -57,29 +61,53 @@ final class RuntimeFilterPlacer {
     return PlanNodes.transformBottomUp(root, this::attachFilters);
   }
 
-  private void placeJoinFilters(Join join, Step.HashJoin step) {
-    boolean isComplete = join.isReplicated() || step.globalFilter();
+  private void placeJoinFilters(Join join) {
     Map<Scan, TreeMap<Integer, Column>> columnsByScan = new LinkedHashMap<>();
+    Set<Scan> remoteScans = new HashSet<>();
     for (int index = 0; index < join.keys().size(); index++) {
       JoinKey key = join.keys().get(index);
       for (KeyTracer.Origin origin :
           key.nullSafe()
               ? List.<KeyTracer.Origin>of()
               : KeyTracer.findOrigins(join.left(), key.left())) {
-        if (isComplete || !origin.crossesExchange()) {
-          columnsByScan
-              .computeIfAbsent(origin.scan(), _ -> new TreeMap<>())
-              .put(index, origin.column());
+        columnsByScan
+            .computeIfAbsent(origin.scan(), _ -> new TreeMap<>())
+            .put(index, origin.column());
+        if (origin.crossesExchange()) {
+          remoteScans.add(origin.scan());
         }
       }
     }
     columnsByScan.forEach(
-        (scan, columns) -> {
-          List<Integer> keyIndexes = List.copyOf(columns.keySet());
-          if (estimateMatchFraction(step.task(), keyIndexes) <= MAX_MATCH_FRACTION) {
-            addTarget(join, keyIndexes, step.globalFilter(), scan, List.copyOf(columns.values()));
-          }
-        });
+        (scan, columns) ->
+            offerTarget(
+                join,
+                List.copyOf(columns.keySet()),
+                scan,
+                List.copyOf(columns.values()),
+                remoteScans.contains(scan)));
+  }
+
+  /** Adds a target if it pays. A scan {@code isRemote} if its rows meet other lanes' build rows. */
+  private void offerTarget(
+      Join join, List<Integer> keyIndexes, Scan scan, List<Column> columns, boolean isRemote) {
+    Step.HashJoin step = requireNonNull(steps.get(join.id()));
+    double matchFraction = estimateMatchFraction(step.task(), keyIndexes);
+    boolean global = isRemote && !join.isReplicated();
+    if (matchFraction <= MAX_MATCH_FRACTION
+        && (!global || step.globalFilter() || repaysBroadcast(step, scan, matchFraction))) {
+      addTarget(join, keyIndexes, global, scan, columns);
+    }
+  }
+
+  /** Every worker receives all keys of a global filter, and must drop several rows for each. */
+  private boolean repaysBroadcast(Step.HashJoin step, Scan scan, double matchFraction) {
+    double keyCount = step.build().size().rowCount();
+    double droppedRowCount = context.estimator().estimate(scan).rowCount() * (1 - matchFraction);
+    return !step.perBucket()
+        && keyCount <= JoinCosts.MAX_GLOBAL_FILTER_KEY_COUNT
+        && keyCount * context.model().getEveryWorker().laneCount() * MIN_DROPPED_ROWS_PER_KEY
+            <= droppedRowCount;
   }
 
   /**
@@ -87,18 +115,14 @@ final class RuntimeFilterPlacer {
    */
   private void filterBuildSide(Join join, JoinKey key) {
     for (KeyTracer.Restriction restriction : KeyTracer.findRestrictions(join.left(), key.left())) {
-      Join source = restriction.join();
-      Step.HashJoin step = requireNonNull(steps.get(source.id()));
-      List<Integer> keyIndexes = List.of(restriction.keyIndex());
-      boolean isComplete =
-          source.isReplicated() || (step.globalFilter() && source.keys().size() == 1);
-      if (isComplete
-          && step.task().keys().get(restriction.keyIndex()).matchFraction() <= MAX_MATCH_FRACTION) {
-        for (KeyTracer.Origin origin : KeyTracer.findOrigins(join.right(), key.right())) {
-          if (!waitsFor(source, origin.scan(), new HashSet<>())) {
-            addTarget(
-                source, keyIndexes, step.globalFilter(), origin.scan(), List.of(origin.column()));
-          }
+      for (KeyTracer.Origin origin : KeyTracer.findOrigins(join.right(), key.right())) {
+        if (!waitsFor(restriction.join(), origin.scan(), new HashSet<>())) {
+          offerTarget(
+              restriction.join(),
+              List.of(restriction.keyIndex()),
+              origin.scan(),
+              List.of(origin.column()),
+              true);
         }
       }
     }
@@ -136,7 +160,8 @@ final class RuntimeFilterPlacer {
     List<RuntimeFilter> joinFilters = filters.computeIfAbsent(join.id(), _ -> new ArrayList<>());
     RuntimeFilter filter =
         joinFilters.stream()
-            .filter(existing -> existing.keyIndexes().equals(keyIndexes))
+            .filter(
+                existing -> existing.keyIndexes().equals(keyIndexes) && existing.global() == global)
             .findFirst()
             .orElse(null);
     if (filter == null) {
