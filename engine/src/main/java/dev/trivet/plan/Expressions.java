@@ -1,5 +1,7 @@
 package dev.trivet.plan;
 
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.SqlState;
 import dev.trivet.plan.Expression.And;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Case;
@@ -17,6 +19,8 @@ import java.util.function.UnaryOperator;
 
 /** Traversal and construction of expressions. */
 public final class Expressions {
+  private static final int MAX_TERM_COUNT = 200_000;
+
   private Expressions() {}
 
   public static List<Expression> getChildren(Expression expression) {
@@ -58,11 +62,16 @@ public final class Expressions {
   /** Replaces each column that is a key of {@code replacements}. */
   public static Expression substitute(
       Expression expression, Map<Column, ? extends Expression> replacements) {
-    if (expression instanceof Column column) {
-      Expression replacement = replacements.get(column);
-      return replacement == null ? column : replacement;
-    }
-    return mapChildren(expression, child -> substitute(child, replacements));
+    return checkSize(replaceColumns(expression, replacements));
+  }
+
+  /**
+   * Returns {@code expression}, unless it is too large to traverse. Repeating an operand at each
+   * level makes an expression grow exponentially with its depth.
+   */
+  public static Expression checkSize(Expression expression) {
+    countTerms(expression, 0);
+    return expression;
   }
 
   /** Returns the columns that {@code expression} reads, in order of first use. */
@@ -87,6 +96,25 @@ public final class Expressions {
       case 1 -> conjuncts.getFirst();
       default -> new And(List.copyOf(conjuncts));
     };
+  }
+
+  private static Expression replaceColumns(Expression expression, Map<Column, ? extends Expression> replacements) {
+    if (expression instanceof Column column) {
+      Expression replacement = replacements.get(column);
+      return replacement == null ? column : replacement;
+    }
+    return mapChildren(expression, child -> replaceColumns(child, replacements));
+  }
+
+  private static int countTerms(Expression expression, int precedingCount) {
+    if (precedingCount >= MAX_TERM_COUNT) {
+      throw new TrivetException(SqlState.STATEMENT_TOO_COMPLEX, "an expression expands beyond the limit of " + MAX_TERM_COUNT + " terms");
+    }
+    int termCount = precedingCount + 1;
+    for (Expression child : getChildren(expression)) {
+      termCount = countTerms(child, termCount);
+    }
+    return termCount;
   }
 
   private static void collectColumns(Expression expression, Set<Column> columns) {

@@ -21,10 +21,9 @@ public final class SqlLimits {
   public static final int MAX_COPIED_NODE_COUNT = 5000;
 
   /** The operators on one path from a table to the result. */
-  public static final int MAX_PLAN_DEPTH = 300;
+  public static final int MAX_PLAN_DEPTH = 600;
 
-  /** The terms of one expression, counting an operand once for each use. */
-  public static final int MAX_EXPRESSION_NODE_COUNT = 500_000;
+  
 
   /** The columns of a table or a select list. */
   public static final int MAX_COLUMN_COUNT = 1600;

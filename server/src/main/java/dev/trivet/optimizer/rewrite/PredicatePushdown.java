@@ -50,7 +50,7 @@ final class PredicatePushdown {
   static List<Expression> extractMovable(List<Expression> conjuncts, Set<Column> columns) {
     List<Expression> movable =
         conjuncts.stream().filter(conjunct -> Predicates.canMoveTo(conjunct, columns)).toList();
-    conjuncts.removeAll(movable);
+    conjuncts.removeAll(Set.copyOf(movable));
     return movable;
   }
 

@@ -82,6 +82,9 @@ public sealed interface SqlExpression {
   /** Syntax that the binder refuses, unless the expression can never be evaluated. */
   record Unsupported(String feature, int position) implements SqlExpression {}
 
+  /** {@code ARRAY(query)}. */
+  record ArraySubquery(Query query, int position) implements SqlExpression {}
+
   /** {@code ARRAY[a, b]}. */
   record ArrayValue(List<SqlExpression> elements, int position) implements SqlExpression {}
 

@@ -28,6 +28,11 @@ final class ArrayBinder {
     this.expressions = expressions;
   }
 
+  /** Returns whether {@code array} is a column of the catalog, which {@link CatalogArrays} reads. */
+  boolean isCatalogColumn(SqlExpression array) {
+    return context.isCatalogRead() && array instanceof SqlExpression.ColumnName;
+  }
+
   List<Expression> bindElements(SqlExpression array) {
     if (array instanceof SqlExpression.ArrayValue value) {
       return expressions.bindAll(value.elements());

@@ -52,7 +52,11 @@ final class BindContext {
     return relationNames;
   }
 
-  void markCatalogRead() {
+  boolean isCatalogRead() {
+return readsCatalog;
+}
+
+void markCatalogRead() {
     readsCatalog = true;
   }
 

@@ -97,13 +97,16 @@ final class CallBinder {
       throw createKindError(name + " is not an aggregate function", call);
     }
     List<Expression> arguments = expressions.bindAll(call.arguments());
+    if (name.startsWith("array_")) {
+      return new CatalogArrays(context, "function " + name, call.position()).bindCall(name, arguments);
+    }
     if (name.equals("grouping")) {
       return bindGrouping(arguments, call.position());
     }
     return new SessionFunctions(context, expressions)
         .bind(name, arguments, call.position())
         .or(() -> new CatalogFunctions(context).bindCall(name, arguments))
-        .orElseGet(() -> Conditions.checkSize(context.getTyping().resolveCall(name, arguments)));
+        .orElseGet(() -> Expressions.checkSize(context.getTyping().resolveCall(name, arguments)));
   }
 
   List<OrderKey> bindOrder(List<Query.OrderItem> items) {

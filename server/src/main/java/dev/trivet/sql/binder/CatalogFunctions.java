@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.plan.Expressions;
 import dev.trivet.plan.Expression;
 import dev.trivet.sql.ast.TypeName;
 import dev.trivet.sql.parser.SqlParser;
@@ -16,12 +17,17 @@ final class CatalogFunctions {
   }
 
   Optional<Expression> bindCall(String name, List<Expression> arguments) {
-    ExpressionBinder binder = new ExpressionBinder(context, Scope.ofFunction(arguments), name);
+    
     return context
         .getSession()
         .getVirtualTables()
         .findFunctionBody(name, arguments.size())
-        .map(body -> Conditions.checkSize(binder.bind(SqlParser.parseExpression(body))));
+        .map(body -> expandBody(body, arguments));
+  }
+
+  Expression expandBody(String body, List<Expression> arguments) {
+    ExpressionBinder binder = new ExpressionBinder(context, Scope.ofFunction(arguments), "a catalog function");
+    return Expressions.checkSize(binder.bind(SqlParser.parseExpression(body)));
   }
 
   /** Binds a cast to an object identifier type, such as {@code regclass}. */

@@ -3,6 +3,7 @@ package dev.trivet.sql.binder;
 import static dev.trivet.sql.planner.Conditions.combineDisjuncts;
 import static dev.trivet.sql.planner.Conditions.negate;
 
+import dev.trivet.sql.planner.Plans;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.Expression;
@@ -101,12 +102,14 @@ final class ComparisonBinder {
           return quantified.all() && opposite == null ? negate(result) : result;
         };
     List<Expression> operand = bindRow(quantified.operand());
-    Expression any;
+    ArrayBinder arrays = new ArrayBinder(context, expressions);
+Expression any;
     if (quantified.source() instanceof SqlExpression.Subquery subquery) {
       any = compareWithSubquery(Subquery.Kind.ANY, subquery, operand, comparator);
+    } else if (operator.equals("=") && arrays.isCatalogColumn(quantified.source())) {
+      any = new CatalogArrays(context, "ANY", quantified.position()).bindCall("array_contains", Plans.concatenate(List.of(expressions.bind(quantified.source())), operand));
     } else {
-      List<Expression> elements =
-          new ArrayBinder(context, expressions).bindElements(quantified.source());
+      List<Expression> elements = arrays.bindElements(quantified.source());
       any =
           operator.equals("=") && operand.size() == 1 && !elements.isEmpty()
               ? typing.resolveIn(operand.getFirst(), elements)

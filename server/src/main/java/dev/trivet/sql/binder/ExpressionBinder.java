@@ -85,7 +85,7 @@ final class ExpressionBinder {
 
   /** Binds an operand that the caller will use more than once, but that has only one value. */
   Expression bindRepeated(SqlExpression syntax) {
-    Expression operand = Conditions.checkSize(bind(syntax));
+    Expression operand = Expressions.checkSize(bind(syntax));
     return ExpressionProperties.isVolatile(operand)
         ? context
             .getPlans()
@@ -132,7 +132,8 @@ final class ExpressionBinder {
               .addSubquery(
                   new Subquery(
                       Subquery.Kind.EXISTS, bindSubquery(exists.query()).plan(), Constant.TRUE));
-      case SqlExpression.CaseWhen choice -> bindCase(choice);
+      case SqlExpression.ArraySubquery array -> new CatalogArrays(context, "ARRAY with a subquery", array.position()).collectRows(bindSingleColumn(array.query(), array.position()));
+case SqlExpression.CaseWhen choice -> bindCase(choice);
       case SqlExpression.TypeCast cast -> bindCast(cast);
       case SqlExpression.FunctionCall call -> new CallBinder(context, this).bind(call);
       case SqlExpression.Unsupported(String feature, int position) ->
@@ -170,14 +171,18 @@ final class ExpressionBinder {
   }
 
   private Expression bindScalarSubquery(SqlExpression.Subquery subquery) {
-    Relation rows = bindSubquery(subquery.query());
-    if (rows.columns().size() != 1) {
-      throw new SqlException(
-          SqlState.SYNTAX_ERROR, "subquery must return only one column", subquery.position());
-    }
+    Relation rows = bindSingleColumn(subquery.query(), subquery.position());
     return context
         .getPlans()
         .addSubquery(new Subquery(Subquery.Kind.SCALAR, rows.plan(), rows.columns().getFirst()));
+  }
+
+  private Relation bindSingleColumn(Query query, int position) {
+    Relation rows = bindSubquery(query);
+    if (rows.columns().size() != 1) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column", position);
+    }
+    return rows;
   }
 
   private Expression bindCase(SqlExpression.CaseWhen choice) {

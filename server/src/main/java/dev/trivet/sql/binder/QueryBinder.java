@@ -50,7 +50,7 @@ final class QueryBinder {
     return order.isEmpty() ? rows : SelectList.sortRelation(context, rows, order, scope);
   }
 
-  /** A CTE is bound once, which also checks one that is never used. Each use copies its plan. */
+  /** A CTE is bound once, which also checks one that is never used. Later uses copy its plan. */
   private Scope bindCommonTables(List<Query.CommonTable> tables, Scope outer) {
     Scope scope = outer;
     Set<String> names = new HashSet<>();

@@ -46,7 +46,11 @@ record Relation(
     return new Relation(plan, columns, newNames, order, untypedValues);
   }
 
-  Relation copy(PlanContext context) {
+  /** Returns one use of this CTE, with columns that no other use has. */
+  Relation instantiate(PlanContext context) {
+    if (context.isFirstUse((PlanNode.Shared) plan)) {
+      return new Relation(plan, columns, names, order, Map.of());
+    }
     PlanContext.Copy copy = context.copy(plan);
     List<SortKey> keys =
         order.stream()

@@ -33,7 +33,7 @@ final class RelationBinder {
     context.getPlans().countTable();
     Relation commonTable = name.schema() == null ? scope.commonTables().get(name.name()) : null;
     if (commonTable != null) {
-      return createSource(commonTable.copy(context.getPlans()), null, name);
+      return createSource(commonTable.instantiate(context.getPlans()), null, name);
     }
     Optional<VirtualTable> virtual = findVirtualTable(name);
     if (virtual.isPresent()) {

@@ -1,5 +1,8 @@
 package dev.trivet.sql.binder;
 
+import java.util.stream.IntStream;
+import dev.trivet.sql.planner.Conditions;
+import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.Casts;
@@ -50,9 +53,7 @@ final class TableFunctions {
         && (argumentCount == 2 || argumentCount == 3)) {
       rows = bindSeries(expressions.bindAll(call.arguments()), call.position());
     } else if (call.name().equals("unnest") && argumentCount == 1) {
-      rows =
-          listValues(
-              new ArrayBinder(context, expressions).bindElements(call.arguments().getFirst()));
+      rows = bindUnnest(call.arguments().getFirst());
     } else {
       rows = listValues(List.of(expressions.bind(call)));
     }
@@ -80,6 +81,22 @@ final class TableFunctions {
             context.getPlans().allocate("value", type),
             context.getPlans().allocate("ordinality", DataType.BIGINT));
     return new ValuesBinder(context, scope).createRelation(columns, rows);
+  }
+
+  private Relation bindUnnest(SqlExpression array) {
+    ArrayBinder arrays = new ArrayBinder(context, expressions);
+    if (!arrays.isCatalogColumn(array)) {
+      return listValues(arrays.bindElements(array));
+    }
+    CatalogArrays catalog = new CatalogArrays(context, "unnest", array.position());
+    Expression column = expressions.bind(array);
+    Relation elements =
+        listValues(
+            IntStream.rangeClosed(1, CatalogArrays.MAX_ELEMENT_COUNT)
+                .mapToObj(index -> catalog.bindCall("array_subscript", List.of(column, Constant.ofLong(DataType.INTEGER, index))))
+                .toList());
+    Expression exists = Conditions.negate(Conditions.isNull(elements.columns().getFirst()));
+    return Relation.of(new PlanNode.Filter(elements.plan(), exists));
   }
 
   private Relation bindSeries(List<Expression> arguments, int position) {

@@ -228,7 +228,7 @@ final class ExpressionBuilder {
               getSymbol(operation.operator()),
               buildAll(operation.value()),
               getPosition(operation.operator()));
-      default -> new SqlExpression.Unsupported("an array subscript", position);
+      default -> FunctionCall.of("array_subscript", buildAll(context.getRuleContexts(ParserRuleContext.class)), position);
     };
   }
 
@@ -271,7 +271,7 @@ final class ExpressionBuilder {
       case ArrayContext array ->
           array.query() == null
               ? new SqlExpression.ArrayValue(buildAll(array.expressions()), position)
-              : new SqlExpression.Unsupported("ARRAY with a subquery", position);
+              : new SqlExpression.ArraySubquery(queries.buildQuery(array.query()), position);
       case CaseContext choice ->
           new SqlExpression.CaseWhen(
               buildOptional(choice.operand),

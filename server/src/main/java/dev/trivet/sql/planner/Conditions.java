@@ -63,18 +63,4 @@ public final class Conditions {
         ? new Expression.Coalesce(List.of(value, Constant.ofLong(DataType.BIGINT, 0)))
         : value;
   }
-
-  /** Refuses an expression that grew exponentially because an operand is used more than once. */
-  public static Expression checkSize(Expression expression) {
-    Deque<Expression> pending = new ArrayDeque<>(List.of(expression));
-    for (int nodeCount = 1; !pending.isEmpty(); nodeCount++) {
-      if (nodeCount > SqlLimits.MAX_EXPRESSION_NODE_COUNT) {
-        throw new TrivetException(
-            SqlState.STATEMENT_TOO_COMPLEX,
-            "expression exceeds the limit of " + SqlLimits.MAX_EXPRESSION_NODE_COUNT + " terms");
-      }
-      pending.addAll(Expressions.getChildren(pending.removeLast()));
-    }
-    return expression;
-  }
 }

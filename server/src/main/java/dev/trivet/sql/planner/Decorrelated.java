@@ -23,7 +23,7 @@ record Decorrelated(
 
   /** Returns an expression over the subquery's columns in terms of the outputs of {@code plan}. */
   Expression rewrite(Expression expression) {
-    return Conditions.checkSize(Expressions.substitute(expression, definitions));
+    return Expressions.substitute(expression, definitions);
   }
 
   /**

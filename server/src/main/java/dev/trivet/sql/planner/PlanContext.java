@@ -22,6 +22,7 @@ public final class PlanContext {
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final Map<Column, Subquery> subqueries = new HashMap<>();
   private final Set<Column> joinedPlaceholders = new HashSet<>();
+  private final Set<Integer> usedSharedIds = new HashSet<>();
   private int sharedCount;
   private int tableCount;
   private int copiedNodeCount;
@@ -50,6 +51,11 @@ public final class PlanContext {
 
   public void countTable() {
     SqlLimits.checkTableCount(++tableCount, 0);
+  }
+
+  /** Records a use of a plan from {@link #share}, and returns whether it is the first. */
+  public boolean isFirstUse(PlanNode.Shared plan) {
+    return usedSharedIds.add(plan.id());
   }
 
   /** Returns a copy of {@code plan} that defines new columns and reads the same outer ones. */
