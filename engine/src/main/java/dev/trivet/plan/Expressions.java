@@ -1,7 +1,7 @@
 package dev.trivet.plan;
 
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.Expression.And;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Case;
@@ -98,7 +98,8 @@ public final class Expressions {
     };
   }
 
-  private static Expression replaceColumns(Expression expression, Map<Column, ? extends Expression> replacements) {
+  private static Expression replaceColumns(
+      Expression expression, Map<Column, ? extends Expression> replacements) {
     if (expression instanceof Column column) {
       Expression replacement = replacements.get(column);
       return replacement == null ? column : replacement;
@@ -108,7 +109,9 @@ public final class Expressions {
 
   private static int countTerms(Expression expression, int precedingCount) {
     if (precedingCount >= MAX_TERM_COUNT) {
-      throw new TrivetException(SqlState.STATEMENT_TOO_COMPLEX, "an expression expands beyond the limit of " + MAX_TERM_COUNT + " terms");
+      throw new TrivetException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "an expression expands beyond the limit of " + MAX_TERM_COUNT + " terms");
     }
     int termCount = precedingCount + 1;
     for (Expression child : getChildren(expression)) {

@@ -23,8 +23,6 @@ public final class SqlLimits {
   /** The operators on one path from a table to the result. */
   public static final int MAX_PLAN_DEPTH = 600;
 
-  
-
   /** The columns of a table or a select list. */
   public static final int MAX_COLUMN_COUNT = 1600;
 

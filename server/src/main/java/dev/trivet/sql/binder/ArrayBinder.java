@@ -28,7 +28,9 @@ final class ArrayBinder {
     this.expressions = expressions;
   }
 
-  /** Returns whether {@code array} is a column of the catalog, which {@link CatalogArrays} reads. */
+  /**
+   * Returns whether {@code array} is a column of the catalog, which {@link CatalogArrays} reads.
+   */
   boolean isCatalogColumn(SqlExpression array) {
     return context.isCatalogRead() && array instanceof SqlExpression.ColumnName;
   }

@@ -53,10 +53,10 @@ final class BindContext {
   }
 
   boolean isCatalogRead() {
-return readsCatalog;
-}
+    return readsCatalog;
+  }
 
-void markCatalogRead() {
+  void markCatalogRead() {
     readsCatalog = true;
   }
 

@@ -98,7 +98,8 @@ final class CallBinder {
     }
     List<Expression> arguments = expressions.bindAll(call.arguments());
     if (name.startsWith("array_")) {
-      return new CatalogArrays(context, "function " + name, call.position()).bindCall(name, arguments);
+      return new CatalogArrays(context, "function " + name, call.position())
+          .bindCall(name, arguments);
     }
     if (name.equals("grouping")) {
       return bindGrouping(arguments, call.position());

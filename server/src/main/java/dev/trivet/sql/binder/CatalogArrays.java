@@ -20,16 +20,23 @@ final class CatalogArrays {
   /** No array in the catalog has more elements. */
   static final int MAX_ELEMENT_COUNT = 8;
 
-  private static final String LENGTH = "CASE WHEN $1 <> '{}' THEN length($1) - length(replace($1, ',', '')) + 1 END";
+  private static final String LENGTH =
+      "CASE WHEN $1 <> '{}' THEN length($1) - length(replace($1, ',', '')) + 1 END";
   private static final String DELIMITED = "(',' || btrim($1, '{}') || ',')";
   private static final Map<String, String> FUNCTION_BODIES =
       Map.of(
-          "array_subscript", "CASE WHEN $2 > 0 THEN nullif(split_part(btrim($1, '{}'), ',', $2::int), '') END",
-          "array_length", LENGTH,
-          "array_upper", LENGTH,
-          "array_to_string", "replace(btrim($1, '{}'), ',', $2)",
-          "array_contains", "position(',' || $2 || ',' IN " + DELIMITED + ") > 0",
-          "array_remove", "'{' || btrim(replace(" + DELIMITED + ", ',' || $2 || ',', ','), ',') || '}'");
+          "array_subscript",
+          "CASE WHEN $2 > 0 THEN nullif(split_part(btrim($1, '{}'), ',', $2::int), '') END",
+          "array_length",
+          LENGTH,
+          "array_upper",
+          LENGTH,
+          "array_to_string",
+          "replace(btrim($1, '{}'), ',', $2)",
+          "array_contains",
+          "position(',' || $2 || ',' IN " + DELIMITED + ") > 0",
+          "array_remove",
+          "'{' || btrim(replace(" + DELIMITED + ", ',' || $2 || ',', ','), ',') || '}'");
 
   private final BindContext context;
 
@@ -54,12 +61,15 @@ final class CatalogArrays {
     PlanBuilder builder = new PlanBuilder(context.getPlans(), rows.plan());
     List<Column> arguments =
         List.of(
-            builder.addColumn(context.getTyping().castExplicitly(rows.columns().getFirst(), DataType.TEXT)),
+            builder.addColumn(
+                context.getTyping().castExplicitly(rows.columns().getFirst(), DataType.TEXT)),
             builder.addColumn(Constant.ofString(DataType.TEXT, ",")));
     Column elements = context.getPlans().allocate("elements", DataType.TEXT);
-    AggregateCall call = new AggregateCall(elements, "string_agg", arguments, false, null, rows.order());
+    AggregateCall call =
+        new AggregateCall(elements, "string_agg", arguments, false, null, rows.order());
     PlanNode plan = new PlanNode.Aggregate(builder.getPlan(), List.of(), List.of(call), false);
-    Expression array = new CatalogFunctions(context).expandBody("concat('{', $1, '}')", List.of(elements));
+    Expression array =
+        new CatalogFunctions(context).expandBody("concat('{', $1, '}')", List.of(elements));
     return context.getPlans().addSubquery(new Subquery(Subquery.Kind.SCALAR, plan, array));
   }
 }

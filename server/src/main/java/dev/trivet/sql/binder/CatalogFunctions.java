@@ -1,10 +1,9 @@
 package dev.trivet.sql.binder;
 
-import dev.trivet.plan.Expressions;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
 import dev.trivet.sql.ast.TypeName;
 import dev.trivet.sql.parser.SqlParser;
-import dev.trivet.sql.planner.Conditions;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,7 +16,7 @@ final class CatalogFunctions {
   }
 
   Optional<Expression> bindCall(String name, List<Expression> arguments) {
-    
+
     return context
         .getSession()
         .getVirtualTables()
@@ -26,7 +25,8 @@ final class CatalogFunctions {
   }
 
   Expression expandBody(String body, List<Expression> arguments) {
-    ExpressionBinder binder = new ExpressionBinder(context, Scope.ofFunction(arguments), "a catalog function");
+    ExpressionBinder binder =
+        new ExpressionBinder(context, Scope.ofFunction(arguments), "a catalog function");
     return Expressions.checkSize(binder.bind(SqlParser.parseExpression(body)));
   }
 

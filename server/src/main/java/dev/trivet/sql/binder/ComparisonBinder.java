@@ -3,7 +3,6 @@ package dev.trivet.sql.binder;
 import static dev.trivet.sql.planner.Conditions.combineDisjuncts;
 import static dev.trivet.sql.planner.Conditions.negate;
 
-import dev.trivet.sql.planner.Plans;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.Expression;
@@ -12,6 +11,7 @@ import dev.trivet.plan.Expressions;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.planner.Conditions;
+import dev.trivet.sql.planner.Plans;
 import dev.trivet.sql.planner.Subquery;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,11 +103,15 @@ final class ComparisonBinder {
         };
     List<Expression> operand = bindRow(quantified.operand());
     ArrayBinder arrays = new ArrayBinder(context, expressions);
-Expression any;
+    Expression any;
     if (quantified.source() instanceof SqlExpression.Subquery subquery) {
       any = compareWithSubquery(Subquery.Kind.ANY, subquery, operand, comparator);
     } else if (operator.equals("=") && arrays.isCatalogColumn(quantified.source())) {
-      any = new CatalogArrays(context, "ANY", quantified.position()).bindCall("array_contains", Plans.concatenate(List.of(expressions.bind(quantified.source())), operand));
+      any =
+          new CatalogArrays(context, "ANY", quantified.position())
+              .bindCall(
+                  "array_contains",
+                  Plans.concatenate(List.of(expressions.bind(quantified.source())), operand));
     } else {
       List<Expression> elements = arrays.bindElements(quantified.source());
       any =

@@ -13,7 +13,6 @@ import dev.trivet.plan.Expressions;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.SqlExpression;
-import dev.trivet.sql.planner.Conditions;
 import dev.trivet.sql.planner.Plans;
 import dev.trivet.sql.planner.Subquery;
 import java.util.ArrayList;
@@ -132,8 +131,10 @@ final class ExpressionBinder {
               .addSubquery(
                   new Subquery(
                       Subquery.Kind.EXISTS, bindSubquery(exists.query()).plan(), Constant.TRUE));
-      case SqlExpression.ArraySubquery array -> new CatalogArrays(context, "ARRAY with a subquery", array.position()).collectRows(bindSingleColumn(array.query(), array.position()));
-case SqlExpression.CaseWhen choice -> bindCase(choice);
+      case SqlExpression.ArraySubquery array ->
+          new CatalogArrays(context, "ARRAY with a subquery", array.position())
+              .collectRows(bindSingleColumn(array.query(), array.position()));
+      case SqlExpression.CaseWhen choice -> bindCase(choice);
       case SqlExpression.TypeCast cast -> bindCast(cast);
       case SqlExpression.FunctionCall call -> new CallBinder(context, this).bind(call);
       case SqlExpression.Unsupported(String feature, int position) ->
@@ -180,7 +181,8 @@ case SqlExpression.CaseWhen choice -> bindCase(choice);
   private Relation bindSingleColumn(Query query, int position) {
     Relation rows = bindSubquery(query);
     if (rows.columns().size() != 1) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column", position);
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "subquery must return only one column", position);
     }
     return rows;
   }

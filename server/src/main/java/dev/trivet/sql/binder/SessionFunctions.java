@@ -33,8 +33,9 @@ final class SessionFunctions {
           case "age/1" ->
               typing.resolveCall(
                   "age", typing.castExplicitly(getCurrentDate(), getAgeType(first)), first);
-          case "current_schemas/1" -> createText(first.equals(Constant.TRUE) ? "{pg_catalog,public}" : "{public}");
-case "pg_typeof/1" -> createText(getTypeName(first.type()));
+          case "current_schemas/1" ->
+              createText(first.equals(Constant.TRUE) ? "{pg_catalog,public}" : "{public}");
+          case "pg_typeof/1" -> createText(getTypeName(first.type()));
           case "current_setting/1" -> getSetting(first, Constant.FALSE, position);
           case "current_setting/2" -> getSetting(first, arguments.getLast(), position);
           default -> null;

@@ -1,8 +1,5 @@
 package dev.trivet.sql.binder;
 
-import java.util.stream.IntStream;
-import dev.trivet.sql.planner.Conditions;
-import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.Casts;
@@ -14,7 +11,9 @@ import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.ast.FromItem;
+import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.FunctionCall;
+import dev.trivet.sql.planner.Conditions;
 import dev.trivet.sql.planner.IndexSeries;
 import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.Plans;
@@ -22,6 +21,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Binds a function in a FROM clause. */
 final class TableFunctions {
@@ -93,7 +93,11 @@ final class TableFunctions {
     Relation elements =
         listValues(
             IntStream.rangeClosed(1, CatalogArrays.MAX_ELEMENT_COUNT)
-                .mapToObj(index -> catalog.bindCall("array_subscript", List.of(column, Constant.ofLong(DataType.INTEGER, index))))
+                .mapToObj(
+                    index ->
+                        catalog.bindCall(
+                            "array_subscript",
+                            List.of(column, Constant.ofLong(DataType.INTEGER, index))))
                 .toList());
     Expression exists = Conditions.negate(Conditions.isNull(elements.columns().getFirst()));
     return Relation.of(new PlanNode.Filter(elements.plan(), exists));

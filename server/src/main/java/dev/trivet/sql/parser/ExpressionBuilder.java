@@ -228,7 +228,11 @@ final class ExpressionBuilder {
               getSymbol(operation.operator()),
               buildAll(operation.value()),
               getPosition(operation.operator()));
-      default -> FunctionCall.of("array_subscript", buildAll(context.getRuleContexts(ParserRuleContext.class)), position);
+      default ->
+          FunctionCall.of(
+              "array_subscript",
+              buildAll(context.getRuleContexts(ParserRuleContext.class)),
+              position);
     };
   }
 

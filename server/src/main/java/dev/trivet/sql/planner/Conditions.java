@@ -1,16 +1,10 @@
 package dev.trivet.sql.planner;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.Expressions;
-import dev.trivet.sql.SqlLimits;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 
