@@ -20,7 +20,7 @@ import dev.trivet.node.NodeMessages.GetStatus;
 import dev.trivet.node.NodeProcess;
 import dev.trivet.node.NodeState;
 import dev.trivet.pgwire.PgServer;
-import dev.trivet.session.PasswordVerifier;
+import dev.trivet.catalog.PasswordVerifier;
 import dev.trivet.session.Services;
 import dev.trivet.session.SessionManager;
 import java.net.InetSocketAddress;
