@@ -1,6 +1,7 @@
 package dev.trivet.server;
 
 import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.PasswordVerifier;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.columnar.SqlState;
@@ -20,7 +21,6 @@ import dev.trivet.node.NodeMessages.GetStatus;
 import dev.trivet.node.NodeProcess;
 import dev.trivet.node.NodeState;
 import dev.trivet.pgwire.PgServer;
-import dev.trivet.catalog.PasswordVerifier;
 import dev.trivet.session.Services;
 import dev.trivet.session.SessionManager;
 import java.net.InetSocketAddress;

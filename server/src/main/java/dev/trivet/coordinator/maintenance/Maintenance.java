@@ -79,7 +79,7 @@ public final class Maintenance implements AutoCloseable {
       catalog.openSnapshot().close();
     }
     if (catalog.isLeader()) {
-      membership.awaitStartup();
+      membership.awaitStableView();
       if (leadership == null) {
         leadership = new Leadership();
       }

@@ -8,6 +8,7 @@ import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.HeartbeatReply;
 import dev.trivet.node.NodeMessages.WorkerDescription;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -32,15 +33,19 @@ import org.slf4j.LoggerFactory;
 final class HeartbeatMonitor implements Membership {
   private static final Logger LOG = LoggerFactory.getLogger(HeartbeatMonitor.class);
   private static final int MAX_SUSPECT_TIMEOUTS = 16;
+  private static final int READMISSION_TICK_COUNT = 3;
 
   private final Transport transport;
   private final long timeoutTicks;
   private final Runnable onChange;
   private final Map<String, WorkerEntry> workers = new TreeMap<>();
   private final List<Consumer<WorkerStatus>> failureListeners = new CopyOnWriteArrayList<>();
-  private final CompletableFuture<Boolean> started = new CompletableFuture<>();
+
   private final int workerCount;
+  private final Duration failureTimeout;
   private long tick;
+  private int admittedCount;
+  private long unstableUntilTick = READMISSION_TICK_COUNT;
   private long lastConnectTick;
 
   /**
@@ -51,12 +56,21 @@ final class HeartbeatMonitor implements Membership {
     this.workerCount = workerCount;
     this.transport = transport;
     this.onChange = onChange;
+    failureTimeout = timing.failureTimeout();
     timeoutTicks = timing.failureTimeout().dividedBy(timing.heartbeatInterval());
   }
 
   @Override
-  public void awaitStartup() {
-    Futures.await(started);
+  public synchronized void awaitStableView() {
+    long deadlineNanos =
+        System.nanoTime() + failureTimeout.toNanos() / (tick > timeoutTicks ? 2 : 1);
+    try {
+      while (isViewUnstable() && deadlineNanos - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+      }
+    } catch (InterruptedException e) {
+      throw Futures.restoreInterrupt(e);
+    }
   }
 
   @Override
@@ -96,9 +110,7 @@ final class HeartbeatMonitor implements Membership {
   void advanceTick() {
     synchronized (this) {
       tick++;
-      if (tick > timeoutTicks) {
-        started.complete(true);
-      }
+      updateStability();
     }
     List<String> silentIds =
         failWorkers(
@@ -150,10 +162,20 @@ final class HeartbeatMonitor implements Membership {
       entry.phase = Phase.ADMITTED;
       entry.rates = rates;
     }
-    if (!started.isDone()
-        && describeWorkers(other -> other.phase == Phase.ADMITTED).size() >= workerCount) {
-      started.complete(true);
+    updateStability();
+  }
+
+  private boolean isViewUnstable() {
+    return admittedCount < workerCount && tick < unstableUntilTick;
+  }
+
+  /** The loss of most workers at once suggests that the fault is this coordinator's. */
+  private void updateStability() {
+    admittedCount = describeWorkers(entry -> entry.phase == Phase.ADMITTED).size();
+    if (2 * admittedCount < workerCount) {
+      unstableUntilTick = tick + READMISSION_TICK_COUNT;
     }
+    notifyAll();
   }
 
   private void acceptEcho(WorkerEntry entry, long echoedTick) {
@@ -185,6 +207,7 @@ final class HeartbeatMonitor implements Membership {
           transition.accept(entry);
         }
       }
+      updateStability();
     }
     // Outside the lock, because listeners take their own.
     for (WorkerStatus status : failed) {

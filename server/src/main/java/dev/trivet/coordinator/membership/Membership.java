@@ -13,10 +13,10 @@ public interface Membership {
   }
 
   /**
-   * Blocks while this coordinator is so new that a worker may be missing only because it has not
-   * registered yet. Returns at once afterwards.
+   * Blocks, for at most the failure timeout, while a worker may be missing only because this
+   * coordinator has just started or was itself cut off. Otherwise returns at once.
    */
-  default void awaitStartup() {}
+  default void awaitStableView() {}
 
   /** Returns every worker that has registered since this coordinator started, by node id. */
   List<WorkerStatus> getWorkers();

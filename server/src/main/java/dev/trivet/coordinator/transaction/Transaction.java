@@ -57,6 +57,7 @@ public final class Transaction implements AutoCloseable {
             ? catalog.openSnapshot()
             : new CatalogSnapshot(firstSnapshot.getState(), () -> {});
     try {
+      transactions.getMembership().awaitStableView();
       return stagedChanges.isEmpty()
           ? base
           : new CatalogSnapshot(base.getState().applyChanges(getChanges()), base::close);
@@ -186,6 +187,7 @@ public final class Transaction implements AutoCloseable {
   /** Needs a quorum, so a commit without one is refused and not left with an unknown outcome. */
   private Placement readPlacement() {
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+      transactions.getMembership().awaitStableView();
       return snapshot.getPlacement();
     }
   }

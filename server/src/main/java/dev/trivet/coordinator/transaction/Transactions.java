@@ -42,7 +42,6 @@ public final class Transactions {
    * @param repeatableRead whether all its statements read the snapshot of the first one
    */
   public Transaction begin(boolean repeatableRead) {
-    membership.awaitStartup();
     return new Transaction(this, repeatableRead);
   }
 
