@@ -79,7 +79,7 @@ SELECT f * 1e308 FROM n;
 --> ERROR 22003: value out of range: overflow
 SELECT sqrt(d) FROM n;
 --> ERROR 2201F: cannot take square root of a negative number
-SELECT t::date FROM s;
+SELECT t::date FROM s WHERE c = 'ab';
 --> ERROR 22007: invalid input syntax for type date: "Hello, wörld"
 SELECT substring(t, 1, -1) FROM s;
 --> ERROR 22011: negative substring length not allowed
