@@ -1,5 +1,7 @@
 package dev.trivet.io;
 
+import io.netty.handler.ssl.SslHandler;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -85,7 +87,13 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     if (!dialed) {
-      write(new Frame(Frame.Type.CHALLENGE, Transport.PROTOCOL_VERSION, nonce, Reply.NO_PAYLOAD));
+Tls tls = network.getConfig().tls();
+if (tls != null) {
+write(new Frame(Frame.Type.START_TLS, 0));
+flushFrames();
+channel.pipeline().addFirst(tls.getServerContext().newHandler(channel.alloc()));
+}
+write(new Frame(Frame.Type.CHALLENGE, Transport.PROTOCOL_VERSION, nonce, Reply.NO_PAYLOAD));
     }
   }
 
@@ -139,7 +147,12 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void continueHandshake(Frame frame) {
-    check(frame.type() == expectedHandshake, "expected " + expectedHandshake);
+    if (frame.type() == Frame.Type.START_TLS && expectedHandshake == Frame.Type.CHALLENGE && !usesTls()) {
+channel.pipeline().addFirst(Tls.createDialerHandler(channel.alloc()));
+return;
+}
+check(usesTls() || network.getConfig().tls() == null, "this node requires TLS");
+check(frame.type() == expectedHandshake, "expected " + expectedHandshake);
     check(frame.body().length == NONCE_BYTES, "the nonce has the wrong length");
     remoteNonce = frame.body();
     switch (frame.type()) {
@@ -203,14 +216,19 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
         "the proof of the cluster secret or token is wrong");
   }
 
-  private static byte[] computeProof(Frame identity, byte[] verifierNonce, Credential credential) {
-    ByteBuffer fields =
-        ByteBuffer.allocate(1 + 2 * Long.BYTES)
+  private boolean usesTls() {
+return channel.pipeline().get(SslHandler.class) != null;
+}
+
+private byte[] computeProof(Frame identity, byte[] verifierNonce, Credential credential) {
+    byte[] name = identity.name().getBytes(UTF_8);
+ByteBuffer fields = ByteBuffer.allocate(1 + 2 * Long.BYTES + Integer.BYTES).putInt(name.length)
             .put((byte) identity.type().ordinal())
             .putLong(identity.id())
             .putLong(identity.accountId());
-    return credential.sign(
-        fields.array(), verifierNonce, identity.body(), identity.name().getBytes(UTF_8));
+    SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
+byte[] binding = tlsHandler == null ? Reply.NO_PAYLOAD : Tls.getChannelBinding(tlsHandler);
+return credential.sign(fields.array(), verifierNonce, identity.body(), name, binding);
   }
 
   private static void check(boolean condition, String reason) {

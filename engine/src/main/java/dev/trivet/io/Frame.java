@@ -21,7 +21,9 @@ record Frame(
   static final int HEADER_BYTES = 4 + 1 + 8 + 8 + 4 + 2 + 4;
 
   enum Type {
-    CHALLENGE,
+    /** From the acceptor, before anything else: the rest of the connection is TLS. */
+START_TLS,
+CHALLENGE,
     HELLO,
     WELCOME,
     /** The sender writes nothing further on this connection, because the session has another. */

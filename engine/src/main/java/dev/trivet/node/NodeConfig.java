@@ -1,5 +1,10 @@
 package dev.trivet.node;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+
+import dev.trivet.io.Tls;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param address what other nodes connect to; a worker's port may be 0, for an ephemeral one
  * @param dataDirectories one for each disk; a coordinator uses the first
  * @param memoryBytes the limit for hash tables, aggregates, sorts and caches
+ * @param tls the certificate for all of the node's ports, or null for no TLS
  * @param coordinatorOptions null on a worker
  */
 public record NodeConfig(
@@ -24,8 +30,7 @@ public record NodeConfig(
     int laneCount,
     Throttles throttles,
     boolean faultInjection,
-    Timing timing,
-    @Nullable CoordinatorOptions coordinatorOptions) {
+    Timing timing, @Nullable Tls tls, @Nullable CoordinatorOptions coordinatorOptions) {
   public static final String LOOPBACK = "127.0.0.1";
 
   private static final int MAX_PORT = 65_535;
@@ -126,7 +131,7 @@ public record NodeConfig(
             (int) table.getLong("lane_count", 1, MAX_LANE_COUNT, defaultLaneCount),
             Throttles.read(table.getTable("throttles")),
             table.getBoolean("fault_injection", false),
-            Timing.read(table.getTable("timing")),
+            Timing.read(table.getTable("timing")), readTls(table.getTable("tls"), listenHost),
             listedAddress != null ? CoordinatorOptions.read(table) : null);
     table.rejectUnknownKeys();
     return config;
@@ -140,7 +145,21 @@ public record NodeConfig(
     return coordinators.stream().map(NodeAddress::nodeId).toList();
   }
 
-  private static String readNodeId(TomlTable table) {
+  private static @Nullable Tls readTls(TomlTable table, String listenHost) {
+boolean hasCertificate = table.hasKey("certificate_file");
+boolean hasKeyFile = table.hasKey("key_file");
+InetAddress listenAddress = new InetSocketAddress(listenHost, 0).getAddress();
+boolean isLoopback = listenAddress != null && listenAddress.isLoopbackAddress();
+if (!table.getBoolean("enabled", hasCertificate || hasKeyFile || !isLoopback)) {
+return null;
+}
+if (!hasCertificate) {
+throw table.createError("certificate_file", "a PEM file, or tls.enabled = false to listen on " + listenHost + " without TLS");
+}
+return Tls.load(table.getPath("certificate_file"), table.getPath("key_file"));
+}
+
+private static String readNodeId(TomlTable table) {
     String nodeId = table.getString("node_id");
     if (!nodeId.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}")) {
       throw table.createError("node_id", "at most 63 letters, digits, '_', '.' or '-'");
