@@ -1,7 +1,5 @@
 package dev.trivet.io;
 
-import io.netty.handler.ssl.SslHandler;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -87,13 +86,13 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     if (!dialed) {
-Tls tls = network.getConfig().tls();
-if (tls != null) {
-write(new Frame(Frame.Type.START_TLS, 0));
-flushFrames();
-channel.pipeline().addFirst(tls.getServerContext().newHandler(channel.alloc()));
-}
-write(new Frame(Frame.Type.CHALLENGE, Transport.PROTOCOL_VERSION, nonce, Reply.NO_PAYLOAD));
+      Tls tls = network.getConfig().tls();
+      if (tls != null) {
+        write(new Frame(Frame.Type.START_TLS, 0));
+        flushFrames();
+        channel.pipeline().addFirst(tls.getServerContext().newHandler(channel.alloc()));
+      }
+      write(new Frame(Frame.Type.CHALLENGE, Transport.PROTOCOL_VERSION, nonce, Reply.NO_PAYLOAD));
     }
   }
 
@@ -147,12 +146,14 @@ write(new Frame(Frame.Type.CHALLENGE, Transport.PROTOCOL_VERSION, nonce, Reply.N
   }
 
   private void continueHandshake(Frame frame) {
-    if (frame.type() == Frame.Type.START_TLS && expectedHandshake == Frame.Type.CHALLENGE && !usesTls()) {
-channel.pipeline().addFirst(Tls.createDialerHandler(channel.alloc()));
-return;
-}
-check(usesTls() || network.getConfig().tls() == null, "this node requires TLS");
-check(frame.type() == expectedHandshake, "expected " + expectedHandshake);
+    if (frame.type() == Frame.Type.START_TLS
+        && expectedHandshake == Frame.Type.CHALLENGE
+        && !usesTls()) {
+      channel.pipeline().addFirst(Tls.createDialerHandler(channel.alloc()));
+      return;
+    }
+    check(usesTls() || network.getConfig().tls() == null, "this node requires TLS");
+    check(frame.type() == expectedHandshake, "expected " + expectedHandshake);
     check(frame.body().length == NONCE_BYTES, "the nonce has the wrong length");
     remoteNonce = frame.body();
     switch (frame.type()) {
@@ -217,18 +218,20 @@ check(frame.type() == expectedHandshake, "expected " + expectedHandshake);
   }
 
   private boolean usesTls() {
-return channel.pipeline().get(SslHandler.class) != null;
-}
+    return channel.pipeline().get(SslHandler.class) != null;
+  }
 
-private byte[] computeProof(Frame identity, byte[] verifierNonce, Credential credential) {
+  private byte[] computeProof(Frame identity, byte[] verifierNonce, Credential credential) {
     byte[] name = identity.name().getBytes(UTF_8);
-ByteBuffer fields = ByteBuffer.allocate(1 + 2 * Long.BYTES + Integer.BYTES).putInt(name.length)
+    ByteBuffer fields =
+        ByteBuffer.allocate(1 + 2 * Long.BYTES + Integer.BYTES)
+            .putInt(name.length)
             .put((byte) identity.type().ordinal())
             .putLong(identity.id())
             .putLong(identity.accountId());
     SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
-byte[] binding = tlsHandler == null ? Reply.NO_PAYLOAD : Tls.getChannelBinding(tlsHandler);
-return credential.sign(fields.array(), verifierNonce, identity.body(), name, binding);
+    byte[] binding = tlsHandler == null ? Reply.NO_PAYLOAD : Tls.getChannelBinding(tlsHandler);
+    return credential.sign(fields.array(), verifierNonce, identity.body(), name, binding);
   }
 
   private static void check(boolean condition, String reason) {

@@ -22,8 +22,8 @@ record Frame(
 
   enum Type {
     /** From the acceptor, before anything else: the rest of the connection is TLS. */
-START_TLS,
-CHALLENGE,
+    START_TLS,
+    CHALLENGE,
     HELLO,
     WELCOME,
     /** The sender writes nothing further on this connection, because the session has another. */

@@ -30,7 +30,8 @@ public final class Tls {
   /** Loads a PEM certificate chain and its unencrypted PKCS #8 key. */
   public static Tls load(Path certificateFile, Path keyFile) {
     try {
-      return new Tls(SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()).build());
+      return new Tls(
+          SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()).build());
     } catch (SSLException | IllegalArgumentException e) {
       throw new TrivetException(
           SqlState.CONFIG_FILE_ERROR,

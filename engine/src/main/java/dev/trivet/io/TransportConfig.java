@@ -17,16 +17,23 @@ public record TransportConfig(
     long incarnation,
     @Nullable InetSocketAddress listenAddress,
     Credential credential,
-    int eventLoopCount, @Nullable Tls tls) {
+    int eventLoopCount,
+    @Nullable Tls tls) {
 
-/** Creates a configuration without a certificate. It uses TLS only with peers that ask for it. */
-public TransportConfig(String nodeId, long incarnation, @Nullable InetSocketAddress listenAddress, Credential credential, int eventLoopCount) {
-this(nodeId, incarnation, listenAddress, credential, eventLoopCount, null);
-}
+  /** Creates a configuration without a certificate. It uses TLS only with peers that ask for it. */
+  public TransportConfig(
+      String nodeId,
+      long incarnation,
+      @Nullable InetSocketAddress listenAddress,
+      Credential credential,
+      int eventLoopCount) {
+    this(nodeId, incarnation, listenAddress, credential, eventLoopCount, null);
+  }
 
-public TransportConfig withTls(@Nullable Tls newTls) {
-return new TransportConfig(nodeId, incarnation, listenAddress, credential, eventLoopCount, newTls);
-}
+  public TransportConfig withTls(@Nullable Tls newTls) {
+    return new TransportConfig(
+        nodeId, incarnation, listenAddress, credential, eventLoopCount, newTls);
+  }
 
   /** Returns the configuration of a node on a free loopback port. */
   public static TransportConfig forLoopback(String nodeId, String clusterSecret) {

@@ -198,7 +198,8 @@ public final class Node implements AutoCloseable {
                 ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
                 new InetSocketAddress(config.listenHost(), config.address().port()),
                 Credential.ofClusterSecret(readSecret(config.secretFile())),
-                Math.ceilDiv(config.laneCount(), LANES_PER_EVENT_LOOP), config.tls()),
+                Math.ceilDiv(config.laneCount(), LANES_PER_EVENT_LOOP),
+                config.tls()),
             new Link(clock, config.throttles().linkBytesPerSecond()));
     config.coordinators().forEach(peer -> opened.setAddress(peer.nodeId(), peer.toSocketAddress()));
     return opened;

@@ -1,10 +1,8 @@
 package dev.trivet.node;
 
+import dev.trivet.io.Tls;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-
-import dev.trivet.io.Tls;
-
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -30,7 +28,9 @@ public record NodeConfig(
     int laneCount,
     Throttles throttles,
     boolean faultInjection,
-    Timing timing, @Nullable Tls tls, @Nullable CoordinatorOptions coordinatorOptions) {
+    Timing timing,
+    @Nullable Tls tls,
+    @Nullable CoordinatorOptions coordinatorOptions) {
   public static final String LOOPBACK = "127.0.0.1";
 
   private static final int MAX_PORT = 65_535;
@@ -131,7 +131,8 @@ public record NodeConfig(
             (int) table.getLong("lane_count", 1, MAX_LANE_COUNT, defaultLaneCount),
             Throttles.read(table.getTable("throttles")),
             table.getBoolean("fault_injection", false),
-            Timing.read(table.getTable("timing")), readTls(table.getTable("tls"), listenHost),
+            Timing.read(table.getTable("timing")),
+            readTls(table.getTable("tls"), listenHost),
             listedAddress != null ? CoordinatorOptions.read(table) : null);
     table.rejectUnknownKeys();
     return config;
@@ -146,20 +147,22 @@ public record NodeConfig(
   }
 
   private static @Nullable Tls readTls(TomlTable table, String listenHost) {
-boolean hasCertificate = table.hasKey("certificate_file");
-boolean hasKeyFile = table.hasKey("key_file");
-InetAddress listenAddress = new InetSocketAddress(listenHost, 0).getAddress();
-boolean isLoopback = listenAddress != null && listenAddress.isLoopbackAddress();
-if (!table.getBoolean("enabled", hasCertificate || hasKeyFile || !isLoopback)) {
-return null;
-}
-if (!hasCertificate) {
-throw table.createError("certificate_file", "a PEM file, or tls.enabled = false to listen on " + listenHost + " without TLS");
-}
-return Tls.load(table.getPath("certificate_file"), table.getPath("key_file"));
-}
+    boolean hasCertificate = table.hasKey("certificate_file");
+    boolean hasKeyFile = table.hasKey("key_file");
+    InetAddress listenAddress = new InetSocketAddress(listenHost, 0).getAddress();
+    boolean isLoopback = listenAddress != null && listenAddress.isLoopbackAddress();
+    if (!table.getBoolean("enabled", hasCertificate || hasKeyFile || !isLoopback)) {
+      return null;
+    }
+    if (!hasCertificate) {
+      throw table.createError(
+          "certificate_file",
+          "a PEM file, or tls.enabled = false to listen on " + listenHost + " without TLS");
+    }
+    return Tls.load(table.getPath("certificate_file"), table.getPath("key_file"));
+  }
 
-private static String readNodeId(TomlTable table) {
+  private static String readNodeId(TomlTable table) {
     String nodeId = table.getString("node_id");
     if (!nodeId.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}")) {
       throw table.createError("node_id", "at most 63 letters, digits, '_', '.' or '-'");

@@ -1,8 +1,5 @@
 package dev.trivet.io;
 
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
-
 import static dev.trivet.io.TransportTest.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -23,6 +20,8 @@ import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -63,15 +62,21 @@ class FrameFuzzTest {
 
   @Test
   void aMutatedBodyDecodesOrIsReportedAsCorrupted() {
-    byte[] body = Serialization.toBytes(new IoControl.SetNetworkFault(NetworkFault.ofPartition(Set.of("a", "b"))));
+    byte[] body =
+        Serialization.toBytes(
+            new IoControl.SetNetworkFault(NetworkFault.ofPartition(Set.of("a", "b"))));
     for (int i = 0; i < 20_000; i++) {
       byte[] mutated = mutateBytes(body.clone());
-      Throwable error = catchThrowable(() -> Serialization.fromBytes(mutated, IoControl.SetNetworkFault.class));
+      Throwable error =
+          catchThrowable(() -> Serialization.fromBytes(mutated, IoControl.SetNetworkFault.class));
       if (error != null) {
-        assertThat(TrivetException.from(error).getSqlState()).as("%s", error).isEqualTo(SqlState.DATA_CORRUPTED);
+        assertThat(TrivetException.from(error).getSqlState())
+            .as("%s", error)
+            .isEqualTo(SqlState.DATA_CORRUPTED);
       }
     }
-    assertFailsWith(SqlState.DATA_CORRUPTED, () -> Serialization.fromBytes(new byte[0], Item.class));
+    assertFailsWith(
+        SqlState.DATA_CORRUPTED, () -> Serialization.fromBytes(new byte[0], Item.class));
   }
 
   @Test
@@ -87,15 +92,19 @@ class FrameFuzzTest {
       }
       assertConnectionCloses(server, ByteBuffer.allocate(4).putInt(1 << 20).array());
       assertConnectionCloses(server, ByteBuffer.allocate(4).putInt(-1).array());
-      assertThat(Futures.await(client.call("server", new Split("")))).containsExactly(new Item("call 2"));
+      assertThat(Futures.await(client.call("server", new Split(""))))
+          .containsExactly(new Item("call 2"));
     }
   }
 
   private static void assertConnectionCloses(Transport server, byte[] input) throws IOException {
-    try (Socket socket = new Socket(server.getAddress().getAddress(), server.getAddress().getPort())) {
+    try (Socket socket =
+        new Socket(server.getAddress().getAddress(), server.getAddress().getPort())) {
       socket.setSoTimeout(10_000);
       socket.getOutputStream().write(input);
-      assertThat(socket.getInputStream().readAllBytes().length).as("at most the challenge").isLessThan(64);
+      assertThat(socket.getInputStream().readAllBytes().length)
+          .as("at most the challenge")
+          .isLessThan(64);
     } catch (SocketException e) {
       assertThat(e).hasMessageContaining("reset");
     }
@@ -104,7 +113,14 @@ class FrameFuzzTest {
   private Frame createFrame(Frame.Type type) {
     byte[] payload = new byte[random.nextInt(40)];
     random.nextBytes(payload);
-    return new Frame(type, random.nextLong(), 3, 0.5f, Split.class.getName(), Serialization.toBytes(new Split("a")), payload);
+    return new Frame(
+        type,
+        random.nextLong(),
+        3,
+        0.5f,
+        Split.class.getName(),
+        Serialization.toBytes(new Split("a")),
+        payload);
   }
 
   private byte[] mutateBytes(byte[] bytes) {

@@ -1,7 +1,5 @@
 package dev.trivet.io;
 
-import java.util.List;
-
 import static dev.trivet.io.TransportTest.assertFailsWith;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -39,7 +38,19 @@ class TlsTest {
     Path storeFile = directory.resolve("store.p12");
     String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
     ProcessBuilder command = new ProcessBuilder(keytool, "-keystore", storeFile.toString());
-    command.command().addAll(List.of("-genkeypair", "-keyalg", "EC", "-alias", "node", "-dname", "CN=node", "-storepass", "password"));
+    command
+        .command()
+        .addAll(
+            List.of(
+                "-genkeypair",
+                "-keyalg",
+                "EC",
+                "-alias",
+                "node",
+                "-dname",
+                "CN=node",
+                "-storepass",
+                "password"));
     assertThat(command.start().waitFor()).isZero();
     char[] password = "password".toCharArray();
     KeyStore store = KeyStore.getInstance(storeFile.toFile(), password);
@@ -66,7 +77,8 @@ class TlsTest {
   void aNodeWithTlsRefusesAPeerWithoutIt() {
     addNode("plain", null);
     Transport node = addNode("node", tls);
-    assertFailsWith(SqlState.CONNECTION_FAILURE, () -> Futures.await(node.call("plain", new Echo())))
+    assertFailsWith(
+            SqlState.CONNECTION_FAILURE, () -> Futures.await(node.call("plain", new Echo())))
         .withMessageContaining("TLS");
   }
 
@@ -78,7 +90,8 @@ class TlsTest {
   }
 
   private Transport addNode(String nodeId, Tls nodeTls) {
-    TransportConfig config = TransportConfig.forLoopback(nodeId, TestNetwork.SECRET).withTls(nodeTls);
+    TransportConfig config =
+        TransportConfig.forLoopback(nodeId, TestNetwork.SECRET).withTls(nodeTls);
     Transport node = network.addNode(config, new Link(new ManualClock(), TokenBucket.UNLIMITED));
     node.registerWithPayload(Echo.class, call -> Reply.ofPayload(call.payload()));
     return node;
@@ -90,7 +103,8 @@ class TlsTest {
     ByteArrayOutputStream recording = new ByteArrayOutputStream();
     try (ServerSocket relay = new ServerSocket(0, 1, loopback)) {
       caller.setAddress(callee.getNodeId(), new InetSocketAddress(loopback, relay.getLocalPort()));
-      var reply = caller.call(callee.getNodeId(), new Echo(), ROWS.getBytes(ISO_8859_1), new IoAccount());
+      var reply =
+          caller.call(callee.getNodeId(), new Echo(), ROWS.getBytes(ISO_8859_1), new IoAccount());
       try (Socket front = relay.accept();
           Socket back = new Socket(loopback, callee.getAddress().getPort())) {
         Thread.startVirtualThread(() -> relayBytes(front, back, recording));

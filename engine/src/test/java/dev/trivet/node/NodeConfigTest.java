@@ -48,6 +48,7 @@ class NodeConfigTest {
           w   | throttles = {seek = 1}      | throttles.seek = 1; expected one of the keys
           w   | listen_host = '0.0.0.0'     | advertised_host is missing; expected an address
           w   | timing = {failure_timeout_millis = 5} | expected at least 3 heartbeat intervals
+          w   | listen_host = '192.0.2.1'   | tls.certificate_file is missing; expected a PEM file
           w   | port = = 1                  | line 2: invalid TOML
           c   | admin_password_file = 'p'   | worker_count is missing; expected an integer
           a/b | port = 1                    | node_id = "a/b"; expected at most 63 letters

@@ -12,6 +12,7 @@ import dev.trivet.coordinator.membership.MembershipService;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.query.QueryRunner;
 import dev.trivet.coordinator.transaction.Transactions;
+import dev.trivet.io.Tls;
 import dev.trivet.io.Transport;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeConfig;
@@ -23,6 +24,7 @@ import dev.trivet.node.NodeState;
 import dev.trivet.pgwire.PgServer;
 import dev.trivet.session.Services;
 import dev.trivet.session.SessionManager;
+import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.stream.Collectors;
 
@@ -71,7 +73,9 @@ public final class Coordinator implements AutoCloseable {
             new SessionManager(
                 new Services(catalog, transactions, queryRunner, membership, transport)));
     InetSocketAddress sqlAddress = new InetSocketAddress(config.listenHost(), options.sqlPort());
-    sqlPort = node.addService(new PgServer(sqlAddress, sessions, null)).getPort();
+    Tls tls = config.tls();
+    SslContext tlsContext = tls == null ? null : tls.getServerContext();
+    sqlPort = node.addService(new PgServer(sqlAddress, sessions, tlsContext)).getPort();
     transport.register(GetStatus.class, _ -> getStatus());
   }
 

@@ -295,7 +295,9 @@ public final class InProcessCluster implements AutoCloseable {
                 ? throttles
                 : new NodeConfig.Throttles(0, 0, throttles.linkBytesPerSecond(), true),
             true,
-            options.timing(), null, coordinatorOptions));
+            options.timing(),
+            null,
+            coordinatorOptions));
   }
 
   /** Fixed rates keep the start quick and plans the same from run to run. */
