@@ -1,7 +1,5 @@
 package dev.trivet.benchmark;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.benchmark.DatasetLoader.Layout;
@@ -22,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
@@ -43,7 +43,7 @@ class WorkloadsTest {
     Map<String, List<String>> shapes = new HashMap<>();
     try (InProcessCluster cluster = startAndLoad(dataset, layout);
         Connection connection = cluster.connect()) {
-      
+
       for (String strategy : STRATEGIES) {
         Jdbc.execute(connection, "SET trivet.strategy = " + strategy);
         verifyQueries(dataset, connection, strategy);
