@@ -13,12 +13,13 @@ final class BucketPartitioner {
   private static final int REPLICATED_RUN_ROW_COUNT = 1 << 14;
 
   /**
-   * The rows of {@code bucket} are {@code rows[starts[bucket]]} up to {@code rows[starts[bucket +
-   * 1]]}, in ascending order.
+   * A stable order of rows by bucket.
    *
+   * @param destinations each row's position in that order
+   * @param starts each bucket's first position, and then the row count
    * @param keyHashes each row's hash of the distribution key, if the table has one
    */
-  record Partitions(int[] rows, int[] starts, long @Nullable [] keyHashes) {}
+  record Partitions(int[] destinations, int[] starts, long @Nullable [] keyHashes) {}
 
   private final LoadTarget target;
   private final KeyHasher keyHasher;
@@ -46,13 +47,13 @@ final class BucketPartitioner {
       starts[bucket + 1] += starts[bucket];
     }
     int[] positions = starts.clone();
-    int[] rows = new int[rowCount];
+    int[] destinations = new int[rowCount];
     for (int row = 0; row < rowCount; row++) {
-      rows[positions[KeyHasher.getBucket(hashes[row], bucketCount)]++] = row;
+      destinations[row] = positions[KeyHasher.getBucket(hashes[row], bucketCount)]++;
     }
     totalRowCount += rowCount;
     boolean hasKey = target.layout().distribution() == TableLayout.Distribution.HASH;
-    return new Partitions(rows, starts, hasKey ? hashes : null);
+    return new Partitions(destinations, starts, hasKey ? hashes : null);
   }
 
   private long[] computeHashes(Batch batch) {

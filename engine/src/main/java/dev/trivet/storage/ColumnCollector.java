@@ -23,7 +23,7 @@ final class ColumnCollector {
   private static final int FREQUENCY_MAP_SIZE = 1024;
 
   /** The frequency sketch sees about this many rows of each large batch. */
-  private static final int FREQUENCY_SAMPLE_ROW_COUNT = 8192;
+  private static final int FREQUENCY_SAMPLE_ROW_COUNT = 4096;
 
   private final DataType type;
   private final HllSketch distinctSketch = DistinctCount.createSketch();

@@ -46,6 +46,7 @@ public final class LoadWriter implements BatchSink {
   private final IoAccount account = BackgroundAccounts.createForLoads();
   private final Map<String, ReplicaSender> senders = new HashMap<>();
   private final BucketPartitioner partitioner;
+  private final RowPermuter permuter = new RowPermuter();
   private final StatisticsCollector statistics;
   private final BatchBuilder buffer;
   private final BatchBuilder bucketRows;
@@ -131,11 +132,11 @@ public final class LoadWriter implements BatchSink {
     Batch batch = buffer.build();
     Partitions partitions = partitioner.partition(batch);
     statistics.add(batch, partitions.keyHashes());
+    permuter.permute(batch, partitions.destinations());
     for (int bucket = 0; bucket < bucketRowCounts.length; bucket++) {
       int end = partitions.starts()[bucket + 1];
       for (int start = partitions.starts()[bucket]; start < end; start += MAX_BATCH_ROW_COUNT) {
-        sendRows(
-            bucket, batch, partitions.rows(), start, Math.min(start + MAX_BATCH_ROW_COUNT, end));
+        sendRows(bucket, batch, start, Math.min(start + MAX_BATCH_ROW_COUNT, end));
       }
     }
     senders.values().forEach(ReplicaSender::flush);
@@ -144,15 +145,15 @@ public final class LoadWriter implements BatchSink {
     checkReplicas();
   }
 
-  private void sendRows(int bucket, Batch batch, int[] rows, int start, int end) {
+  private void sendRows(int bucket, Batch batch, int start, int end) {
     bucketRows.clear();
-    bucketRows.appendRows(batch, rows, start, end);
+    bucketRows.appendRange(batch, start, end);
     encodedBatch.clear();
     BatchCodec.encode(types, bucketRows.build(), encodedBatch);
     if (encodedBatch.getSize() > MAX_BATCH_BYTES && end - start > 1) {
       int middle = (start + end) >>> 1;
-      sendRows(bucket, batch, rows, start, middle);
-      sendRows(bucket, batch, rows, middle, end);
+      sendRows(bucket, batch, start, middle);
+      sendRows(bucket, batch, middle, end);
       return;
     }
     if (encodedBatch.getSize() > MAX_ROW_BYTES) {

@@ -1,5 +1,6 @@
 package dev.trivet.columnar.encoding;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ final class BinEncoder {
   private final int[] binWidths;
   private final int binCount;
   private final boolean hasNulls;
+  private final boolean hasOffsets;
   private final @Nullable SymbolWeights weights;
   private final @Nullable SymbolEncoder symbolEncoder;
 
@@ -40,6 +42,7 @@ final class BinEncoder {
       symbolCounts[binCount] = count - sorter.getCount();
       assignNullSymbol(nulls);
     }
+    hasOffsets = Arrays.stream(binWidths).anyMatch(width -> width > 0);
     weights = symbolCounts.length > 1 ? SymbolWeights.fromCounts(symbolCounts) : null;
     symbolEncoder = weights == null ? null : new SymbolEncoder(weights);
   }
@@ -67,7 +70,7 @@ final class BinEncoder {
     if (symbolEncoder != null) {
       symbolEncoder.encode(symbols, start, end, output);
     }
-    for (int row = start; row < end; row++) {
+    for (int row = start; hasOffsets && row < end; row++) {
       output.writeBits(values[row] - binMinimums[symbols[row]], binWidths[symbols[row]]);
     }
     output.flushBits();

@@ -4,6 +4,8 @@ import java.util.Arrays;
 
 /** A growable buffer of little-endian bytes and bit fields, read back by {@link ByteInput}. */
 public final class ByteOutput {
+  private static final int MAX_SINGLE_STORE_WIDTH = 56;
+
   private byte[] data = new byte[64];
   private int size;
   private long pendingBits;
@@ -69,17 +71,12 @@ public final class ByteOutput {
 
   /** Appends {@code value}, which must fit {@code width} bits. End with {@link #flushBits}. */
   void writeBits(long value, int width) {
-    pendingBits |= value << pendingBitCount;
-    int bitCount = pendingBitCount + width;
-    if (bitCount >= Long.SIZE) {
-      reserveBytes(Long.BYTES);
-      BitPacking.LONG_VIEW.set(data, size, pendingBits);
-      size += Long.BYTES;
-      // Two shifts, because a single shift by 64 would keep the value.
-      pendingBits = (value >>> 1) >>> (Long.SIZE - 1 - pendingBitCount);
-      bitCount -= Long.SIZE;
+    if (width <= MAX_SINGLE_STORE_WIDTH) {
+      writeNarrowBits(value, width);
+    } else {
+      writeNarrowBits(value & 0xFFFF_FFFFL, Integer.SIZE);
+      writeNarrowBits(value >>> Integer.SIZE, width - Integer.SIZE);
     }
-    pendingBitCount = bitCount;
   }
 
   /** Appends an unsigned value in {@code 2 * width} bits, or one bit for zero (Elias gamma). */
@@ -94,11 +91,18 @@ public final class ByteOutput {
 
   /** Ends a sequence of bit fields at the next byte boundary. */
   void flushBits() {
+    writeNarrowBits(0, -pendingBitCount & 7);
+  }
+
+  /** Stores a word every time, since a branch on a full word is unpredictable. */
+  private void writeNarrowBits(long value, int width) {
     reserveBytes(Long.BYTES);
-    BitPacking.LONG_VIEW.set(data, size, pendingBits);
-    size += Math.ceilDiv(pendingBitCount, Byte.SIZE);
-    pendingBits = 0;
-    pendingBitCount = 0;
+    long bits = pendingBits | (value << pendingBitCount);
+    int bitCount = pendingBitCount + width;
+    BitPacking.LONG_VIEW.set(data, size, bits);
+    size += bitCount >>> 3;
+    pendingBits = bits >>> (bitCount & ~7);
+    pendingBitCount = bitCount & 7;
   }
 
   private void reserveBytes(int length) {
