@@ -24,7 +24,7 @@ public final class JavaCommand {
   private static final long MEGABYTE = 1 << 20;
 
   /** Exchange and I/O buffers, plans, and the collector's young generation. */
-  private static final long WORKER_BASE_HEAP_BYTES = 144 * MEGABYTE;
+  private static final long WORKER_BASE_HEAP_BYTES = 100 * MEGABYTE;
 
   private static final long COORDINATOR_BASE_HEAP_BYTES = 2048 * MEGABYTE;
   private static final long MAX_YOUNG_BYTES_PER_LANE = 128 * MEGABYTE;
