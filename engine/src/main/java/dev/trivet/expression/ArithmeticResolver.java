@@ -30,6 +30,9 @@ final class ArithmeticResolver {
   static @Nullable Expression resolve(String name, Expression left, Expression right, ZoneId zone) {
     DataType leftType = left.type();
     DataType rightType = right.type();
+    if (name.equals("%") && (leftType.isFloatingPoint() || rightType.isFloatingPoint())) {
+      throw OverloadResolver.createUndefined(name, List.of(left, right));
+    }
     if (leftType.kind() == Kind.UNKNOWN && CommonTypes.isNumber(rightType)) {
       return resolveAgain(name, CommonTypes.typeLiteral(left, rightType, zone), right, zone);
     }
@@ -44,8 +47,7 @@ final class ArithmeticResolver {
     }
     if (CommonTypes.isNumber(leftType)
         && CommonTypes.isNumber(rightType)
-        && !leftType.equals(rightType)
-        && !name.equals("%")) {
+        && !leftType.equals(rightType)) {
       // REAL with any other number gives DOUBLE PRECISION.
       return resolveAgain(
           name, Casts.convert(left, DOUBLE, zone), Casts.convert(right, DOUBLE, zone), zone);

@@ -107,6 +107,8 @@ final class DateTemplatePrinter {
           case "HH24", "HH12", "TZM" -> 2;
           case "SSSS", "SSSSS", "ID" -> 1;
           case "IDDD" -> 3;
+          // Only DD counts a minus sign toward its width.
+          case "DD" -> value < 0 ? 1 : 2;
           default -> item.keyword().length();
         };
     String digits = Strings.padWithZeros(value, item.compact() ? 1 : width);

@@ -50,6 +50,18 @@ class RewriteTest {
   }
 
   @Test
+  void turnsOuterJoinIntoInnerIfALaterInnerJoinRejectsNulls() {
+    String query =
+        "SELECT count(*) FROM sales s LEFT JOIN lots l USING (lot_id) %s JOIN suppliers USING (supplier_id)";
+    assertThat(findNodes(PLANNER.plan(query.formatted("INNER")), Join.class))
+        .extracting(Join::type)
+        .containsOnly(JoinType.INNER);
+    assertThat(findNodes(PLANNER.plan(query.formatted("LEFT")), Join.class))
+        .extracting(Join::type)
+        .doesNotContain(JoinType.INNER);
+  }
+
+  @Test
   void findsKeysAndFiltersInsideDisjunctions() {
     OptimizedPlan plan =
         PLANNER.plan(

@@ -42,7 +42,7 @@ final class JoinPushdown {
         return PredicatePushdown.push(replaceMark(join, mark, conjuncts.contains(mark)), conjuncts);
       }
     }
-    return new JoinPushdown(strengthenOuterJoin(join, conjuncts), conjuncts).distribute();
+    return new JoinPushdown(OuterJoins.strengthenJoin(join, conjuncts), conjuncts).distribute();
   }
 
   /** A mark that is known to be true is a semi join, and one known to be false an anti join. */
@@ -60,27 +60,6 @@ final class JoinPushdown {
         replacement, join.outputs(), Map.of(mark, value ? Constant.TRUE : Constant.FALSE));
   }
 
-  /** Stops emitting the NULL-extended rows that {@code conjuncts} would drop. */
-  private static Join strengthenOuterJoin(Join join, List<Expression> conjuncts) {
-    if (join.type() != JoinType.LEFT && join.type() != JoinType.FULL) {
-      return join;
-    }
-    Expression predicate = Expressions.combineConjuncts(conjuncts);
-    boolean keepsLeft = !Predicates.rejectsNulls(predicate, Set.copyOf(join.right().outputs()));
-    boolean keepsRight =
-        join.type() == JoinType.FULL
-            && !Predicates.rejectsNulls(predicate, Set.copyOf(join.left().outputs()));
-    if (keepsRight) {
-      return keepsLeft
-          ? join
-          : PlanNodes.createJoin(
-              JoinType.LEFT, join.right(), join.left(), join.residual(), join.outputs(), null);
-    }
-    JoinType type = keepsLeft ? JoinType.LEFT : JoinType.INNER;
-    return PlanNodes.createJoin(
-        type, join.left(), join.right(), join.residual(), join.outputs(), null);
-  }
-
   private PlanNode distribute() {
     JoinType type = join.type();
     if (type == JoinType.INNER) {
@@ -94,8 +73,14 @@ final class JoinPushdown {
       }
       moveCondition(facts, rightColumns, toRight);
     }
-    PlanNode left = PredicatePushdown.push(join.left(), toLeft);
-    PlanNode right = PredicatePushdown.push(join.right(), toRight);
+    // The conjuncts that stay here still reject the NULL-extended rows of outer joins below.
+    List<Expression> requiredOfLeft =
+        type == JoinType.FULL ? List.of() : type.keepsUnmatchedLeft() ? above : condition;
+    List<Expression> requiredOfRight = type == JoinType.FULL ? List.of() : condition;
+    PlanNode left =
+        PredicatePushdown.push(OuterJoins.strengthenAll(join.left(), requiredOfLeft), toLeft);
+    PlanNode right =
+        PredicatePushdown.push(OuterJoins.strengthenAll(join.right(), requiredOfRight), toRight);
     Expression residual = Expressions.combineConjuncts(condition.stream().distinct().toList());
     return PlanNodes.createFilter(
         PlanNodes.createJoin(type, left, right, residual, join.outputs(), join.mark()), above);
