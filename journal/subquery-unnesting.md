@@ -32,3 +32,16 @@ These choices were made by reasoning about plan shapes and were not timed agains
 - **Empty grouping sets** need a row on empty input. A seed row of NULLs is added below the
   aggregate, and `count(*)` counts a constant that the seed row lacks. That keeps one partitioned
   aggregate; a FULL join with the set numbers would have sent every group to a few nodes.
+
+## Measured, and wrong guesses
+
+A throwaway generator produced 1,979 queries with subqueries nested up to three levels, correlated
+through joins, set operations, windows, LIMIT and ROLLUP; 874 returned rows. Compared with
+PostgreSQL 15 on three workers, none gave a wrong answer. Six were refused by the limit of 5,000
+copied operators: each nullable `NOT IN` and each domain doubles the plan below it.
+
+- Copying a CTE's plan for every use seemed cheap, but a chain of 70 CTEs, each used once, copied
+  a quadratic number of operators and hit that limit. The first use now takes the original.
+- The binder bounded the expressions that it inlined itself, which was not enough: 60 nested
+  `SELECT a + a - a AS a` under a filter made predicate pushdown run for minutes. The bound moved
+  into `Expressions.substitute`, which every pass uses, and that query is refused in 0.25 s.
