@@ -70,12 +70,14 @@ final class SpilledJoin {
       forEachBatch(
           buildFile,
           packed -> {
-            boolean fits = !piece.exceedsTableLimit() && memory.tryResize(piece.getPeakBytes());
-            if (!fits && piece.getRowCount() >= MIN_PIECE_ROW_COUNT) {
-              probePiece(piece, probeFile, probeMatches, /* isLastPiece= */ false);
-            }
             piece.add(packed);
-            memory.resize(piece.getPeakBytes());
+            if (piece.exceedsTableLimit() || !memory.tryResize(piece.getPeakBytes())) {
+              memory.resize(piece.getPeakBytes());
+              if (piece.getRowCount() >= MIN_PIECE_ROW_COUNT) {
+                probePiece(piece, probeFile, probeMatches, /* isLastPiece= */ false);
+                memory.close();
+              }
+            }
           });
       probePiece(piece, probeFile, probeMatches, /* isLastPiece= */ true);
     }
