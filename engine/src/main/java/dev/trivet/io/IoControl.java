@@ -1,7 +1,9 @@
 package dev.trivet.io;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +29,9 @@ public final class IoControl {
   /** Reads the node's totals. */
   public record GetCounters() implements Request<Counters> {}
 
-  /** A node's I/O since its start. {@code controlBytes} were sent without a charge. */
-  public record Counters(List<Usage> disks, Usage sent, Usage received, long controlBytes) {}
+  /** A node's I/O and CPU time since its start. {@code controlBytes} were sent without a charge. */
+  public record Counters(
+      List<Usage> disks, Usage sent, Usage received, long controlBytes, double cpuSeconds) {}
 
   private final Transport transport;
   private final List<Disk> disks;
@@ -58,7 +61,8 @@ public final class IoControl {
         disks.stream().map(disk -> disk.getBucket().getUsage()).toList(),
         link.getSendBucket().getUsage(),
         link.getReceiveBucket().getUsage(),
-        link.getControlBytes());
+        link.getControlBytes(),
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime() / 1e9);
   }
 
   private void setRates(SetRates request) {

@@ -41,6 +41,7 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> services = new ArrayDeque<>();
   private final List<Disk> disks;
   private final Transport transport;
+  private volatile Runnable drainAction = () -> {};
 
   private Node(NodeConfig config) {
     this.config = config;
@@ -106,6 +107,17 @@ public final class Node implements AutoCloseable {
   public synchronized <T extends AutoCloseable> T addService(T service) {
     services.push(service);
     return service;
+  }
+
+  /** Sets what {@link #shutDown} runs first, to let clients finish their work. */
+  public void setDrainAction(Runnable action) {
+    drainAction = action;
+  }
+
+  /** Closes the node gracefully. */
+  public void shutDown() {
+    drainAction.run();
+    close();
   }
 
   /** Drops every connection first, so that peers see what a crash would show them. */

@@ -100,10 +100,11 @@ public record NodeConfig(
    * @param adminUser the superuser that a new catalog gets, with the password in the file
    */
   public record CoordinatorOptions(
-      int sqlPort, int workerCount, String adminUser, Path adminPasswordFile) {
+      int sqlPort, int webPort, int workerCount, String adminUser, Path adminPasswordFile) {
     private static CoordinatorOptions read(TomlTable table) {
       return new CoordinatorOptions(
           (int) table.getLong("sql_port", 0, MAX_PORT, 5432),
+          (int) table.getLong("web_port", 0, MAX_PORT, 8432),
           (int) table.getLong("worker_count", 1, MAX_WORKER_COUNT),
           table.getString("admin_user", "trivet"),
           table.getPath("admin_password_file"));

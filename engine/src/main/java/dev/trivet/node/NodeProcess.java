@@ -20,7 +20,7 @@ public final class NodeProcess {
     }
     try {
       Node node = starter.apply(NodeConfig.read(Path.of(arguments[0])));
-      Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+      Runtime.getRuntime().addShutdownHook(new Thread(node::shutDown, "shutdown"));
     } catch (TrivetException e) {
       exitWithError(e.getMessage());
     }

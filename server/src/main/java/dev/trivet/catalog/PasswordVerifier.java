@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.StringPreparation;
+import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
@@ -27,13 +28,16 @@ public record PasswordVerifier(
   }
 
   /**
-   * Returns a verifier that no password matches. Its salt is stable for {@code userName}, so that a
-   * login with an unknown name looks like one with a wrong password.
+   * Returns the verifier of {@code user}. Without one, no password matches, and the salt is stable
+   * for {@code userName}, so that a login with an unknown name looks like one with a wrong
+   * password.
    */
-  public static PasswordVerifier createUnmatchable(String userName) {
+  public static PasswordVerifier forLogin(String userName, Optional<User> user) {
     byte[] digest = ScramFunctions.hmac(SCRAM_SHA_256, PROCESS_KEY, userName.getBytes(UTF_8));
-    return new PasswordVerifier(
-        ITERATION_COUNT, Arrays.copyOf(digest, SALT_BYTES), PROCESS_KEY, PROCESS_KEY);
+    return user.flatMap(known -> parse(known.verifier()))
+        .orElse(
+            new PasswordVerifier(
+                ITERATION_COUNT, Arrays.copyOf(digest, SALT_BYTES), PROCESS_KEY, PROCESS_KEY));
   }
 
   /** Parses the form that {@link #format} returns, which is PostgreSQL's. */
@@ -59,6 +63,11 @@ public record PasswordVerifier(
             encoder.encodeToString(salt),
             encoder.encodeToString(storedKey),
             encoder.encodeToString(serverKey));
+  }
+
+  public boolean matchesPassword(String password) {
+    return !password.isEmpty()
+        && MessageDigest.isEqual(derive(password, salt, iterationCount).storedKey, storedKey);
   }
 
   private static PasswordVerifier derive(String password, byte[] salt, int iterationCount) {

@@ -22,6 +22,7 @@ record PgCatalogRows(CatalogSource source, List<Relation> relations) {
       case "pg_type" -> Arrays.stream(PgType.values()).map(PgCatalogRows::describeType);
       case "pg_database" ->
           Stream.of(new CatalogRow().setValue("datname", source.getDatabaseName()));
+      case "pg_tablespace" -> Stream.of(new CatalogRow());
       case "pg_roles", "pg_user" -> describeUsers();
       case "pg_settings" ->
           source.getSettings().entrySet().stream()

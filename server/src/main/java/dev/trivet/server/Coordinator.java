@@ -25,6 +25,7 @@ import dev.trivet.pgwire.PgServer;
 import dev.trivet.session.Services;
 import dev.trivet.session.SessionManager;
 import io.netty.handler.ssl.SslContext;
+import dev.trivet.web.WebServer;
 import java.net.InetSocketAddress;
 import java.util.stream.Collectors;
 
@@ -71,11 +72,21 @@ public final class Coordinator implements AutoCloseable {
     SessionManager sessions =
         node.addService(
             new SessionManager(
-                new Services(catalog, transactions, queryRunner, membership, transport)));
+                new Services(
+                    catalog,
+                    transactions,
+                    queryRunner,
+                    membership,
+                    transport,
+                    config.coordinators())));
     InetSocketAddress sqlAddress = new InetSocketAddress(config.listenHost(), options.sqlPort());
     Tls tls = config.tls();
     SslContext tlsContext = tls == null ? null : tls.getServerContext();
     sqlPort = node.addService(new PgServer(sqlAddress, sessions, tlsContext)).getPort();
+    node.addService(
+        new WebServer(
+            new InetSocketAddress(config.listenHost(), options.webPort()), sessions, null));
+    node.setDrainAction(sessions::drainSessions);
     transport.register(GetStatus.class, _ -> getStatus());
   }
 

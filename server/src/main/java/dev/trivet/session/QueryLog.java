@@ -1,21 +1,20 @@
 package dev.trivet.session;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 
 /** The running and the most recent queries and loads of one coordinator. Thread-safe. */
 public final class QueryLog {
   private static final int HISTORY_LENGTH = 200;
+  private static final int PLAN_HISTORY_LENGTH = 30;
 
   private final Set<QueryRecord> active = new HashSet<>();
-  private final Queue<QueryRecord> history = new ArrayDeque<>();
+  private final List<QueryRecord> history = new ArrayList<>();
   private final Map<QueryRecord.State, Long> endedCounts = new EnumMap<>(QueryRecord.State.class);
   private double endedSeconds;
   private long lastQueryId;
@@ -49,7 +48,10 @@ public final class QueryLog {
       endedSeconds += record.getElapsedSeconds();
       history.add(record);
       if (history.size() > HISTORY_LENGTH) {
-        history.remove();
+        history.removeFirst();
+      }
+      if (history.size() > PLAN_HISTORY_LENGTH) {
+        history.get(history.size() - PLAN_HISTORY_LENGTH - 1).dropPlan();
       }
     }
   }

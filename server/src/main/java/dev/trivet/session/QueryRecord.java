@@ -36,7 +36,7 @@ public final class QueryRecord {
   private final String text;
   private final Runnable canceller;
   private final Instant startTime = Instant.now();
-  private final QueryProgress progress = new QueryProgress();
+  private volatile QueryProgress progress = new QueryProgress();
   private volatile long id;
   private volatile long rowCount;
   private volatile @Nullable Outcome outcome;
@@ -112,6 +112,11 @@ public final class QueryRecord {
     if (id == 0) {
       log.addRecord(this);
     }
+  }
+
+  /** Frees the plan and its measurements, which grow with the cluster. */
+  void dropPlan() {
+    progress = new QueryProgress();
   }
 
   void setId(long newId) {

@@ -5,6 +5,8 @@ import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.query.QueryRunner;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.io.Transport;
+import dev.trivet.node.NodeAddress;
+import java.util.List;
 
 /** The parts of a coordinator that sessions use. */
 public record Services(
@@ -12,4 +14,5 @@ public record Services(
     Transactions transactions,
     QueryRunner queryRunner,
     Membership membership,
-    Transport transport) {}
+    Transport transport,
+    List<NodeAddress> coordinators) {}

@@ -148,6 +148,10 @@ public final class Session implements AutoCloseable {
     }
   }
 
+  boolean isBusy() {
+    return state.transaction().isOpen();
+  }
+
   void cancelStatement() {
     cancellation.cancel(Cancellation.Reason.USER_REQUEST);
   }

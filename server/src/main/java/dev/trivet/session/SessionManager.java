@@ -5,7 +5,9 @@ import dev.trivet.catalog.PasswordVerifier;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,12 +19,16 @@ public final class SessionManager implements AutoCloseable {
   public static final String DATABASE_NAME = "trivet";
   public static final int MAX_SESSION_COUNT = 300;
 
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(100);
+
   private final Services services;
   private final QueryLog queryLog = new QueryLog();
   private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
   private final SecureRandom random = new SecureRandom();
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, Thread.ofVirtual().name("statement-timer").factory());
+  private volatile boolean draining;
   private int lastProcessId;
 
   public SessionManager(Services services) {
@@ -42,7 +48,7 @@ public final class SessionManager implements AutoCloseable {
     return sessions.size();
   }
 
-  public Optional<User> findUser(String userName) {
+  private Optional<User> findUser(String userName) {
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
       return snapshot.findUser(userName);
     }
@@ -50,9 +56,7 @@ public final class SessionManager implements AutoCloseable {
 
   /** Returns the verifier of a user's password. For an unknown user, no password matches it. */
   public PasswordVerifier getVerifier(String userName) {
-    return findUser(userName)
-        .flatMap(user -> PasswordVerifier.parse(user.verifier()))
-        .orElseGet(() -> PasswordVerifier.createUnmatchable(userName));
+    return PasswordVerifier.forLogin(userName, findUser(userName));
   }
 
   /** Opens a session for an authenticated user. */
@@ -76,6 +80,21 @@ public final class SessionManager implements AutoCloseable {
     }
   }
 
+  /** Refuses new sessions and transactions, and waits a limited time for the open ones to end. */
+  public void drainSessions() {
+    draining = true;
+    Clock clock = Clock.getSystemClock();
+    long startNanos = clock.getNanoTime();
+    while (sessions.values().stream().anyMatch(Session::isBusy)
+        && clock.getSecondsSince(startNanos) < DRAIN_TIMEOUT.toSeconds()) {
+      clock.sleep(DRAIN_POLL_INTERVAL);
+    }
+  }
+
+  public boolean isDraining() {
+    return draining;
+  }
+
   @Override
   public void close() {
     sessions.values().forEach(Session::terminate);
@@ -91,6 +110,9 @@ public final class SessionManager implements AutoCloseable {
   }
 
   private synchronized Session registerSession(Settings settings, Client client) {
+    if (draining) {
+      throw new TrivetException(SqlState.CANNOT_CONNECT_NOW, "the coordinator is shutting down");
+    }
     if (sessions.size() >= MAX_SESSION_COUNT) {
       throw new TrivetException(
           SqlState.TOO_MANY_CONNECTIONS,

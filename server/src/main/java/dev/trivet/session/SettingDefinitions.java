@@ -92,6 +92,7 @@ final class SettingDefinitions {
         defineConstant("max_identifier_length", "63"),
         defineConstant("max_index_keys", "32"),
         defineConstant("max_connections", Integer.toString(SessionManager.MAX_SESSION_COUNT)),
+        defineConstant("default_table_access_method", "heap"),
         defineConstant("lc_collate", "C"),
         defineConstant("lc_ctype", "C"),
         // SQL_ASCII asks for no conversion, so it gets UTF-8 bytes too.

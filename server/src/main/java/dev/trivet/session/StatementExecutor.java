@@ -27,8 +27,12 @@ final class StatementExecutor {
     sessionCommands = new SessionCommands(session);
   }
 
-  /** Refuses all but the statements that end the failure of a transaction block. */
+  /** Refuses a new transaction during shutdown, and in a failed block all but its rollback. */
   void checkTransactionStatus(Statement statement) {
+    if (session.manager().isDraining() && !session.transaction().isOpen()) {
+      throw new TrivetException(
+          SqlState.ADMIN_SHUTDOWN, "the coordinator is shutting down: connect to another one");
+    }
     if (session.transaction().getStatus() == TransactionStatus.FAILED
         && !(statement instanceof Statement.Commit
             || statement instanceof Statement.Rollback

@@ -7,6 +7,11 @@ import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
 import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Transport;
+import dev.trivet.node.NodeAddress;
+import dev.trivet.node.NodeMessages.GetStatus;
+import dev.trivet.node.NodeState;
 import dev.trivet.pgcatalog.CatalogRow;
 import dev.trivet.pgcatalog.CatalogSource;
 import dev.trivet.plan.Column;
@@ -18,11 +23,15 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Supplies the system tables with one statement's view of the session and the cluster. */
 record SystemTables(StatementContext context) implements CatalogSource {
+  private static final long STATUS_TIMEOUT_MILLIS = 1000;
+
   @Override
   public CatalogSnapshot getSnapshot() {
     return context.getSnapshot();
@@ -50,8 +59,10 @@ record SystemTables(StatementContext context) implements CatalogSource {
     User user = context.getUser();
     return switch (tableName) {
       case "nodes" ->
-          session.getServices().membership().getWorkers().stream()
-              .map(SystemTables::describeWorker);
+          Stream.concat(
+              describeCoordinators(session.getServices()),
+              session.getServices().membership().getWorkers().stream()
+                  .map(SystemTables::describeWorker));
       case "queries" ->
           session.manager().getQueryLog().getRecords().stream()
               .filter(query -> query.isVisibleTo(user))
@@ -62,13 +73,37 @@ record SystemTables(StatementContext context) implements CatalogSource {
     };
   }
 
-  private static CatalogRow describeWorker(WorkerStatus worker) {
+  private static Stream<CatalogRow> describeCoordinators(Services services) {
+    return Futures.awaitAll(
+        services.coordinators().stream()
+            .map(address -> describeCoordinator(address, services.transport()))
+            .toList())
+        .stream();
+  }
+
+  private static CompletableFuture<CatalogRow> describeCoordinator(
+      NodeAddress address, Transport transport) {
+    return transport
+        .call(address.nodeId(), new GetStatus())
+        .orTimeout(STATUS_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .thenApply(
+            status ->
+                describeNode(address, "coordinator", status.state())
+                    .setValue("is_leader", status.leader()))
+        .exceptionally(_ -> describeNode(address, "coordinator", NodeState.UNREACHABLE));
+  }
+
+  private static CatalogRow describeNode(NodeAddress address, String role, NodeState state) {
     return new CatalogRow()
-        .setValue("node_id", worker.getNodeId())
-        .setValue("role", "worker")
-        .setValue("host", worker.address().host())
-        .setValue("port", worker.address().port())
-        .setValue("state", formatName(worker.state()))
+        .setValue("node_id", address.nodeId())
+        .setValue("role", role)
+        .setValue("host", address.host())
+        .setValue("port", address.port())
+        .setValue("state", formatName(state));
+  }
+
+  private static CatalogRow describeWorker(WorkerStatus worker) {
+    return describeNode(worker.address(), "worker", worker.state())
         .setValue("lane_count", worker.laneCount())
         .setValue("disk_count", worker.diskCount())
         .setValue("memory_bytes", worker.memoryBytes())

@@ -42,7 +42,7 @@ final class TransactionState {
   private final Settings settings;
   private final Consumer<Boolean> endListener;
   private TransactionStatus status = TransactionStatus.IDLE;
-  private @Nullable Open open;
+  private volatile @Nullable Open open;
 
   /** {@code endListener} is told whether each transaction committed. */
   TransactionState(Transactions transactions, Settings settings, Consumer<Boolean> endListener) {
@@ -58,6 +58,11 @@ final class TransactionState {
 
   TransactionStatus getStatus() {
     return status;
+  }
+
+  /** Returns whether an implicit or explicit transaction is open. Any thread may call it. */
+  boolean isOpen() {
+    return open != null;
   }
 
   /** Opens an implicit transaction if none is open. */

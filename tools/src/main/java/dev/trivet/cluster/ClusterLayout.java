@@ -17,6 +17,7 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
 
   private static final TomlMapper TOML = new TomlMapper();
   private static final int COORDINATOR_PORT_OFFSET = 10;
+  private static final int WEB_PORT_OFFSET = 20;
   private static final int WORKER_PORT_OFFSET = 100;
   private static final long COORDINATOR_MEMORY_BYTES = 512_000_000;
 
@@ -66,6 +67,7 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
     config.put("fault_injection", true);
     if (node.isCoordinator()) {
       config.put("sql_port", node.sqlPort());
+      config.put("web_port", node.sqlPort() + WEB_PORT_OFFSET);
       config.put("worker_count", settings.profile().getWorkerCount());
       config.put("admin_user", ADMIN_USER);
       config.put("admin_password_file", directory.getPasswordFile().toString());

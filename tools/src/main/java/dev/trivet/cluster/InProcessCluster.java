@@ -260,7 +260,11 @@ public final class InProcessCluster implements AutoCloseable {
     for (NodeAddress address : coordinatorAddresses) {
       CoordinatorOptions coordinatorOptions =
           new CoordinatorOptions(
-              findFreePort(), getWorkerIds().size(), USER, directory.resolve("password"));
+              findFreePort(),
+              findFreePort(),
+              getWorkerIds().size(),
+              USER,
+              directory.resolve("password"));
       addConfig(address, 1, coordinatorAddresses, coordinatorOptions);
     }
     for (int i = 0; i < options.diskCounts().size(); i++) {

@@ -10,10 +10,19 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.postgresql.util.PSQLException;
 
 /** Loads files into one table, all or nothing. */
 public final class FileLoader {
+  /** Held, because a logger that is collected forgets its level. */
+  private static final Logger HARDWOOD_LOG = Logger.getLogger("dev.hardwood");
+
+  static {
+    HARDWOOD_LOG.setLevel(Level.WARNING);
+  }
+
   private FileLoader() {}
 
   public static LoadResult load(LoadRequest request) {

@@ -1,0 +1,100 @@
+package dev.trivet.web;
+
+import dev.trivet.io.IoControl.Counters;
+import dev.trivet.io.Usage;
+import dev.trivet.session.QueryLog;
+import dev.trivet.session.QueryRecord.State;
+import dev.trivet.session.SessionManager;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/** One Prometheus scrape: this coordinator's sessions and queries, and every worker's totals. */
+final class Metrics {
+  private final SessionManager sessions;
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+
+  Metrics(SessionManager sessions) {
+    this.sessions = sessions;
+  }
+
+  Response scrape() {
+    JvmMemoryMetrics.builder().register(registry);
+    ProcessMetrics.builder().register(registry);
+    addQueryMetrics(sessions.getQueryLog());
+    addWorkerMetrics(WorkerSample.sampleAll(sessions.getServices()));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(output, registry.scrape());
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+    return new Response(
+        HttpURLConnection.HTTP_OK, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray());
+  }
+
+  private void addQueryMetrics(QueryLog log) {
+    addGauge("sessions", "Open SQL sessions.").set(sessions.getSessionCount());
+    Gauge active = addGauge("active_queries", "Queries that have not ended.", "state");
+    for (State state : List.of(State.QUEUED, State.RUNNING)) {
+      active
+          .labelValues(state.toString())
+          .set(log.getRecords().stream().filter(query -> query.getState() == state).count());
+    }
+    Counter ended = addCounter("queries", "Queries that have ended.", "state");
+    for (State state : List.of(State.FINISHED, State.FAILED, State.CANCELED)) {
+      ended.labelValues(state.toString()).inc(log.getEndedCount(state));
+    }
+    addCounter("query_seconds", "Elapsed time of ended queries.").inc(log.getEndedSeconds());
+  }
+
+  private void addWorkerMetrics(List<WorkerSample> workers) {
+    Gauge up = addGauge("worker_up", "1 if the worker can run queries.", "node");
+    workers.forEach(worker -> up.labelValues(worker.nodeId()).set(worker.up() ? 1 : 0));
+    addWorkerCounter(workers, "cpu_seconds", "CPU time.", Counters::cpuSeconds);
+    addWorkerCounter(workers, "sent_bytes", "Data sent.", totals -> totals.sent().bytes());
+    addWorkerCounter(
+        workers, "received_bytes", "Data received.", totals -> totals.received().bytes());
+    addWorkerCounter(
+        workers,
+        "disk_bytes",
+        "Reads and writes of all disks.",
+        totals -> totals.disks().stream().mapToLong(Usage::bytes).sum());
+    addWorkerCounter(
+        workers,
+        "disk_busy_seconds",
+        "Busy time, averaged over the disks.",
+        totals -> totals.disks().stream().mapToDouble(Usage::busySeconds).average().orElse(0));
+  }
+
+  private void addWorkerCounter(
+      List<WorkerSample> workers, String name, String help, ToDoubleFunction<Counters> total) {
+    Counter counter = addCounter("worker_" + name, help, "node");
+    for (WorkerSample worker : workers) {
+      if (worker.counters() != null) {
+        counter.labelValues(worker.nodeId()).inc(total.applyAsDouble(worker.counters()));
+      }
+    }
+  }
+
+  private Gauge addGauge(String name, String help, String... labels) {
+    return Gauge.builder().name("trivet_" + name).help(help).labelNames(labels).register(registry);
+  }
+
+  private Counter addCounter(String name, String help, String... labels) {
+    return Counter.builder()
+        .name("trivet_" + name + "_total")
+        .help(help)
+        .labelNames(labels)
+        .register(registry);
+  }
+}

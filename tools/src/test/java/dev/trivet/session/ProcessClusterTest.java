@@ -1,0 +1,104 @@
+package dev.trivet.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.cli.TrivetCommand;
+import dev.trivet.cluster.ClusterNode;
+import dev.trivet.cluster.LocalCluster;
+import dev.trivet.loader.FileLoader;
+import dev.trivet.loader.LoadRequest;
+import dev.trivet.loader.SqlUrl;
+import dev.trivet.pgwire.Programs;
+import dev.trivet.pgwire.SqlClient;
+import java.io.OutputStream;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Promises that only real processes can show. */
+class ProcessClusterTest {
+  private static final long COORDINATOR_HEAP_BYTES = 512 << 20;
+
+  @TempDir Path directory;
+  private LocalCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    // Below the ephemeral range, and different for builds that run at the same time.
+    int basePort = ThreadLocalRandom.current().nextInt(10_000, 29_000);
+    ProcessBuilder command =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "--class-path=" + System.getProperty("java.class.path"),
+            TrivetCommand.class.getName(),
+            "cluster",
+            "up",
+            "--directory=" + directory.resolve("cluster"),
+            "--base-port=" + basePort);
+    command.environment().put("TRIVET_COORDINATOR_OPTIONS", "-Xmx" + COORDINATOR_HEAP_BYTES);
+    Programs.runProgram(command);
+    cluster = LocalCluster.open(directory.resolve("cluster"));
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.stop();
+    cluster.close();
+  }
+
+  @Test
+  void keepsExactlyTheAcknowledgedLoadsAfterKillOfEveryProcess() throws Exception {
+    Path file = Files.writeString(directory.resolve("rows.csv"), "id\n" + "3\n".repeat(1000));
+    try (SqlClient client = connectClient();
+        SqlClient uncommitted = connectClient()) {
+      client.execute("CREATE TABLE durable (id int) DISTRIBUTED RANDOMLY");
+      uncommitted.execute("BEGIN; INSERT INTO durable VALUES (4)");
+      client.execute("INSERT INTO durable SELECT 1 FROM generate_series(1, 1000)");
+      client
+          .getCopyManager()
+          .copyIn("COPY durable FROM STDIN", new StringReader("2\n".repeat(1000)));
+      FileLoader.load(LoadRequest.of(cluster.getUrl(), "durable", List.of(file)));
+      cluster.getNodes().forEach(ClusterNode::kill);
+      assertThat(cluster.getNodes()).allMatch(node -> node.awaitExit(Duration.ofMinutes(1)));
+    }
+    cluster.close();
+    cluster = LocalCluster.start(directory.resolve("cluster"), null, null);
+    try (SqlClient client = connectClient()) {
+      client.assertRows(
+          "SELECT id, count(*) FROM durable GROUP BY id ORDER BY id", "1|1000", "2|1000", "3|1000");
+    }
+  }
+
+  @Test
+  @Tag("external")
+  void streamsResultLargerThanCoordinatorHeapToPsql() throws Exception {
+    try (SqlClient client = connectClient()) {
+      client.execute("CREATE TABLE numbers AS SELECT i FROM generate_series(10000, 19999) i");
+    }
+    String query =
+        "SELECT a.i, b.i, repeat(md5(a.i::text), 5) FROM numbers a, numbers b WHERE b.i < 11000";
+    Process psql =
+        new ProcessBuilder("psql", "-XAt", "-vFETCH_COUNT=100000", "-c", query, cluster.getUrl())
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    long resultBytes = psql.getInputStream().transferTo(OutputStream.nullOutputStream());
+    assertThat(psql.waitFor()).isZero();
+    int lineBytes = "10000|10000|\n".length() + 5 * 32;
+    assertThat(resultBytes)
+        .isEqualTo(10_000_000L * lineBytes)
+        .isGreaterThan(2 * COORDINATOR_HEAP_BYTES);
+  }
+
+  private SqlClient connectClient() throws SQLException {
+    return new SqlClient(SqlUrl.parse(cluster.getUrl()).connect());
+  }
+}
