@@ -24,8 +24,8 @@ import dev.trivet.node.NodeState;
 import dev.trivet.pgwire.PgServer;
 import dev.trivet.session.Services;
 import dev.trivet.session.SessionManager;
-import io.netty.handler.ssl.SslContext;
 import dev.trivet.web.WebServer;
+import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.stream.Collectors;
 
@@ -35,6 +35,7 @@ public final class Coordinator implements AutoCloseable {
   private final Membership membership;
   private final RaftCatalog catalog;
   private final Transactions transactions;
+  private final SessionManager sessions;
   private final int sqlPort;
 
   private Coordinator(Node node, CoordinatorOptions options) {
@@ -69,7 +70,7 @@ public final class Coordinator implements AutoCloseable {
                     false)));
     QueryRunner queryRunner =
         new QueryRunner(transport, node.getClock(), membership, node.getDisks().getFirst());
-    SessionManager sessions =
+    sessions =
         node.addService(
             new SessionManager(
                 new Services(
@@ -85,7 +86,7 @@ public final class Coordinator implements AutoCloseable {
     sqlPort = node.addService(new PgServer(sqlAddress, sessions, tlsContext)).getPort();
     node.addService(
         new WebServer(
-            new InetSocketAddress(config.listenHost(), options.webPort()), sessions, null));
+            new InetSocketAddress(config.listenHost(), options.webPort()), sessions, tlsContext));
     node.setDrainAction(sessions::drainSessions);
     transport.register(GetStatus.class, _ -> getStatus());
   }
@@ -117,6 +118,10 @@ public final class Coordinator implements AutoCloseable {
 
   public Membership getMembership() {
     return membership;
+  }
+
+  public SessionManager getSessions() {
+    return sessions;
   }
 
   public Transactions getTransactions() {

@@ -48,7 +48,9 @@ final class Metrics {
     for (State state : List.of(State.QUEUED, State.RUNNING)) {
       active
           .labelValues(state.toString())
-          .set(log.getRecords().stream().filter(query -> query.getState() == state).count());
+          .set(
+              (double)
+                  log.getRecords().stream().filter(query -> query.getState() == state).count());
     }
     Counter ended = addCounter("queries", "Queries that have ended.", "state");
     for (State state : List.of(State.FINISHED, State.FAILED, State.CANCELED)) {

@@ -6,10 +6,11 @@ import com.sun.net.httpserver.HttpsServer;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.session.SessionManager;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** Listens for HTTP requests, and handles each on a virtual thread. */
@@ -24,7 +25,7 @@ public final class WebServer implements AutoCloseable {
 
   /** Starts listening. With an {@code sslContext}, clients must use HTTPS. */
   public WebServer(
-      InetSocketAddress address, SessionManager sessions, @Nullable SSLContext sslContext) {
+      InetSocketAddress address, SessionManager sessions, @Nullable SslContext sslContext) {
     try {
       server = sslContext == null ? HttpServer.create(address, 0) : openHttps(address, sslContext);
     } catch (IOException error) {
@@ -47,10 +48,10 @@ public final class WebServer implements AutoCloseable {
     server.stop(0);
   }
 
-  private static HttpServer openHttps(InetSocketAddress address, SSLContext sslContext)
+  private static HttpServer openHttps(InetSocketAddress address, SslContext sslContext)
       throws IOException {
     HttpsServer server = HttpsServer.create(address, 0);
-    server.setHttpsConfigurator(new HttpsConfigurator(sslContext));
+    server.setHttpsConfigurator(new HttpsConfigurator(((JdkSslContext) sslContext).context()));
     return server;
   }
 }

@@ -41,7 +41,7 @@ final class ProgressBar implements LoadListener, AutoCloseable {
     int filled = (int) (fraction * WIDTH);
     clearLine();
     output.printf(
-        "[%s%s] %3.0f%% of %,.0f MB, %,.0f MB/s%s",
+        "[%s%s] %3.0f%% of %,.1f MB, %,.1f MB/s%s",
         "#".repeat(filled),
         " ".repeat(WIDTH - filled),
         fraction * 100,

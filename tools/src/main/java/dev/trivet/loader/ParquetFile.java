@@ -115,20 +115,21 @@ record ParquetFile(Path path, FileOptions options, LoadListener listener, Hardwo
         throws IOException {
       this.range = range;
       rowIndex = range.startRow();
-      List<String> names = new ArrayList<>();
+
       for (int i = 0; i < columns.size(); i++) {
         ColumnSchema source = sources.get(i);
         if (source == null) {
           Vector nulls = createNulls(columns.get(i));
           columnSources.add(_ -> nulls);
         } else {
-          names.add(getName(source));
+
           columnSources.add(createSource(source, columns.get(i)));
         }
       }
       file = openReader();
+      // A projection by name would take a dot in a name for nesting.
       readers =
-          file.buildColumnReaders(ColumnProjection.columns(names.toArray(String[]::new)))
+          file.buildColumnReaders(ColumnProjection.all())
               .filter(RowGroupPredicate.byteRange(range.startOffset(), range.endOffset()))
               .batchSize(BATCH_ROW_COUNT)
               .build();
@@ -136,8 +137,9 @@ record ParquetFile(Path path, FileOptions options, LoadListener listener, Hardwo
 
     private IntFunction<Vector> createSource(ColumnSchema source, ColumnLayout column) {
       ColumnConverter converter = new ColumnConverter(source, column);
-      String name = getName(source);
-      return rowCount -> converter.convert(readers.getColumnReader(name), rowCount, rowIndex);
+
+      return rowCount ->
+          converter.convert(readers.getColumnReader(source.columnIndex()), rowCount, rowIndex);
     }
 
     @Override

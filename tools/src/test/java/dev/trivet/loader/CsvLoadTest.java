@@ -23,8 +23,14 @@ class CsvLoadTest extends LoadTestBase {
     Path clean = writeFile("clean.csv", CLEAN);
     writeFile(
         "excel.csv",
-        "\uFEFFWeekly report;;;;\r\n\r\nNote; Store ID;DAY;Amount;\r\n"
-            + "café;1;31.01.2024;1.234,50;\r\n;;;;\r\n");
+        """
+        \uFEFFWeekly report;;;;
+
+        Note; Store ID;DAY;Amount;
+        café;1;31.01.2024;1.234,50;
+        ;;;;
+        """
+            .replace("\n", "\r\n"));
     writeFile(
         "quoted.csv",
         "\"store_id\"|\"day\"|\"amount\"|\"note\"\n\"1.0\"|\"1/31/2024\"|\"1,234.5\"|\"café\"");

@@ -22,7 +22,7 @@ class ParquetLoadTest extends LoadTestBase {
         SELECT true AS flag, -3::tinyint AS tiny, 4000000000::uinteger AS unsigned_int,
           18446744073709551615::ubigint AS unsigned_long, 1.5::float AS single, 0.1::double AS wide,
           -1.25::decimal(4,2) AS small, 12345678901.5::decimal(18,1) AS medium,
-          -1234567890123456789012.345::decimal(38,3) AS large, 'é' AS note, NULL::int AS absent,
+          -1234567890123456789012.345::decimal(38,3) AS large, 'é' AS "dotted.note", NULL::int AS absent,
           '1969-12-31'::date AS day, '2024-01-02 03:04:05.678'::timestamp_ms AS millis,
           '2024-01-02 03:04:05.678901234'::timestamp_ns AS nanos,
           '2024-01-02 03:04:05+00'::timestamptz AS instant, INTERVAL '1 month 2 days 3 seconds' AS span,
