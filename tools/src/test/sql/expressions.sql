@@ -95,3 +95,4 @@ SELECT coalesce(d, 1) FROM m;
 --> ERROR 42804: COALESCE types date and integer cannot be matched
 INSERT INTO s (v) VALUES ('too long');
 --> ERROR 22001: value too long for type character varying(5)
+DROP TABLE n, s, m;
