@@ -68,7 +68,8 @@ final class ColumnCollector {
         DistinctCount.of(distinctSketch),
         frequentValues,
         valueBytes,
-        0);
+        0,
+        null);
   }
 
   private void addLongs(LongVector longs, int rowCount) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What loads observed in one column.
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
  * @param frequentValues the most frequent values of a long column, by descending estimated count
  * @param valueBytes the total length of a byte string column's values, and otherwise 0
  * @param storedBytes the encoded size of one replica
+ * @param referenceIndex the column relative to which this one is stored, so that a scan reads both
  */
 public record ColumnStatistics(
     Domain domain,
@@ -22,7 +24,8 @@ public record ColumnStatistics(
     DistinctCount distinct,
     List<FrequentValue> frequentValues,
     long valueBytes,
-    long storedBytes) {
+    long storedBytes,
+    @Nullable Integer referenceIndex) {
   static final int MAX_FREQUENT_VALUE_COUNT = 16;
 
   /** A value and an estimate of its row count. */
@@ -34,7 +37,7 @@ public record ColumnStatistics(
         isOrderedLong
             ? Domain.ofRange(false, 0, 0)
             : isLong ? Domain.ANY.withNullable(false) : Domain.ofValues(false, List.<Bytes>of());
-    return new ColumnStatistics(domain, 0, DistinctCount.EMPTY, List.of(), 0, 0);
+    return new ColumnStatistics(domain, 0, DistinctCount.EMPTY, List.of(), 0, 0, null);
   }
 
   /** Returns the estimated number of distinct non-NULL values. */
@@ -42,9 +45,9 @@ public record ColumnStatistics(
     return domain.values() != null ? domain.values().size() : distinct.estimate();
   }
 
-  ColumnStatistics withStoredBytes(long newStoredBytes) {
+  ColumnStatistics withStorage(long newStoredBytes, @Nullable Integer newReferenceIndex) {
     return new ColumnStatistics(
-        domain, nullCount, distinct, frequentValues, valueBytes, newStoredBytes);
+        domain, nullCount, distinct, frequentValues, valueBytes, newStoredBytes, newReferenceIndex);
   }
 
   ColumnStatistics merge(ColumnStatistics other) {
@@ -59,7 +62,8 @@ public record ColumnStatistics(
             rowCounts.entrySet().stream()
                 .map(entry -> new FrequentValue(entry.getKey(), entry.getValue()))),
         valueBytes + other.valueBytes,
-        storedBytes + other.storedBytes);
+        storedBytes + other.storedBytes,
+        storedBytes >= other.storedBytes ? referenceIndex : other.referenceIndex);
   }
 
   static List<FrequentValue> selectMostFrequent(Stream<FrequentValue> candidates) {

@@ -3,6 +3,7 @@ package dev.trivet.storage;
 import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.storage.StorageMessages.SectionSummary;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -38,6 +39,9 @@ record SectionIndex(byte[] bytes) {
         columnBytes[column] += rowGroup.getChunkLength(column);
       }
     }
-    return new SectionSummary(bucket, rowCount, computeChecksum(), columnBytes);
+    int[] referenceIndexes = new int[columnBytes.length];
+    Arrays.setAll(
+        referenceIndexes, column -> rowGroups.getFirst().getChunk(column).reference().column());
+    return new SectionSummary(bucket, rowCount, computeChecksum(), columnBytes, referenceIndexes);
   }
 }

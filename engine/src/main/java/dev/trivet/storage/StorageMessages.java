@@ -39,8 +39,10 @@ public final class StorageMessages {
    *
    * @param checksum covers all its bytes; equal on all replicas
    * @param columnBytes the stored size of each column
+   * @param referenceIndexes the column to which each one refers in the first row group, or -1
    */
-  public record SectionSummary(int bucket, long rowCount, int checksum, long[] columnBytes) {}
+  public record SectionSummary(
+      int bucket, long rowCount, int checksum, long[] columnBytes, int[] referenceIndexes) {}
 
   /**
    * Discards the staged rows and all sections of loads that were aborted, dropped or compacted, and

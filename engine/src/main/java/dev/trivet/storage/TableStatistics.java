@@ -5,9 +5,13 @@ import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.encoding.BatchCodec;
+import dev.trivet.storage.StorageMessages.SectionSummary;
+import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What loads observed in one table. Merging is deterministic, so replicas of the catalog agree.
@@ -41,13 +45,24 @@ public record TableStatistics(
     return BatchCodec.decode(types, sample.data());
   }
 
-  /** Returns these statistics with the stored size of one replica of each column. */
-  public TableStatistics withStoredBytes(long[] columnBytes) {
-    List<ColumnStatistics> sized =
+  /** Returns these statistics with the storage of {@code sections}, one replica of each. */
+  public TableStatistics withSections(Collection<SectionSummary> sections) {
+    List<ColumnStatistics> stored =
         IntStream.range(0, columns.size())
-            .mapToObj(column -> columns.get(column).withStoredBytes(columnBytes[column]))
+            .mapToObj(column -> describeStorage(column, sections))
             .toList();
-    return new TableStatistics(types, rowCount, sized, distinctKeys, sample);
+    return new TableStatistics(types, rowCount, stored, distinctKeys, sample);
+  }
+
+  /** Returns the bytes that a scan of {@code columnIndexes} reads if it skips no page. */
+  public long getScanBytes(IntStream columnIndexes) {
+    return columnIndexes
+        .boxed()
+        .flatMap(column -> Stream.of(column, columns.get(column).referenceIndex()))
+        .filter(Objects::nonNull)
+        .distinct()
+        .mapToLong(column -> columns.get(column).storedBytes())
+        .sum();
   }
 
   /** Returns the statistics of this table's rows together with {@code other}'s. */
@@ -65,6 +80,17 @@ public record TableStatistics(
             .toList(),
         distinctKeys.merge(other.distinctKeys),
         new Bytes(BatchCodec.encode(types, mergedSample)));
+  }
+
+  private ColumnStatistics describeStorage(int column, Collection<SectionSummary> sections) {
+    int[] references =
+        sections.stream()
+            .mapToInt(section -> section.referenceIndexes()[column])
+            .sorted()
+            .toArray();
+    int median = references.length == 0 ? -1 : references[references.length / 2];
+    long bytes = sections.stream().mapToLong(section -> section.columnBytes()[column]).sum();
+    return columns.get(column).withStorage(bytes, median < 0 ? null : median);
   }
 
   /** Draws without replacement: each row comes from a side in proportion to its undrawn rows. */

@@ -114,6 +114,17 @@ class LoadTest {
   }
 
   @Test
+  void statisticsCountTheColumnToWhichAScannedOneRefers() {
+    LoadTarget target = cluster.createTarget(LAYOUT);
+    WriteSummary summary = cluster.writeRows(target, EventTable.createRows(0, 20_000));
+    TableStatistics statistics =
+        summary.statistics().withSections(cluster.sealLoad("a", target, summary).sections());
+    assertThat(statistics.getScanBytes(IntStream.of(EventTable.VARIANT)))
+        .isEqualTo(statistics.getScanBytes(IntStream.of(EventTable.VARIANT, EventTable.ITEM)))
+        .isGreaterThan(statistics.getScanBytes(IntStream.of(EventTable.ITEM)));
+  }
+
+  @Test
   void aLoadOfOnlyNullsDoesNotWidenTheDomain() {
     LoadTarget target = cluster.createTarget(createSingleColumnLayout(DataType.BIGINT));
     Batch nulls = new Batch(1, new LongVector(new long[1], new boolean[] {true}));

@@ -17,6 +17,7 @@ import dev.trivet.pgcatalog.CatalogSource;
 import dev.trivet.plan.Column;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.SqlParser;
+import dev.trivet.storage.ColumnStatistics;
 import dev.trivet.storage.StoredLoad;
 import dev.trivet.storage.TableLayout;
 import java.time.Instant;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Supplies the system tables with one statement's view of the session and the cluster. */
@@ -69,6 +71,7 @@ record SystemTables(StatementContext context) implements CatalogSource {
               .map(SystemTables::describeQuery);
       case "loads" -> getSnapshot().getLoadRecords().stream().map(SystemTables::describeLoad);
       case "tables" -> getSnapshot().getTables().stream().map(SystemTables::describeTable);
+      case "columns" -> getSnapshot().getTables().stream().flatMap(SystemTables::describeColumns);
       default -> throw new IllegalArgumentException("no system table " + tableName);
     };
   }
@@ -150,6 +153,25 @@ record SystemTables(StatementContext context) implements CatalogSource {
         .setValue("row_count", table.getRowCount())
         .setValue("load_count", table.loads().size())
         .setValue("stored_bytes", table.loads().stream().mapToLong(StoredLoad::storedBytes).sum());
+  }
+
+  private static Stream<CatalogRow> describeColumns(Table table) {
+    return IntStream.range(0, table.layout().columns().size())
+        .mapToObj(index -> describeColumn(table, index));
+  }
+
+  private static CatalogRow describeColumn(Table table, int index) {
+    ColumnStatistics statistics = table.statistics().columns().get(index);
+    Integer reference = statistics.referenceIndex();
+    return new CatalogRow()
+        .setValue("table_name", table.name())
+        .setValue("column_number", index + 1)
+        .setValue("column_name", table.getColumnNames().get(index))
+        .setValue("null_count", statistics.nullCount())
+        .setValue("distinct_count", statistics.getDistinctCount())
+        .setValue("stored_bytes", statistics.storedBytes())
+        .setValue(
+            "reference_column", reference == null ? null : table.getColumnNames().get(reference));
   }
 
   private static String formatName(Enum<?> value) {

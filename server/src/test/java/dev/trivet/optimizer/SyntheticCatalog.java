@@ -158,7 +158,8 @@ final class SyntheticCatalog {
                     spec.first(), (long) (rowCount * SKEWED_FRACTION)))
             : List.of(),
         column.type().isLong() ? 0 : 11 * rowCount,
-        (long) (rowCount * spec.storedBits() / Byte.SIZE));
+        (long) (rowCount * spec.storedBits() / Byte.SIZE),
+        null);
   }
 
   private static Vector createSample(

@@ -6,6 +6,7 @@ import dev.trivet.benchmark.DatasetLoader.Layout;
 import dev.trivet.benchmark.FileCache;
 import dev.trivet.benchmark.ManagedCluster;
 import dev.trivet.benchmark.QueryBenchmark;
+import dev.trivet.benchmark.StorageReport;
 import dev.trivet.benchmark.Workload;
 import dev.trivet.benchmark.WorkloadFiles;
 import dev.trivet.cluster.LocalCluster;
@@ -73,6 +74,11 @@ final class BenchmarkOptions {
       names = "--compare-duckdb",
       description = "Also time DuckDB on all cores, with its tables loaded.")
   boolean comparesDuckDb;
+
+  @Option(
+      names = "--compare-parquet",
+      description = "Print each column's stored size beside its size in Parquet.")
+  boolean comparesParquet;
 
   @Option(
       names = "--directory",
@@ -170,6 +176,9 @@ final class BenchmarkOptions {
       printStep(startNanos, "loaded " + loader.loadTables(emptyTables) + " rows");
     }
     throttleSwitch.accept(true);
+    if (comparesParquet) {
+      new StorageReport(clusterUrl, dataset).print(getOutput());
+    }
   }
 
   private void printStep(long startNanos, String step) {

@@ -69,6 +69,7 @@ class WorkloadsTest {
     try (InProcessCluster cluster = startCluster()) {
       assertThat(runCommand(cluster, "keyed", 0))
           .contains("loaded", "2 of 2 answers equal DuckDB's")
+          .containsPattern("stored: \\d+ bytes, Parquet: \\d+ bytes, ratio 0\\.\\d+")
           .matches("(?s).*\ngeometric mean: [0-9.]+ s measured \\([0-9.]+ s projected\\)\n");
       assertThat(runCommand(cluster, "keyed", 0)).doesNotContain("loaded");
       assertThat(runCommand(cluster, "random", 1)).contains("in the keyed layout, not");
@@ -90,6 +91,7 @@ class WorkloadsTest {
                 "--seed=7",
                 "--queries=q01,q09",
                 "--runs=1",
+                "--compare-parquet",
                 "--layout=" + layout,
                 "--url=" + cluster.getUrl(),
                 "--cache-directory=" + cacheDirectory);

@@ -59,7 +59,7 @@ public final class Load {
     }
     replicas.sealRows(summary);
     restoreCopies(placement);
-    stageLoad.accept(this, summary.statistics().withStoredBytes(replicas.getColumnBytes()));
+    stageLoad.accept(this, summary.statistics().withSections(replicas.getSections()));
   }
 
   /** Replaces the copies on workers that have failed. */

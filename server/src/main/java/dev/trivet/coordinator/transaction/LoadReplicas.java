@@ -24,6 +24,7 @@ import dev.trivet.storage.TableVersion;
 import dev.trivet.storage.WriteSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -100,15 +101,13 @@ public final class LoadReplicas {
         sections.values().stream().mapToLong(SectionSummary::rowCount).sum(),
         BucketSet.of(sections.keySet().stream().mapToInt(Integer::intValue)),
         getReplicaMap().id(),
-        Arrays.stream(getColumnBytes()).sum());
+        getSections().stream()
+            .flatMapToLong(section -> Arrays.stream(section.columnBytes()))
+            .sum());
   }
 
-  long[] getColumnBytes() {
-    long[] totals = new long[target.layout().columns().size()];
-    for (SectionSummary section : sections.values()) {
-      Arrays.setAll(totals, column -> totals[column] + section.columnBytes()[column]);
-    }
-    return totals;
+  Collection<SectionSummary> getSections() {
+    return sections.values();
   }
 
   /** Has each replica that received all its rows seal them; each checks its own row counts. */

@@ -61,7 +61,8 @@ public final class ScanEstimator {
 
   /** Returns the stored bytes of the scan's columns in one replica. */
   public double getStoredBytes() {
-    return scan.columns().stream().mapToDouble(column -> getStatistics(column).storedBytes()).sum();
+    return (double)
+        table.statistics().getScanBytes(scan.columns().stream().mapToInt(ScanColumn::storageIndex));
   }
 
   /** Returns the plan column for a table column, or null if the scan does not read it. */
