@@ -90,7 +90,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       if (tls != null) {
         write(new Frame(Frame.Type.START_TLS, 0));
         flushFrames();
-        channel.pipeline().addFirst(tls.getServerContext().newHandler(channel.alloc()));
+        startTls(tls.getServerContext().newHandler(channel.alloc()));
       }
       write(new Frame(Frame.Type.CHALLENGE, Transport.PROTOCOL_VERSION, nonce, Reply.NO_PAYLOAD));
     }
@@ -149,7 +149,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     if (frame.type() == Frame.Type.START_TLS
         && expectedHandshake == Frame.Type.CHALLENGE
         && !usesTls()) {
-      channel.pipeline().addFirst(Tls.createDialerHandler(channel.alloc()));
+      startTls(Tls.createDialerHandler(channel.alloc()));
       return;
     }
     check(usesTls() || network.getConfig().tls() == null, "this node requires TLS");
@@ -215,6 +215,11 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     check(
         MessageDigest.isEqual(identity.payload(), computeProof(identity, nonce, credential)),
         "the proof of the cluster secret or token is wrong");
+  }
+
+  private void startTls(SslHandler handler) {
+    // The handler keeps partial records, so it must get copies of the shared read buffer.
+    channel.pipeline().addFirst(SharedReadBuffer.createCopyingHandler(), handler);
   }
 
   private boolean usesTls() {

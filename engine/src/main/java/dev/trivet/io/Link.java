@@ -1,6 +1,8 @@
 package dev.trivet.io;
 
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** A node's full-duplex network interface. */
 public final class Link {
@@ -37,6 +39,17 @@ public final class Link {
   /** Returns the bytes sent without a charge: plans, heartbeats, credits. */
   public long getControlBytes() {
     return controlBytes.sum();
+  }
+
+  /**
+   * Runs the real clock's timers on {@code executor}, which saves a thread switch; null undoes it.
+   */
+  void setTimerExecutor(@Nullable ScheduledExecutorService executor) {
+    if (clock instanceof SystemClock) {
+      Clock timerClock = executor == null ? clock : new SystemClock(executor);
+      sendBucket.setClock(timerClock);
+      receiveBucket.setClock(timerClock);
+    }
   }
 
   Clock getClock() {

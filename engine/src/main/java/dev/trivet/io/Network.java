@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** A transport's sockets and sessions: listens, dials on demand, and charges frames to the link. */
 final class Network implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+
   private static final int ACCEPT_BACKLOG = 1024;
 
   /** Bounds the cost of probing a large mesh. A lost node has many peers, so one notices soon. */
@@ -43,6 +45,7 @@ final class Network implements AutoCloseable {
   private final List<BiConsumer<String, TrivetException>> disconnectListeners =
       new CopyOnWriteArrayList<>();
   private final FaultyWire wire;
+  private final WakeupModerator moderator;
   private volatile Duration probeInterval = Duration.ofSeconds(1);
   private volatile boolean closed;
 
@@ -56,6 +59,9 @@ final class Network implements AutoCloseable {
             new DefaultThreadFactory("event-loop", true),
             NioIoHandler.newFactory());
     wire = new FaultyWire(link.getClock());
+    EventLoop firstLoop = eventLoops.next();
+    link.setTimerExecutor(firstLoop);
+    moderator = new WakeupModerator(firstLoop, link.getReceiveBucket());
     scheduleProbes();
   }
 
@@ -156,6 +162,9 @@ final class Network implements AutoCloseable {
   }
 
   void receiveFrame(Peer peer, Frame frame) {
+    if (frame.type() == Frame.Type.MESSAGE && config.eventLoopCount() == 1) {
+      moderator.onDataFrame();
+    }
     wire.passFrame(peer, frame, false, () -> dispatchFrame(peer, frame));
   }
 
@@ -178,6 +187,7 @@ final class Network implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    link.setTimerExecutor(null);
     peers.values().forEach(peer -> failPeer(peer, "the local transport is closed"));
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
@@ -268,6 +278,7 @@ final class Network implements AutoCloseable {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
+        channel.config().setRecvByteBufAllocator(new SharedReadBuffer());
         FrameCodec codec = new FrameCodec();
         channel.pipeline().addLast(codec, new Connection(Network.this, channel, codec, dialedPeer));
       }

@@ -41,7 +41,7 @@ public final class TokenBucket {
       Runnable onCompletion) {}
 
   private final Resource resource;
-  private final Clock clock;
+  private volatile Clock clock;
   private final long seekBytes;
   private final Map<IoAccount, ArrayDeque<Entry>> queues = new HashMap<>();
   private long bytesPerSecond;
@@ -72,6 +72,19 @@ public final class TokenBucket {
   /** Returns the totals since the start. */
   public synchronized Usage getUsage() {
     return usage;
+  }
+
+  /** Moves the timers to {@code newClock}, which must tell the same time. */
+  synchronized void setClock(Clock newClock) {
+    clock = newClock;
+    if (inService != null) {
+      scheduleTimer(clock.getNanoTime());
+    }
+  }
+
+  /** Returns how long {@code bytes} take; 0 without a throttle. */
+  synchronized long getServiceNanos(long bytes) {
+    return isThrottled() ? Math.round(bytes * 1e9 / bytesPerSecond) : 0;
   }
 
   Resource getResource() {
@@ -113,10 +126,9 @@ public final class TokenBucket {
       chargedBytes += entry.position.equals(headPosition) ? 0 : seekBytes;
       headPosition = new Position(entry.position.fileName, entry.position.offset + entry.bytes);
     }
-    double seconds = isThrottled() ? (double) chargedBytes / bytesPerSecond : 0;
-    busyUntilNanos =
-        Math.max(busyUntilNanos, entry.arrivalNanos - BURST_NANOS) + Math.round(seconds * 1e9);
-    addUsage(entry.account, new Usage(entry.bytes, seconds));
+    long serviceNanos = getServiceNanos(chargedBytes);
+    busyUntilNanos = Math.max(busyUntilNanos, entry.arrivalNanos - BURST_NANOS) + serviceNanos;
+    addUsage(entry.account, new Usage(entry.bytes, serviceNanos / 1e9));
   }
 
   private void addUsage(IoAccount account, Usage increment) {
