@@ -14,6 +14,7 @@ import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.FunctionCall;
 import dev.trivet.sql.ast.SqlExpression.LiteralKind;
+import dev.trivet.sql.ast.TypeName;
 import dev.trivet.sql.ast.WindowDefinition;
 import dev.trivet.sql.binder.BlockCalls.BoundCall;
 import dev.trivet.sql.binder.BlockCalls.BoundWindowCall;
@@ -50,6 +51,10 @@ final class CallBinder {
           "bit_and",
           "bit_or",
           "bit_xor");
+
+  /** Type names that PostgreSQL also accepts as functions: {@code date(x)} is {@code x::date}. */
+  private static final Set<String> CAST_FUNCTIONS =
+      Set.of("bool", "int2", "int4", "int8", "float4", "float8", "text", "date", "timestamptz");
 
   private final BindContext context;
   private final ExpressionBinder expressions;
@@ -95,6 +100,11 @@ final class CallBinder {
     }
     if (!call.equals(FunctionCall.of(name, call.arguments(), call.position()))) {
       throw createKindError(name + " is not an aggregate function", call);
+    }
+    if (CAST_FUNCTIONS.contains(name) && call.arguments().size() == 1) {
+      TypeName type = TypeName.of(name, call.position());
+      return expressions.bind(
+          new SqlExpression.TypeCast(call.arguments().getFirst(), type, call.position()));
     }
     List<Expression> arguments = expressions.bindAll(call.arguments());
     if (name.startsWith("array_")) {
