@@ -3,6 +3,7 @@ package dev.trivet.expression;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.plan.Expression;
+import java.math.BigDecimal;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Cast;
 import dev.trivet.plan.Expression.Constant;
@@ -39,6 +40,15 @@ public final class ExpressionProperties {
             .orElse(false);
   }
 
+  /** A quotient by such a divisor is no larger than its dividend. */
+  private static boolean isExactAndAtLeastOne(Expression divisor) {
+    Kind kind = divisor.type().kind();
+    return divisor instanceof Constant constant
+        && !constant.isNull()
+        && (divisor.type().isInteger() || kind == Kind.DECIMAL || kind == Kind.NUMERIC)
+        && Constants.toDecimal(constant).compareTo(BigDecimal.ONE) >= 0;
+  }
+
   private static boolean canCallFail(Call call) {
     String name = call.function();
     if (Comparison.find(name) != null || name.equals("is_not_distinct_from")) {
@@ -49,6 +59,9 @@ public final class ExpressionProperties {
       return call.arguments().size() > 2
           || !(call.arguments().get(1) instanceof Constant pattern)
           || String.valueOf(pattern.bytesValue()).endsWith("\\");
+    }
+    if (name.equals("/") && isExactAndAtLeastOne(call.arguments().getLast())) {
+      return false;
     }
     if (ArithmeticResolver.findKernelOperator(call) != null) {
       return call.type().kind() != Kind.DECIMAL;

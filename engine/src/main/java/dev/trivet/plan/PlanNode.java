@@ -142,6 +142,12 @@ public sealed interface PlanNode {
     public static final long NO_LIMIT = Long.MAX_VALUE;
   }
 
+  /**
+   * Emits every row whose {@code key}, an ordered long, does not follow that of the lane's row number
+   * {@code limit} in sort order. It may emit other rows too, and in any order.
+   */
+  record TopFilter(PlanNode input, SortKey key, int limit) implements Unary {}
+
   /** UNION ALL. Each input's columns match {@code outputs} by position and type. */
   record Union(List<PlanNode> children, List<Column> outputs) implements PlanNode {}
 

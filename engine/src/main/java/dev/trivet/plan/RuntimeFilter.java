@@ -9,7 +9,7 @@ import java.util.List;
  * @param keyIndexes the join keys that it covers, none of them null-safe
  * @param global whether all lanes' parts are sent to every worker. A replicated join never needs
  *     that. Otherwise a filter that is not global covers only the lane's (or bucket's) build rows,
- *     so no exchange may lie between its targets and the join.
+ *     so each target must be read on the lane (or bucket) whose build rows have its keys.
  */
 public record RuntimeFilter(int id, List<Integer> keyIndexes, boolean global) {
   /** Applies filter {@code id} to a scan's columns, one for each of the filter's keys. */

@@ -1,5 +1,9 @@
 package dev.trivet.optimizer;
 
+import dev.trivet.optimizer.rewrite.ColumnPruner;
+import dev.trivet.optimizer.search.LateMaterialization;
+import org.jspecify.annotations.Nullable;
+
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.optimizer.PlannerSettings.NodeShares;
@@ -30,6 +34,9 @@ public final class Optimizer {
    * A typical query's ratio of disk, network and CPU time, for the layout that the search assumes.
    */
   private static final Work TYPICAL_DEMAND = new Work(1, 0.5, 0.5, 0.5);
+
+  /** A plan that may have to be abandoned must be clearly faster. */
+  private static final double MAX_LATE_TIME_FRACTION = 0.95;
 
   private final PlanNode root;
   private final List<Column> resultColumns;
@@ -74,21 +81,28 @@ public final class Optimizer {
       PlannerSettings settings) {
     long startNanos = System.nanoTime();
     Optimizer optimizer = new Optimizer(root, resultColumns, allocator, snapshot, resources);
-    PlanSearch.Result result = optimizer.search(settings);
-    QueryPlan plan = optimizer.fitLayout(result, settings);
-    double planningSeconds = (System.nanoTime() - startNanos) / 1e9;
-    return new OptimizedPlan(
-        plan,
-        result.prediction(),
-        settings,
-        planningSeconds,
-        () -> optimizer.predictAlternatives(settings));
+    PlanSearch.Result result = optimizer.search(optimizer.root, settings);
+    PlanSearch.Result late = optimizer.searchWithLateColumns(settings);
+    OptimizedPlan plain = optimizer.finish(result, settings, startNanos, null);
+    boolean isLateFaster = late != null && late.prediction().seconds() < MAX_LATE_TIME_FRACTION * result.prediction().seconds();
+    return late != null && isLateFaster ? optimizer.finish(late, settings, startNanos, plain) : plain;
   }
 
-  private PlanSearch.Result search(PlannerSettings settings) {
+  private OptimizedPlan finish(PlanSearch.Result result, PlannerSettings settings, long startNanos, @Nullable OptimizedPlan fallback) {
+    QueryPlan plan = fitLayout(result, settings);
+    double planningSeconds = (System.nanoTime() - startNanos) / 1e9;
+    return new OptimizedPlan(plan, result.prediction(), settings, planningSeconds, () -> predictAlternatives(settings), fallback);
+  }
+
+  private PlanSearch.@Nullable Result searchWithLateColumns(PlannerSettings settings) {
+    PlanNode proposal = settings.strategy() == Strategy.BALANCED ? LateMaterialization.propose(root, estimator, allocator) : null;
+    return proposal == null ? null : search(ColumnPruner.prune(proposal, resultColumns), settings);
+  }
+
+  private PlanSearch.Result search(PlanNode plan, PlannerSettings settings) {
     CostModel model = new CostModel(resources, assignLanes(settings, TYPICAL_DEMAND));
     return new PlanSearch(new SearchContext(estimator, model, settings, allocator))
-        .search(root, resultColumns);
+        .search(plan, resultColumns);
   }
 
   /** Fragments name no lane, so the node shares can follow the chosen plan's own mix of work. */
@@ -119,7 +133,7 @@ public final class Optimizer {
     Map<Strategy, Prediction> predictions = new TreeMap<>();
     for (Strategy strategy : Strategy.values()) {
       if (strategy != settings.strategy()) {
-        predictions.put(strategy, search(settings.withStrategy(strategy)).prediction());
+        predictions.put(strategy, search(root, settings.withStrategy(strategy)).prediction());
       }
     }
     return predictions;

@@ -1,5 +1,8 @@
 package dev.trivet.optimizer;
 
+import dev.trivet.plan.RuntimeFilter;
+import dev.trivet.plan.PlanNode.TopFilter;
+
 import static dev.trivet.optimizer.TestPlanner.findNodes;
 import static dev.trivet.optimizer.TestPlanner.findScan;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -147,6 +150,23 @@ class DistributionTest {
         KEYED.plan(
             "SELECT product_name, sum(1 / quantity) FROM sales JOIN products USING (product_id) GROUP BY 1");
     assertThat(Plans.findNodes(findNodes(plan, Join.class).getFirst(), Aggregate.class)).isEmpty();
+  }
+
+  @Test
+  void fetchesTheWideColumnsOfATopNJoinLast() {
+    OptimizedPlan plan = KEYED.planQuery(11);
+    assertThat(Plans.findNodes(plan.plan().fragments().getFirst().root(), Scan.class))
+        .flatExtracting(Scan::outputs)
+        .extracting(Column::name)
+        .doesNotContain("receipt_code", "batch_code", "product_name");
+    assertThat(findNodes(plan.fallback(), TopFilter.class)).isEmpty();
+  }
+
+  @Test
+  void filtersAScanByAJoinOnItsOwnLaneAcrossExchanges() {
+    OptimizedPlan plan = KEYED.planQuery(9);
+    assertThat(findScan(plan, "sales").runtimeFilters()).isNotEmpty();
+    assertThat(findNodes(plan, Join.class)).flatExtracting(Join::runtimeFilters).noneMatch(RuntimeFilter::global);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.trivet.optimizer;
 
+import dev.trivet.plan.Plans;
+
 import static dev.trivet.optimizer.TestPlanner.findNodes;
 import static dev.trivet.optimizer.TestPlanner.findScan;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -113,6 +115,12 @@ class RewriteTest {
   }
 
   @Test
+  void aggregatesBeforeRepeatingRowsForGroupingSets() {
+    OptimizedPlan plan = PLANNER.plan("SELECT store_id, product_id, avg(quantity) FROM sales GROUP BY ROLLUP (1, 2)");
+    assertThat(Plans.findNodes(findNodes(plan, Expand.class).getFirst(), Aggregate.class)).isNotEmpty();
+  }
+
+  @Test
   void computesInLongsOnlyWhereDomainsProveTheFit() {
     assertThat(
             findNodes(
@@ -137,6 +145,16 @@ class RewriteTest {
     assertThat(findNodes(shared, ReadOutput.class)).hasSize(2);
     assertThat(PLANNER.plan("WITH t AS (SELECT store_id FROM stores)" + uses).plan().fragments())
         .hasSize(1);
+  }
+
+  @Test
+  void computesOnlyTheRowsOfACommonTableThatSomeUseReads() {
+    OptimizedPlan plan =
+        PLANNER.plan(
+            """
+            WITH t AS (SELECT store_id, product_id, count(*) FROM sales GROUP BY 1, 2)
+            SELECT count(*) FROM t a JOIN t b USING (product_id) WHERE a.store_id = 1 AND b.store_id = 2""");
+    assertThat(printFilter(plan, "sales")).contains("store_id = 1", " OR ", "store_id = 2");
   }
 
   @Test

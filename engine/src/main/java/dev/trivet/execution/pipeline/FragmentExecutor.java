@@ -30,6 +30,8 @@ import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.Unary;
+import dev.trivet.plan.PlanNode.TopFilter;
+import dev.trivet.execution.sort.TopFilterOperator;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.PlanNode.Window;
@@ -192,6 +194,7 @@ public final class FragmentExecutor {
       case Aggregate total when total.keys().isEmpty() && !total.partial() && lane != 0 -> sink;
       case Aggregate aggregate -> AggregationOperator.create(aggregate, fields, context, sink);
       case Sort sort -> SortOperator.create(sort, fields, context, sink);
+      case TopFilter top -> new TopFilterOperator(top, context, sink);
       case Window window -> WindowOperator.create(window, fields, context, sink);
       case Shared _, PerBucket _, Exchange _ ->
           throw new IllegalArgumentException("not an operator: " + node);

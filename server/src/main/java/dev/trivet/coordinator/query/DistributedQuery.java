@@ -94,7 +94,12 @@ final class DistributedQuery {
       } catch (RuntimeException e) {
         spool.close();
         Futures.checkInterrupted();
-        if (!(e instanceof NodeFailure failure) || failureCount == MAX_FAILURE_COUNT) {
+        OptimizedPlan fallback = optimized.fallback();
+        if (fallback != null && TrivetException.from(e).getSqlState() == SqlState.CARDINALITY_VIOLATION) {
+          restartWith(fallback);
+          continue;
+        }
+        if (!(e instanceof NodeFailure failure) || failureCount >= MAX_FAILURE_COUNT) {
           throw e;
         }
         LOG.warn("query {} restarts after a failure of {}", queryId, failure.getMessage());
@@ -174,11 +179,16 @@ final class DistributedQuery {
       releasedAttemptIds.addAll(scheduler.recover(intact));
       return;
     }
-    releasedAttemptIds.addAll(scheduler.getCommittedAttemptIds());
     long replanStartNanos = runner.clock.getNanoTime();
-    optimized = runner.optimize(request, workers);
-    scheduler = new FragmentScheduler(optimized.plan());
+    restartWith(runner.optimize(request, workers));
     planningSeconds += runner.clock.getSecondsSince(replanStartNanos);
+  }
+
+  private void restartWith(OptimizedPlan plan) {
+    releasedAttemptIds.addAll(scheduler.getCommittedAttemptIds());
+    optimized = plan;
+    request.progress().setPlan(plan);
+    scheduler = new FragmentScheduler(plan.plan());
     runs.clear();
   }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param distinctCount the distinct non-NULL values that remain, at least 1
  * @param keySpaceSize the distinct values before filters on other columns. A join matches two
  *     random rows with the inverse of this probability.
- * @param range the expected bounds of an ordered long column, and otherwise null
+ * @param range the expected bounds of an ordered long column; null for others, or if unknown
  * @param frequentValues by descending fraction
  * @param origin the relation whose row determines the value, or null
  */
@@ -28,7 +28,11 @@ public record ColumnEstimate(
     /** Returns the part of this range that {@code other} covers. */
     public double getOverlapFraction(Range other) {
       double overlap = Math.min(maximum, other.maximum) - Math.max(minimum, other.minimum) + 1;
-      return Math.max(0, overlap) / (maximum - minimum + 1);
+      return Math.max(0, overlap) / getLength();
+    }
+
+    double getLength() {
+      return maximum - minimum + 1;
     }
   }
 
@@ -61,6 +65,16 @@ public record ColumnEstimate(
             averageLength,
             frequentValues,
             origin);
+  }
+
+  /**
+   * Returns this column as the key of a table whose references lie in {@code referenced}. A calendar
+   * of 200 years may serve sales of five, and a filter on the year then keeps a fifth of the sales.
+   */
+  ColumnEstimate restrictKeySpace(Range referenced) {
+    double referencedFraction = range == null ? 1 : range.getOverlapFraction(referenced);
+    double size = Math.min(keySpaceSize, Math.max(distinctCount, referenced.getLength() / referencedFraction));
+    return new ColumnEstimate(distinctCount, size, nullFraction, range, averageLength, frequentValues, origin);
   }
 
   ColumnEstimate withNullFraction(double fraction) {

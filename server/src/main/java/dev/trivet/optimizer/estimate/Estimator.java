@@ -1,5 +1,9 @@
 package dev.trivet.optimizer.estimate;
 
+import dev.trivet.io.Futures;
+
+import dev.trivet.plan.PlanNode.TopFilter;
+
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Batch;
@@ -44,7 +48,8 @@ public final class Estimator {
   public Estimate estimate(PlanNode node) {
     Estimate estimate = estimates.get(node);
     if (estimate == null) {
-      estimate = addPackedBits(node, computeEstimate(node));
+      Futures.checkInterrupted();
+ estimate = addPackedBits(node, computeEstimate(node));
       estimates.put(node, estimate);
     }
     return estimate;
@@ -99,6 +104,11 @@ public final class Estimator {
             Math.min(input.rowCount(), (double) sort.limit()),
             input.unfilteredRowCount(),
             input.columns());
+      }
+      case TopFilter top -> {
+        Estimate input = estimate(top.input());
+        double tieCount = input.rowCount() * input.getColumn(top.key().column()).getLargestFraction();
+        yield new Estimate(Math.min(input.rowCount(), top.limit() + tieCount), input.unfilteredRowCount(), input.columns());
       }
       case Unary unary -> estimate(unary.input());
       case Values values -> new Estimate(values.rows().size(), values.rows().size(), Map.of());

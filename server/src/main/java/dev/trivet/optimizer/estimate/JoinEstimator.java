@@ -1,5 +1,8 @@
 package dev.trivet.optimizer.estimate;
 
+import java.util.Collections;
+import java.util.Comparator;
+
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -47,8 +50,8 @@ public final class JoinEstimator {
         packedBits.put(join.mark(), 1);
       }
     }
-    allColumns =
-        new Estimate(Estimator.MAX_ROW_COUNT, Estimator.MAX_ROW_COUNT, columns, packedBits);
+    graph.keyClasses().forEach(keyClass -> restrictKeySpaces(keyClass, columns));
+ allColumns = new Estimate(Estimator.MAX_ROW_COUNT, Estimator.MAX_ROW_COUNT, columns, packedBits);
     selectivity = new Selectivity(allColumns::getColumn);
     inputFactors =
         IntStream.range(0, inputs.size()).mapToDouble(this::computeInputFactor).toArray();
@@ -148,6 +151,21 @@ public final class JoinEstimator {
     double largestInput =
         inputs.stream().mapToDouble(Estimate::unfilteredRowCount).max().orElseThrow();
     return new Estimate(rowCount, Math.max(rowCount, largestInput), columns);
+  }
+
+  /** The largest table of a key class is taken to reference the others. */
+  private void restrictKeySpaces(JoinGraph.KeyClass keyClass, Map<Column, ColumnEstimate> columns) {
+    Column referencing = Collections.max(keyClass.members(), Comparator.comparingDouble(member -> getInput(member).unfilteredRowCount()));
+    ColumnEstimate.Range range = getInput(referencing).getColumn(referencing).range();
+    for (Column member : keyClass.members()) {
+      if (range != null && !member.equals(referencing)) {
+        columns.put(member, getInput(member).getColumn(member).restrictKeySpace(range));
+      }
+    }
+  }
+
+  private Estimate getInput(Column column) {
+    return inputs.get(Long.numberOfTrailingZeros(graph.getMask(column)));
   }
 
   /** The smallest key space is contained in the others, so each of those divides the row count. */

@@ -1,5 +1,8 @@
 package dev.trivet.optimizer.estimate;
 
+import java.util.Collection;
+import java.util.LinkedHashMap;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.catalog.Table;
@@ -140,10 +143,11 @@ public final class ScanEstimator {
     double rowsPerValue = Math.max(1, getTableRowCount() / stored.distinctCount());
     double distinctCount = keySpaceSize * (1 - Math.pow(1 - keptFraction, rowsPerValue));
     ColumnEstimate.Range range = stored.range();
-    if (matchingRows != null && matchingRows.rowCount() > 0 && !conjuncts.isEmpty()) {
-      int index = column.findIndex(columns);
-      range = range == null ? null : findRange(matchingRows, index);
-      distinctCount = isSampleComplete() ? countDistinctValues(matchingRows, index) : distinctCount;
+    if (!conjuncts.isEmpty() && matchingRows != null && isSampleComplete()) {
+      distinctCount = countDistinctValues(matchingRows, column.findIndex(columns));
+    }
+    if (!conjuncts.isEmpty() && range != null) {
+      range = findRange(column, range, matchingRows == null ? selectByRarestConjuncts() : matchingRows);
     }
     return new ColumnEstimate(
         Math.max(1, distinctCount),
@@ -169,16 +173,30 @@ public final class ScanEstimator {
     return count;
   }
 
-  private static ColumnEstimate.@Nullable Range findRange(Batch rows, int index) {
-    LongVector vector = (LongVector) rows.getColumn(index);
+  /** Returns the sample rows of the most selective column whose conjuncts leave enough to span a range. */
+  private Batch selectByRarestConjuncts() {
+    int[] fewest = null;
+    for (List<Expression> group : groupByColumns(conjuncts)) {
+      int[] matches = selectSampleRows(Expressions.combineConjuncts(group));
+      if (matches != null && matches.length > 1 && (fewest == null || matches.length < fewest.length)) {
+        fewest = matches;
+      }
+    }
+    return fewest == null ? new Batch(0, sample.columns()) : new BatchGatherer(columns.size()).filter(sample, fewest, fewest.length);
+  }
+
+  /** Returns the range of the sampled {@code rows}, widened by the mean gap between their values. */
+  private ColumnEstimate.@Nullable Range findRange(Column column, ColumnEstimate.Range stored, Batch rows) {
+    LongVector vector = (LongVector) rows.getColumn(column.findIndex(columns));
     LongSummaryStatistics values =
-        IntStream.range(0, rows.rowCount())
-            .filter(row -> !vector.isNull(row))
-            .mapToLong(row -> vector.values()[row])
-            .summaryStatistics();
-    return values.getCount() == 0
-        ? null
-        : new ColumnEstimate.Range((double) values.getMin(), (double) values.getMax());
+        IntStream.range(0, rows.rowCount()).filter(row -> !vector.isNull(row)).mapToLong(row -> vector.values()[row]).summaryStatistics();
+    if (values.getCount() == 0) {
+      return null;
+    }
+    double minimum = (double) values.getMin();
+    double maximum = (double) values.getMax();
+    double gap = isSampleComplete() ? 0 : (maximum - minimum) / Math.max(1, rows.rowCount() - 1);
+    return new ColumnEstimate.Range(Math.max(stored.minimum(), minimum - gap), Math.min(stored.maximum(), maximum + gap));
   }
 
   private double countDistinctValues(Batch rows, int index) {
@@ -217,15 +235,18 @@ public final class ScanEstimator {
    * together.
    */
   private double multiplySelectivities(List<Expression> terms) {
-    Map<Set<Column>, List<Expression>> groups =
-        terms.stream().collect(Collectors.groupingBy(Expressions::findColumns));
+    
     double product = 1;
-    for (List<Expression> group : groups.values()) {
+    for (List<Expression> group : groupByColumns(terms)) {
       product *=
           selectivities.computeIfAbsent(
               Expressions.combineConjuncts(group), this::estimateConjunct);
     }
     return product;
+  }
+
+  private static Collection<List<Expression>> groupByColumns(List<Expression> terms) {
+    return terms.stream().collect(Collectors.groupingBy(Expressions::findColumns, LinkedHashMap::new, Collectors.toList())).values();
   }
 
   private List<Expression> findConjunctsOn(Column column) {

@@ -1,5 +1,7 @@
 package dev.trivet.optimizer.explain;
 
+import dev.trivet.plan.PlanNode.TopFilter;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.expression.ExpressionPrinter;
@@ -162,7 +164,8 @@ final class PipelinePrinter {
                   : "Sort" + describeKeys(PlanNodes.getSortColumns(sort.keys())))
               + (sort.offset() == 0 ? "" : ", offset " + sort.offset())
               + (sort.limit() == Sort.NO_LIMIT ? "" : ", limit " + sort.limit());
-      case Exchange exchange -> describeRouting(exchange.routing()) + describeRows(exchange.id());
+      case TopFilter top -> "Keep the first " + top.limit() + " by " + top.key().column().name() + ", with ties";
+ case Exchange exchange -> describeRouting(exchange.routing()) + describeRows(exchange.id());
       case Project _, PerBucket _, Shared _ -> node.getClass().getSimpleName();
     };
   }

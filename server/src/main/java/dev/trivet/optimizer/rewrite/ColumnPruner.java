@@ -1,5 +1,9 @@
 package dev.trivet.optimizer.rewrite;
 
+import dev.trivet.io.Futures;
+
+import dev.trivet.plan.PlanNode.TopFilter;
+
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -30,7 +34,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Removes the columns, expressions and calls that no result column depends on. */
-final class ColumnPruner {
+public final class ColumnPruner {
   /** For each shared input, the indexes of the outputs that any of its uses reads. */
   private final Map<Integer, BitSet> sharedIndexes = new HashMap<>();
 
@@ -38,7 +42,7 @@ final class ColumnPruner {
 
   private ColumnPruner() {}
 
-  static PlanNode prune(PlanNode root, List<Column> resultColumns) {
+  public static PlanNode prune(PlanNode root, List<Column> resultColumns) {
     ColumnPruner pruner = new ColumnPruner();
     PlanNode pruned;
     do {
@@ -50,7 +54,8 @@ final class ColumnPruner {
 
   /** Returns a plan that emits at least those of the node's outputs that are {@code required}. */
   private PlanNode pruneNode(PlanNode node, Set<Column> required) {
-    List<Column> outputs = node.outputs().stream().filter(required::contains).toList();
+    Futures.checkInterrupted();
+ List<Column> outputs = node.outputs().stream().filter(required::contains).toList();
     return switch (node) {
       case Scan scan -> pruneScan(scan, outputs);
       case Values values -> new Values(outputs, selectFromRows(values.rows(), values, outputs));
@@ -67,7 +72,8 @@ final class ColumnPruner {
               sort,
               pruneExactly(
                   sort.input(), PlanNodes.concat(outputs, PlanNodes.getSortColumns(sort.keys()))));
-      case Union union -> pruneUnion(union, outputs);
+      case TopFilter top -> PlanNodes.replaceInput(top, pruneExactly(top.input(), PlanNodes.concat(outputs, List.of(top.key().column()))));
+ case Union union -> pruneUnion(union, outputs);
       case Shared shared -> pruneShared(shared, outputs);
       case ReadOutput _, PerBucket _, Exchange _ ->
           throw new IllegalArgumentException(

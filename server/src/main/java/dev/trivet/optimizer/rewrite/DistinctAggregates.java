@@ -1,5 +1,7 @@
 package dev.trivet.optimizer.rewrite;
 
+import dev.trivet.execution.aggregation.SplitAggregates;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.DataType;

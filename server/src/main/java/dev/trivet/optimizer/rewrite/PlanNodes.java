@@ -1,5 +1,7 @@
 package dev.trivet.optimizer.rewrite;
 
+import dev.trivet.plan.PlanNode.TopFilter;
+
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
@@ -67,7 +69,8 @@ public final class PlanNodes {
       case Window window ->
           new Window(input, window.partitionKeys(), window.order(), window.calls());
       case Sort sort -> new Sort(input, sort.keys(), sort.offset(), sort.limit());
-      case Shared shared -> new Shared(shared.id(), input);
+      case TopFilter top -> new TopFilter(input, top.key(), top.limit());
+ case Shared shared -> new Shared(shared.id(), input);
       case PerBucket _ -> new PerBucket(input);
       case Exchange exchange -> new Exchange(exchange.id(), input, exchange.routing());
     };

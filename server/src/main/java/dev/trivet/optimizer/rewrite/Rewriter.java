@@ -23,9 +23,9 @@ public final class Rewriter {
       ToLongFunction<Scan> tableRowCounts) {
     PlanNode plan = SharedInputs.inlineCheapInputs(root);
     plan = PlanNodes.transformBottomUp(plan, Simplifier::simplify);
-    plan = PredicatePushdown.push(plan, List.of());
+    plan = SharedFilters.pushIntoSharedInputs(PredicatePushdown.push(plan, List.of()));
     plan = ColumnPruner.prune(plan, resultColumns);
-    plan = PlanNodes.transformBottomUp(plan, new DistinctAggregates(allocator)::rewrite);
+ plan = PlanNodes.transformBottomUp(plan, new DistinctAggregates(allocator)::rewrite);
     plan = new DecimalNarrowing(allocator, tableRowCounts).narrowPlan(plan);
     return ColumnPruner.prune(plan, resultColumns);
   }

@@ -1,5 +1,7 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.execution.aggregation.SplitAggregates;
+
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
@@ -8,7 +10,6 @@ import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.Estimate;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.optimizer.rewrite.PlanNodes;
-import dev.trivet.optimizer.rewrite.SplitAggregates;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;

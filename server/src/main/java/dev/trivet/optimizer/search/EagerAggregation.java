@@ -1,12 +1,13 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.execution.aggregation.SplitAggregates;
+
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.estimate.JoinTrees;
 import dev.trivet.optimizer.rewrite.PlanNodes;
-import dev.trivet.optimizer.rewrite.SplitAggregates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;

@@ -1,5 +1,7 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.io.Futures;
+
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.Work;
 import java.util.ArrayList;
@@ -79,7 +81,8 @@ final class Frontier {
    * Keeps the fastest candidates and a few that need less memory than those. Returns this frontier.
    */
   Frontier trim() {
-    entries.sort(Comparator.comparingDouble(Entry::seconds));
+    Futures.checkInterrupted();
+ entries.sort(Comparator.comparingDouble(Entry::seconds));
     List<Entry> kept = new ArrayList<>();
     List<Entry> sources = new ArrayList<>();
     double leastMemoryBytes = Double.POSITIVE_INFINITY;

@@ -47,6 +47,10 @@ final class JoinCosts {
             * (locality == Locality.PER_BUCKET ? tableBytes * lanes.laneCount() : totalBytes);
     double residentFraction =
         model.getResidentFraction(probe.cost().peakBytes() + build.cost().heldBytes(), workerBytes);
+    if (residentFraction < 1 && probe.cost().heldBytes() > 0 && context.settings().strategy() == Strategy.SEGMENTED_BY_MEMORY) {
+      // The published rule: end the segment on disk when the next table does not fit.
+      return createJoin(context, task, probe.materialize(0), build, locality == Locality.PER_BUCKET ? Locality.PER_LANE : locality);
+    }
     Work buildWork = build.getLanes().getCpuWork(CpuCosts.getBuildNanos(build.size(), tableBytes));
     Work probeWork = lanes.getCpuWork(getProbeNanos(task, probe.size(), build.size(), tableBytes));
     Cost buildCost =
@@ -63,9 +67,7 @@ final class JoinCosts {
       cost = globalFilter ? filtered : cost;
     }
     if (residentFraction < 1) {
-      // The textbook strategy cuts the pipeline where memory fills, and spills only if it cannot.
-      boolean prefersCut = context.settings().strategy() == Strategy.SEGMENTED_BY_MEMORY;
-      cost = addSpill(cost, probe, build, prefersCut ? 1 : 1 - residentFraction);
+      cost = addSpill(cost, probe, build, 1 - residentFraction);
     }
     return new Candidate(
         new Step.HashJoin(task, probe, build, locality == Locality.PER_BUCKET, globalFilter),

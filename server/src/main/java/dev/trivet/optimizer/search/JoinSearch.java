@@ -124,8 +124,7 @@ final class JoinSearch {
   private JoinSet addBoundaries(JoinSet set) {
     Frontier frontier = set.frontier().trim();
     if (set.mask() == graph.getFullMask()
-        || strategy == Strategy.LEFT_DEEP
-        || strategy == Strategy.RIGHT_DEEP) {
+        || !allowsBushyShapes()) {
       return set;
     }
     if (strategy == Strategy.MATERIALIZE_ALL) {
@@ -136,7 +135,7 @@ final class JoinSearch {
       if (candidate.cost().peakBytes() > context.getMemoryPressureBytes()) {
         boundaries.add(candidate.materialize(0));
         double residentFraction = candidate.findResidentFraction(context.model());
-        if (strategy == Strategy.BALANCED && residentFraction >= MIN_RESIDENT_FRACTION) {
+        if (residentFraction >= MIN_RESIDENT_FRACTION) {
           boundaries.add(candidate.materialize(residentFraction));
         }
       }

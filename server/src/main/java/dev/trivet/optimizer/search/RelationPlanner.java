@@ -1,5 +1,7 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.plan.PlanNode.TopFilter;
+
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
@@ -44,6 +46,7 @@ final class RelationPlanner {
   private final Estimator estimator;
   private final CostModel model;
   private final ScanPlanner scans;
+  private final SortPlanner sorts;
   private final PlanBuilder builder;
 
   /** For each shared input that is already planned, its stored output. */
@@ -64,20 +67,11 @@ final class RelationPlanner {
     estimator = context.estimator();
     model = context.model();
     scans = new ScanPlanner(context);
+sorts = new SortPlanner(context);
   }
 
   Frontier plan(PlanNode node) {
     return plan(node, List.of());
-  }
-
-  /** Adds {@code sort} on each lane, which keeps the rows that the offset and limit could need. */
-  Candidate sortEachLane(Candidate input, Sort sort) {
-    if (input.distribution().isSingle()) {
-      return addSort(input, sort.keys(), sort.offset(), sort.limit());
-    }
-    long limit =
-        sort.limit() > Sort.NO_LIMIT - sort.offset() ? Sort.NO_LIMIT : sort.offset() + sort.limit();
-    return addSort(input, sort.keys(), 0, limit);
   }
 
   private Frontier plan(PlanNode node, List<List<Column>> colocatingKeys) {
@@ -104,9 +98,10 @@ final class RelationPlanner {
               plan(project.input(), mapToInput(project, colocatingKeys)));
       case Expand expand -> planProjections(expand, expand.projections(), plan(expand.input()));
       case Aggregate aggregate -> planAggregate(aggregate, colocatingKeys);
-      case Window window -> plan(window.input()).map(candidate -> planWindow(window, candidate));
-      case Sort sort -> plan(sort.input()).map(candidate -> planInnerSort(sort, candidate));
-      case Union union -> createFrontier(planUnion(union));
+      case Window window -> plan(window.input()).map(candidate -> sorts.planWindow(window, candidate));
+      case Sort sort -> plan(sort.input()).map(candidate -> sorts.planInnerSort(sort, candidate));
+      case TopFilter top -> plan(top.input()).map(candidate -> sorts.planTopFilter(top, candidate));
+ case Union union -> createFrontier(planUnion(union));
       case Shared shared -> createFrontier(planShared(shared));
       default ->
           throw new IllegalArgumentException(
@@ -221,63 +216,6 @@ final class RelationPlanner {
     List<Expression> children = Expressions.getChildren(expression);
     return (children.isEmpty() ? 0 : 1)
         + children.stream().mapToLong(RelationPlanner::countOperations).sum();
-  }
-
-  private Candidate planWindow(Window window, Candidate input) {
-    List<Column> keys = window.partitionKeys();
-    RowSize rows = input.size();
-    Candidate partitioned = input;
-    if (keys.isEmpty()) {
-      partitioned = input.gather(model);
-    } else if (!input.distribution().keepsGroupsTogether(keys)) {
-      Lanes lanes = model.chooseReceivers(rows.getEncodedBytes(), rows.rowCount());
-      partitioned =
-          input.repartition(
-              keys,
-              model.addSkew(
-                  lanes, 1 / estimator.estimate(window.input()).countKeyCombinations(keys)),
-              model);
-    }
-    return partitioned.addBlockingOperator(
-        node -> PlanNodes.replaceInput(window, node),
-        estimator.estimateSize(window),
-        partitioned.distribution(),
-        CpuCosts.getSortNanos(rows.rowCount(), rows.rowCount()),
-        rows.getTableBytes(),
-        model);
-  }
-
-  /**
-   * SQL guarantees no order for a subquery, so a sort that drops no rows is kept only where it is
-   * exact.
-   */
-  private Candidate planInnerSort(Sort sort, Candidate input) {
-    if (input.distribution().isSingle()) {
-      return sortEachLane(input, sort);
-    }
-    if (!PlanNodes.dropsRows(sort)) {
-      return input;
-    }
-    Candidate reduced = sort.limit() == Sort.NO_LIMIT ? input : sortEachLane(input, sort);
-    return sortEachLane(reduced.gather(model), sort);
-  }
-
-  private Candidate addSort(Candidate input, List<SortKey> keys, long offset, long limit) {
-    double rowCount = input.size().rowCount();
-    RowSize kept =
-        input
-            .size()
-            .withRowCount(Math.min(rowCount, (double) limit * input.getLanes().laneCount()));
-    return input.addBlockingOperator(
-        node ->
-            keys.isEmpty() && offset == 0 && limit == Sort.NO_LIMIT
-                ? node
-                : new Sort(node, keys, offset, limit),
-        kept,
-        input.distribution(),
-        keys.isEmpty() ? 0 : CpuCosts.getSortNanos(rowCount, kept.rowCount()),
-        keys.isEmpty() ? 0 : kept.getTableBytes(),
-        model);
   }
 
   private Candidate planUnion(Union union) {

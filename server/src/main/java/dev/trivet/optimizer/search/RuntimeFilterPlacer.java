@@ -1,5 +1,7 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.plan.Routing.Owners;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.optimizer.rewrite.PlanNodes;
@@ -93,11 +95,23 @@ final class RuntimeFilterPlacer {
       Join join, List<Integer> keyIndexes, Scan scan, List<Column> columns, boolean isRemote) {
     Step.HashJoin step = requireNonNull(steps.get(join.id()));
     double matchFraction = estimateMatchFraction(step.task(), keyIndexes);
-    boolean global = isRemote && !join.isReplicated();
+    boolean global = isRemote && !join.isReplicated() && !isColocated(step, keyIndexes, scan, columns);
     if (matchFraction <= MAX_MATCH_FRACTION
         && (!global || step.globalFilter() || repaysBroadcast(step, scan, matchFraction))) {
       addTarget(join, keyIndexes, global, scan, columns);
     }
+  }
+
+  /** Returns whether each row of {@code scan} is read on the lane that has the build rows of its key. */
+  private boolean isColocated(Step.HashJoin step, List<Integer> keyIndexes, Scan scan, List<Column> columns) {
+    Distribution build = step.build().distribution();
+    List<Integer> positions =
+        step.task().findPartitioningKeys(build, JoinTask.Side.BUILD).stream().map(key -> keyIndexes.indexOf(step.task().keys().indexOf(key))).toList();
+    return !step.perBucket()
+        && build.lanes().owners() == Owners.SCAN_LANES
+        && !positions.isEmpty()
+        && !positions.contains(-1)
+        && positions.stream().map(columns::get).toList().equals(new ScanPlanner(context).findDistributionKeys(scan));
   }
 
   /** Every worker receives all keys of a global filter, and must drop several rows for each. */

@@ -6,6 +6,8 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.Expressions;
+import dev.trivet.execution.aggregation.SplitAggregates;
 import dev.trivet.plan.SortKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,6 +48,18 @@ public final class GroupingSets {
     if (sets.size() == 1) {
       return new PlanNode.Aggregate(input, keys, calls, false);
     }
+    SplitAggregates split = keys.isEmpty() ? null : SplitAggregates.split(calls, context.getAllocator());
+    if (split == null) {
+      return aggregateEachSet(input, calls);
+    }
+    // Grouping by all keys first makes the expansion repeat groups and not rows.
+    PlanNode merged = aggregateEachSet(new PlanNode.Aggregate(input, keys, split.partialCalls(), false), split.finalCalls());
+    List<Column> outputs = new ArrayList<>(Plans.concatenate(List.of(setIndex), outputKeys));
+    calls.forEach(call -> outputs.add(call.output()));
+    return new PlanNode.Project(merged, outputs, outputs.stream().map(output -> Expressions.substitute(output, split.results())).toList());
+  }
+
+  private PlanNode aggregateEachSet(PlanNode input, List<AggregateCall> calls) {
     List<AggregateCall> expandedCalls = calls.stream().map(this::redirectCall).toList();
     List<Column> groupKeys = Plans.concatenate(List.of(setIndex), outputKeys);
     List<Column> outputs = Plans.concatenate(groupKeys, operands.keySet());

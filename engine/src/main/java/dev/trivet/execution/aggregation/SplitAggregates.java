@@ -1,7 +1,5 @@
-package dev.trivet.optimizer.rewrite;
+package dev.trivet.execution.aggregation;
 
-import dev.trivet.execution.aggregation.AggregateFunctions;
-import dev.trivet.execution.aggregation.Decomposition;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;

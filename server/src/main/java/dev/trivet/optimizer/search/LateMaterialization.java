@@ -1,0 +1,158 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.plan.Column;
+import dev.trivet.plan.ColumnAllocator;
+import dev.trivet.optimizer.estimate.Estimate;
+import dev.trivet.optimizer.estimate.Estimator;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
+import java.util.HashMap;
+import dev.trivet.optimizer.estimate.JoinEstimator;
+import dev.trivet.optimizer.estimate.JoinGraph;
+import dev.trivet.optimizer.estimate.JoinTrees;
+import dev.trivet.plan.JoinType;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.Predicates;
+import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.optimizer.estimate.RowSize;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.ScanColumn;
+import java.util.Set;
+import dev.trivet.plan.PlanNode.Shared;
+import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.TopFilter;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * Proposes a top-N join in two steps. The first joins without the wide columns that only the result
+ * needs, and keeps the rows that can be among the first N. The second looks those columns up by key.
+ *
+ * <p>A lookup is right only if its key has one row. Statistics merely suggest that, so the lookup is
+ * a SINGLE join: a duplicate raises a cardinality violation, and the query must then run as written.
+ */
+public final class LateMaterialization {
+  private static final long MAX_LIMIT = 20_000;
+  private static final double MIN_SAVED_BITS = 24;
+  private static final double MIN_ROWS_PER_CANDIDATE = 10;
+
+  /** Distinct counts are sketches, so a unique column's count can be a little below the row count. */
+  private static final double MIN_UNIQUE_FRACTION = 0.93;
+
+  /** No id of the binder's is negative. */
+  private static final int CANDIDATES_ID = -1;
+
+  private final Estimator estimator;
+  private final ColumnAllocator allocator;
+  private final Sort sort;
+  private final Column firstKey;
+  private final JoinEstimator joins;
+  private final JoinGraph graph;
+  private final Map<Column, Expression> definitions;
+
+  /** The columns of {@code scan} that are fetched by {@code key} after the top-N filter. */
+  private record Lookup(Scan scan, Column key, List<Column> columns) {}
+
+  private LateMaterialization(Estimator estimator, ColumnAllocator allocator, Sort sort) {
+    this.estimator = estimator;
+    this.allocator = allocator;
+    this.sort = sort;
+    firstKey = sort.keys().getFirst().column();
+    joins = estimator.getJoinEstimator(sort.input());
+    graph = joins.getGraph();
+    definitions = PlanNodes.mapByIndex(sort.input().outputs(), graph.outputExpressions());
+  }
+
+  /** Returns a plan with the outputs of {@code root}, or null if {@code root} is no wide top-N join. */
+  public static @Nullable PlanNode propose(PlanNode root, Estimator estimator, ColumnAllocator allocator) {
+    if (root instanceof Project project) {
+      PlanNode input = propose(project.input(), estimator, allocator);
+      return input == null ? null : PlanNodes.replaceInput(project, input);
+    }
+    if (root instanceof Sort sort
+        && sort.limit() <= MAX_LIMIT - sort.offset()
+        && !sort.keys().isEmpty()
+        && sort.keys().getFirst().column().type().isOrderedLong()
+        && JoinGraph.isRoot(sort.input())) {
+      return new LateMaterialization(estimator, allocator, sort).propose();
+    }
+    return null;
+  }
+
+  private @Nullable PlanNode propose() {
+    int limit = (int) (sort.offset() + sort.limit());
+    List<Lookup> lookups = graph.inputs().stream().map(this::findLookup).filter(Objects::nonNull).toList();
+    if (lookups.isEmpty() || joins.estimateRowCount(graph.getFullMask()) < MIN_ROWS_PER_CANDIDATE * limit) {
+      return null;
+    }
+    Map<Column, Expression> lateDefinitions = new HashMap<>(definitions);
+    lateDefinitions.remove(firstKey);
+    Set<Column> carried = PlanNodes.findColumns(sort.input().outputs().stream().map(column -> Expressions.substitute(column, lateDefinitions)).toList());
+    for (Lookup lookup : lookups) {
+      lookup.columns().forEach(carried::remove);
+      carried.add(lookup.key());
+    }
+    PlanNode joined = PlanNodes.defineColumns(JoinTrees.joinInputs(graph, null, 0, graph.getFullMask()), List.copyOf(carried), definitions);
+    PlanNode candidates = new TopFilter(joined, sort.keys().getFirst(), limit);
+    PlanNode plan = new Shared(CANDIDATES_ID, candidates);
+    Map<Column, Column> fetched = new HashMap<>();
+    for (Lookup lookup : lookups) {
+      plan = addLookup(plan, candidates, lookup, fetched);
+    }
+    lateDefinitions.replaceAll((_, expression) -> Expressions.substitute(expression, fetched));
+    return PlanNodes.replaceInput(sort, PlanNodes.defineColumns(plan, sort.input().outputs(), lateDefinitions));
+  }
+
+  /** Returns the lookup of an input that has a unique key and wider result columns, or else null. */
+  private @Nullable Lookup findLookup(JoinGraph.Input input) {
+    if (!(input.node() instanceof Scan scan)) {
+      return null;
+    }
+    Set<Column> resultColumns = PlanNodes.findColumns(graph.outputExpressions());
+    resultColumns.removeAll(Expressions.findColumns(Expressions.substitute(firstKey, definitions)));
+    Estimate estimate = estimator.estimate(scan);
+    for (ScanColumn candidate : scan.columns()) {
+      Column key = candidate.column();
+      if (scan.outputs().contains(key)
+          && !candidate.domain().nullable()
+          && estimate.getColumn(key).keySpaceSize() >= MIN_UNIQUE_FRACTION * estimate.unfilteredRowCount()
+          && key.type().isOrderedLong()) {
+        List<Column> columns = scan.outputs().stream().filter(column -> resultColumns.contains(column) && !column.equals(key)).toList();
+        RowSize size = estimate.getSize(columns);
+        double savedBits = size.packedBits() + Byte.SIZE * size.stringBytes() - estimate.getSize(List.of(key)).packedBits();
+        return savedBits >= MIN_SAVED_BITS ? new Lookup(scan, key, columns) : null;
+      }
+    }
+    return null;
+  }
+
+  /** Scans the table again for the candidates' keys, and adds the new columns to {@code fetched}. */
+  private PlanNode addLookup(PlanNode plan, PlanNode candidates, Lookup lookup, Map<Column, Column> fetched) {
+    Scan scan = lookup.scan();
+    Map<Column, Column> copies = copyColumns(scan.columns().stream().map(ScanColumn::column).toList());
+    Column tableKey = requireNonNull(copies.get(lookup.key()));
+    List<ScanColumn> scanColumns =
+        scan.columns().stream().map(column -> new ScanColumn(requireNonNull(copies.get(column.column())), column.storageIndex(), column.domain())).toList();
+    List<Column> outputs = scanColumns.stream().map(ScanColumn::column).toList();
+    Scan table = new Scan(scan.tableId(), scan.tableName(), scanColumns, Expressions.substitute(scan.filter(), copies), List.of(), outputs);
+    lookup.columns().forEach(column -> fetched.put(column, requireNonNull(copies.get(column))));
+
+    Map<Column, Column> renames = copyColumns(candidates.outputs());
+    PlanNode keys = new Shared(CANDIDATES_ID, new Project(candidates, List.copyOf(renames.values()), List.copyOf(renames.keySet())));
+    Expression isCandidate = Predicates.createEquality(tableKey, requireNonNull(renames.get(lookup.key())));
+    PlanNode rows = PlanNodes.createJoin(JoinType.SEMI, table, keys, isCandidate, outputs, null);
+    return PlanNodes.createJoin(
+        JoinType.SINGLE, plan, rows, Predicates.createEquality(lookup.key(), tableKey), PlanNodes.concat(plan.outputs(), outputs), null);
+  }
+
+  private Map<Column, Column> copyColumns(List<Column> columns) {
+    Map<Column, Column> copies = new LinkedHashMap<>();
+    columns.forEach(column -> copies.put(column, allocator.allocate(column.name(), column.type())));
+    return copies;
+  }
+}
