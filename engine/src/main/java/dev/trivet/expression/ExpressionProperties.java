@@ -3,11 +3,11 @@ package dev.trivet.expression;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.plan.Expression;
-import java.math.BigDecimal;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Cast;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
+import java.math.BigDecimal;
 
 /** Facts that decide where an expression may be moved. */
 public final class ExpressionProperties {

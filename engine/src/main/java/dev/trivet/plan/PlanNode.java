@@ -143,8 +143,8 @@ public sealed interface PlanNode {
   }
 
   /**
-   * Emits every row whose {@code key}, an ordered long, does not follow that of the lane's row number
-   * {@code limit} in sort order. It may emit other rows too, and in any order.
+   * Emits every row whose {@code key}, an ordered long, does not follow that of the lane's row
+   * number {@code limit} in sort order. It may emit other rows too, and in any order.
    */
   record TopFilter(PlanNode input, SortKey key, int limit) implements Unary {}
 

@@ -1,9 +1,5 @@
 package dev.trivet.optimizer;
 
-import dev.trivet.optimizer.rewrite.ColumnPruner;
-import dev.trivet.optimizer.search.LateMaterialization;
-import org.jspecify.annotations.Nullable;
-
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.optimizer.PlannerSettings.NodeShares;
@@ -13,7 +9,9 @@ import dev.trivet.optimizer.cost.LaneAssigner;
 import dev.trivet.optimizer.cost.NodeWeights;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.Estimator;
+import dev.trivet.optimizer.rewrite.ColumnPruner;
 import dev.trivet.optimizer.rewrite.Rewriter;
+import dev.trivet.optimizer.search.LateMaterialization;
 import dev.trivet.optimizer.search.PlanSearch;
 import dev.trivet.optimizer.search.SearchContext;
 import dev.trivet.plan.Column;
@@ -27,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The entry point: from the binder's logical plan to a distributed plan. */
 public final class Optimizer {
@@ -84,18 +83,35 @@ public final class Optimizer {
     PlanSearch.Result result = optimizer.search(optimizer.root, settings);
     PlanSearch.Result late = optimizer.searchWithLateColumns(settings);
     OptimizedPlan plain = optimizer.finish(result, settings, startNanos, null);
-    boolean isLateFaster = late != null && late.prediction().seconds() < MAX_LATE_TIME_FRACTION * result.prediction().seconds();
-    return late != null && isLateFaster ? optimizer.finish(late, settings, startNanos, plain) : plain;
+    boolean isLateFaster =
+        late != null
+            && late.prediction().seconds() < MAX_LATE_TIME_FRACTION * result.prediction().seconds();
+    return late != null && isLateFaster
+        ? optimizer.finish(late, settings, startNanos, plain)
+        : plain;
   }
 
-  private OptimizedPlan finish(PlanSearch.Result result, PlannerSettings settings, long startNanos, @Nullable OptimizedPlan fallback) {
+  private OptimizedPlan finish(
+      PlanSearch.Result result,
+      PlannerSettings settings,
+      long startNanos,
+      @Nullable OptimizedPlan fallback) {
     QueryPlan plan = fitLayout(result, settings);
     double planningSeconds = (System.nanoTime() - startNanos) / 1e9;
-    return new OptimizedPlan(plan, result.prediction(), settings, planningSeconds, () -> predictAlternatives(settings), fallback);
+    return new OptimizedPlan(
+        plan,
+        result.prediction(),
+        settings,
+        planningSeconds,
+        () -> predictAlternatives(settings),
+        fallback);
   }
 
   private PlanSearch.@Nullable Result searchWithLateColumns(PlannerSettings settings) {
-    PlanNode proposal = settings.strategy() == Strategy.BALANCED ? LateMaterialization.propose(root, estimator, allocator) : null;
+    PlanNode proposal =
+        settings.strategy() == Strategy.BALANCED
+            ? LateMaterialization.propose(root, estimator, allocator)
+            : null;
     return proposal == null ? null : search(ColumnPruner.prune(proposal, resultColumns), settings);
   }
 

@@ -1,8 +1,5 @@
 package dev.trivet.optimizer;
 
-import dev.trivet.plan.RuntimeFilter;
-import dev.trivet.plan.PlanNode.TopFilter;
-
 import static dev.trivet.optimizer.TestPlanner.findNodes;
 import static dev.trivet.optimizer.TestPlanner.findScan;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,9 +10,11 @@ import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.TopFilter;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.Routing;
 import dev.trivet.plan.Routing.Owners;
+import dev.trivet.plan.RuntimeFilter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -166,7 +165,9 @@ class DistributionTest {
   void filtersAScanByAJoinOnItsOwnLaneAcrossExchanges() {
     OptimizedPlan plan = KEYED.planQuery(9);
     assertThat(findScan(plan, "sales").runtimeFilters()).isNotEmpty();
-    assertThat(findNodes(plan, Join.class)).flatExtracting(Join::runtimeFilters).noneMatch(RuntimeFilter::global);
+    assertThat(findNodes(plan, Join.class))
+        .flatExtracting(Join::runtimeFilters)
+        .noneMatch(RuntimeFilter::global);
   }
 
   @Test

@@ -1,7 +1,5 @@
 package dev.trivet.optimizer;
 
-import dev.trivet.plan.Plans;
-
 import static dev.trivet.optimizer.TestPlanner.findNodes;
 import static dev.trivet.optimizer.TestPlanner.findScan;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +16,7 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.Plans;
 import org.junit.jupiter.api.Test;
 
 class RewriteTest {
@@ -116,8 +115,11 @@ class RewriteTest {
 
   @Test
   void aggregatesBeforeRepeatingRowsForGroupingSets() {
-    OptimizedPlan plan = PLANNER.plan("SELECT store_id, product_id, avg(quantity) FROM sales GROUP BY ROLLUP (1, 2)");
-    assertThat(Plans.findNodes(findNodes(plan, Expand.class).getFirst(), Aggregate.class)).isNotEmpty();
+    OptimizedPlan plan =
+        PLANNER.plan(
+            "SELECT store_id, product_id, avg(quantity) FROM sales GROUP BY ROLLUP (1, 2)");
+    assertThat(Plans.findNodes(findNodes(plan, Expand.class).getFirst(), Aggregate.class))
+        .isNotEmpty();
   }
 
   @Test

@@ -43,7 +43,8 @@ public final class TopFilterOperator implements BatchSink {
     if (buffer.getRowCount() >= compactionRowCount) {
       compact();
     }
-    if (buffer.getRetainedBytes() > memory.getBytes() && !memory.tryResize(buffer.getRetainedBytes())) {
+    if (buffer.getRetainedBytes() > memory.getBytes()
+        && !memory.tryResize(buffer.getRetainedBytes())) {
       flush();
     }
   }
@@ -73,7 +74,9 @@ public final class TopFilterOperator implements BatchSink {
     buffer.appendRows(batch, selection, 0, count);
   }
 
-  /** Ascends with the sort order. NULL shares its rank with an extreme value, which only adds ties. */
+  /**
+   * Ascends with the sort order. NULL shares its rank with an extreme value, which only adds ties.
+   */
   private long getRank(LongVector keys, int row) {
     if (keys.isNull(row)) {
       return node.key().nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
@@ -99,7 +102,9 @@ public final class TopFilterOperator implements BatchSink {
     Batch rows = buffer.build();
     BatchGatherer gatherer = new BatchGatherer(rows.columns().length);
     for (int start = 0; start < rows.rowCount(); start += context.getBatchRowCount()) {
-      int[] indexes = IntStream.range(start, Math.min(rows.rowCount(), start + context.getBatchRowCount())).toArray();
+      int[] indexes =
+          IntStream.range(start, Math.min(rows.rowCount(), start + context.getBatchRowCount()))
+              .toArray();
       downstream.accept(gatherer.gather(rows, indexes, indexes.length));
     }
     buffer = createBuffer();

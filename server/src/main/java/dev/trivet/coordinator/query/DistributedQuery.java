@@ -95,7 +95,8 @@ final class DistributedQuery {
         spool.close();
         Futures.checkInterrupted();
         OptimizedPlan fallback = optimized.fallback();
-        if (fallback != null && TrivetException.from(e).getSqlState() == SqlState.CARDINALITY_VIOLATION) {
+        if (fallback != null
+            && TrivetException.from(e).getSqlState() == SqlState.CARDINALITY_VIOLATION) {
           restartWith(fallback);
           continue;
         }

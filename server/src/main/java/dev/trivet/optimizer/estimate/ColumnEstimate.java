@@ -68,13 +68,17 @@ public record ColumnEstimate(
   }
 
   /**
-   * Returns this column as the key of a table whose references lie in {@code referenced}. A calendar
-   * of 200 years may serve sales of five, and a filter on the year then keeps a fifth of the sales.
+   * Returns this column as the key of a table whose references lie in {@code referenced}. A
+   * calendar of 200 years may serve sales of five, and a filter on the year then keeps a fifth of
+   * the sales.
    */
   ColumnEstimate restrictKeySpace(Range referenced) {
     double referencedFraction = range == null ? 1 : range.getOverlapFraction(referenced);
-    double size = Math.min(keySpaceSize, Math.max(distinctCount, referenced.getLength() / referencedFraction));
-    return new ColumnEstimate(distinctCount, size, nullFraction, range, averageLength, frequentValues, origin);
+    double size =
+        Math.min(
+            keySpaceSize, Math.max(distinctCount, referenced.getLength() / referencedFraction));
+    return new ColumnEstimate(
+        distinctCount, size, nullFraction, range, averageLength, frequentValues, origin);
   }
 
   ColumnEstimate withNullFraction(double fraction) {

@@ -1,14 +1,11 @@
 package dev.trivet.optimizer.estimate;
 
-import dev.trivet.io.Futures;
-
-import dev.trivet.plan.PlanNode.TopFilter;
-
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.RowLayout;
+import dev.trivet.io.Futures;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
 import dev.trivet.plan.Expression;
@@ -19,6 +16,7 @@ import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.TopFilter;
 import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
@@ -49,7 +47,7 @@ public final class Estimator {
     Estimate estimate = estimates.get(node);
     if (estimate == null) {
       Futures.checkInterrupted();
- estimate = addPackedBits(node, computeEstimate(node));
+      estimate = addPackedBits(node, computeEstimate(node));
       estimates.put(node, estimate);
     }
     return estimate;
@@ -107,8 +105,12 @@ public final class Estimator {
       }
       case TopFilter top -> {
         Estimate input = estimate(top.input());
-        double tieCount = input.rowCount() * input.getColumn(top.key().column()).getLargestFraction();
-        yield new Estimate(Math.min(input.rowCount(), top.limit() + tieCount), input.unfilteredRowCount(), input.columns());
+        double tieCount =
+            input.rowCount() * input.getColumn(top.key().column()).getLargestFraction();
+        yield new Estimate(
+            Math.min(input.rowCount(), top.limit() + tieCount),
+            input.unfilteredRowCount(),
+            input.columns());
       }
       case Unary unary -> estimate(unary.input());
       case Values values -> new Estimate(values.rows().size(), values.rows().size(), Map.of());

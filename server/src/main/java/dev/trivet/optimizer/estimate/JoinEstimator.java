@@ -1,13 +1,12 @@
 package dev.trivet.optimizer.estimate;
 
-import java.util.Collections;
-import java.util.Comparator;
-
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +50,8 @@ public final class JoinEstimator {
       }
     }
     graph.keyClasses().forEach(keyClass -> restrictKeySpaces(keyClass, columns));
- allColumns = new Estimate(Estimator.MAX_ROW_COUNT, Estimator.MAX_ROW_COUNT, columns, packedBits);
+    allColumns =
+        new Estimate(Estimator.MAX_ROW_COUNT, Estimator.MAX_ROW_COUNT, columns, packedBits);
     selectivity = new Selectivity(allColumns::getColumn);
     inputFactors =
         IntStream.range(0, inputs.size()).mapToDouble(this::computeInputFactor).toArray();
@@ -155,7 +155,10 @@ public final class JoinEstimator {
 
   /** The largest table of a key class is taken to reference the others. */
   private void restrictKeySpaces(JoinGraph.KeyClass keyClass, Map<Column, ColumnEstimate> columns) {
-    Column referencing = Collections.max(keyClass.members(), Comparator.comparingDouble(member -> getInput(member).unfilteredRowCount()));
+    Column referencing =
+        Collections.max(
+            keyClass.members(),
+            Comparator.comparingDouble(member -> getInput(member).unfilteredRowCount()));
     ColumnEstimate.Range range = getInput(referencing).getColumn(referencing).range();
     for (Column member : keyClass.members()) {
       if (range != null && !member.equals(referencing)) {

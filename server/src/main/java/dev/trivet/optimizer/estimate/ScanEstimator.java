@@ -1,8 +1,5 @@
 package dev.trivet.optimizer.estimate;
 
-import java.util.Collection;
-import java.util.LinkedHashMap;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.catalog.Table;
@@ -23,7 +20,9 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.storage.ColumnStatistics;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -147,7 +146,8 @@ public final class ScanEstimator {
       distinctCount = countDistinctValues(matchingRows, column.findIndex(columns));
     }
     if (!conjuncts.isEmpty() && range != null) {
-      range = findRange(column, range, matchingRows == null ? selectByRarestConjuncts() : matchingRows);
+      range =
+          findRange(column, range, matchingRows == null ? selectByRarestConjuncts() : matchingRows);
     }
     return new ColumnEstimate(
         Math.max(1, distinctCount),
@@ -173,30 +173,44 @@ public final class ScanEstimator {
     return count;
   }
 
-  /** Returns the sample rows of the most selective column whose conjuncts leave enough to span a range. */
+  /**
+   * Returns the sample rows of the most selective column whose conjuncts leave enough to span a
+   * range.
+   */
   private Batch selectByRarestConjuncts() {
     int[] fewest = null;
     for (List<Expression> group : groupByColumns(conjuncts)) {
       int[] matches = selectSampleRows(Expressions.combineConjuncts(group));
-      if (matches != null && matches.length > 1 && (fewest == null || matches.length < fewest.length)) {
+      if (matches != null
+          && matches.length > 1
+          && (fewest == null || matches.length < fewest.length)) {
         fewest = matches;
       }
     }
-    return fewest == null ? new Batch(0, sample.columns()) : new BatchGatherer(columns.size()).filter(sample, fewest, fewest.length);
+    return fewest == null
+        ? new Batch(0, sample.columns())
+        : new BatchGatherer(columns.size()).filter(sample, fewest, fewest.length);
   }
 
-  /** Returns the range of the sampled {@code rows}, widened by the mean gap between their values. */
-  private ColumnEstimate.@Nullable Range findRange(Column column, ColumnEstimate.Range stored, Batch rows) {
+  /**
+   * Returns the range of the sampled {@code rows}, widened by the mean gap between their values.
+   */
+  private ColumnEstimate.@Nullable Range findRange(
+      Column column, ColumnEstimate.Range stored, Batch rows) {
     LongVector vector = (LongVector) rows.getColumn(column.findIndex(columns));
     LongSummaryStatistics values =
-        IntStream.range(0, rows.rowCount()).filter(row -> !vector.isNull(row)).mapToLong(row -> vector.values()[row]).summaryStatistics();
+        IntStream.range(0, rows.rowCount())
+            .filter(row -> !vector.isNull(row))
+            .mapToLong(row -> vector.values()[row])
+            .summaryStatistics();
     if (values.getCount() == 0) {
       return null;
     }
     double minimum = (double) values.getMin();
     double maximum = (double) values.getMax();
     double gap = isSampleComplete() ? 0 : (maximum - minimum) / Math.max(1, rows.rowCount() - 1);
-    return new ColumnEstimate.Range(Math.max(stored.minimum(), minimum - gap), Math.min(stored.maximum(), maximum + gap));
+    return new ColumnEstimate.Range(
+        Math.max(stored.minimum(), minimum - gap), Math.min(stored.maximum(), maximum + gap));
   }
 
   private double countDistinctValues(Batch rows, int index) {
@@ -235,7 +249,7 @@ public final class ScanEstimator {
    * together.
    */
   private double multiplySelectivities(List<Expression> terms) {
-    
+
     double product = 1;
     for (List<Expression> group : groupByColumns(terms)) {
       product *=
@@ -246,7 +260,11 @@ public final class ScanEstimator {
   }
 
   private static Collection<List<Expression>> groupByColumns(List<Expression> terms) {
-    return terms.stream().collect(Collectors.groupingBy(Expressions::findColumns, LinkedHashMap::new, Collectors.toList())).values();
+    return terms.stream()
+        .collect(
+            Collectors.groupingBy(
+                Expressions::findColumns, LinkedHashMap::new, Collectors.toList()))
+        .values();
   }
 
   private List<Expression> findConjunctsOn(Column column) {

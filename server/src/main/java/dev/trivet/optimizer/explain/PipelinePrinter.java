@@ -1,7 +1,5 @@
 package dev.trivet.optimizer.explain;
 
-import dev.trivet.plan.PlanNode.TopFilter;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.expression.ExpressionPrinter;
@@ -25,6 +23,7 @@ import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.TopFilter;
 import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
@@ -164,8 +163,9 @@ final class PipelinePrinter {
                   : "Sort" + describeKeys(PlanNodes.getSortColumns(sort.keys())))
               + (sort.offset() == 0 ? "" : ", offset " + sort.offset())
               + (sort.limit() == Sort.NO_LIMIT ? "" : ", limit " + sort.limit());
-      case TopFilter top -> "Keep the first " + top.limit() + " by " + top.key().column().name() + ", with ties";
- case Exchange exchange -> describeRouting(exchange.routing()) + describeRows(exchange.id());
+      case TopFilter top ->
+          "Keep the first " + top.limit() + " by " + top.key().column().name() + ", with ties";
+      case Exchange exchange -> describeRouting(exchange.routing()) + describeRows(exchange.id());
       case Project _, PerBucket _, Shared _ -> node.getClass().getSimpleName();
     };
   }

@@ -1,9 +1,6 @@
 package dev.trivet.optimizer.rewrite;
 
 import dev.trivet.io.Futures;
-
-import dev.trivet.plan.PlanNode.TopFilter;
-
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -21,6 +18,7 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.TopFilter;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.PlanNode.Window;
@@ -55,7 +53,7 @@ public final class ColumnPruner {
   /** Returns a plan that emits at least those of the node's outputs that are {@code required}. */
   private PlanNode pruneNode(PlanNode node, Set<Column> required) {
     Futures.checkInterrupted();
- List<Column> outputs = node.outputs().stream().filter(required::contains).toList();
+    List<Column> outputs = node.outputs().stream().filter(required::contains).toList();
     return switch (node) {
       case Scan scan -> pruneScan(scan, outputs);
       case Values values -> new Values(outputs, selectFromRows(values.rows(), values, outputs));
@@ -72,8 +70,11 @@ public final class ColumnPruner {
               sort,
               pruneExactly(
                   sort.input(), PlanNodes.concat(outputs, PlanNodes.getSortColumns(sort.keys()))));
-      case TopFilter top -> PlanNodes.replaceInput(top, pruneExactly(top.input(), PlanNodes.concat(outputs, List.of(top.key().column()))));
- case Union union -> pruneUnion(union, outputs);
+      case TopFilter top ->
+          PlanNodes.replaceInput(
+              top,
+              pruneExactly(top.input(), PlanNodes.concat(outputs, List.of(top.key().column()))));
+      case Union union -> pruneUnion(union, outputs);
       case Shared shared -> pruneShared(shared, outputs);
       case ReadOutput _, PerBucket _, Exchange _ ->
           throw new IllegalArgumentException(

@@ -1,10 +1,9 @@
 package dev.trivet.optimizer.rewrite;
 
-import dev.trivet.execution.aggregation.SplitAggregates;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.execution.aggregation.SplitAggregates;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;

@@ -1,7 +1,5 @@
 package dev.trivet.optimizer.rewrite;
 
-import dev.trivet.plan.PlanNode.TopFilter;
-
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
@@ -20,6 +18,7 @@ import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.TopFilter;
 import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Window;
@@ -70,7 +69,7 @@ public final class PlanNodes {
           new Window(input, window.partitionKeys(), window.order(), window.calls());
       case Sort sort -> new Sort(input, sort.keys(), sort.offset(), sort.limit());
       case TopFilter top -> new TopFilter(input, top.key(), top.limit());
- case Shared shared -> new Shared(shared.id(), input);
+      case Shared shared -> new Shared(shared.id(), input);
       case PerBucket _ -> new PerBucket(input);
       case Exchange exchange -> new Exchange(exchange.id(), input, exchange.routing());
     };

@@ -1,8 +1,7 @@
 package dev.trivet.optimizer.rewrite;
 
-import dev.trivet.io.Futures;
-
 import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.io.Futures;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
@@ -28,7 +27,7 @@ final class PredicatePushdown {
   /** Returns a plan for the rows of {@code node} that satisfy {@code predicates}. */
   static PlanNode push(PlanNode node, List<Expression> predicates) {
     Futures.checkInterrupted();
- List<Expression> conjuncts = Predicates.normalize(predicates);
+    List<Expression> conjuncts = Predicates.normalize(predicates);
     if (conjuncts.stream().anyMatch(Predicates::isNeverTrue)) {
       return new Values(node.outputs(), List.of());
     }

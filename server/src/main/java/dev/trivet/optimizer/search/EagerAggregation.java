@@ -1,7 +1,6 @@
 package dev.trivet.optimizer.search;
 
 import dev.trivet.execution.aggregation.SplitAggregates;
-
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.optimizer.estimate.JoinEstimator;

@@ -1,7 +1,6 @@
 package dev.trivet.optimizer.search;
 
 import dev.trivet.io.Futures;
-
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.Work;
 import java.util.ArrayList;
@@ -82,7 +81,7 @@ final class Frontier {
    */
   Frontier trim() {
     Futures.checkInterrupted();
- entries.sort(Comparator.comparingDouble(Entry::seconds));
+    entries.sort(Comparator.comparingDouble(Entry::seconds));
     List<Entry> kept = new ArrayList<>();
     List<Entry> sources = new ArrayList<>();
     double leastMemoryBytes = Double.POSITIVE_INFINITY;

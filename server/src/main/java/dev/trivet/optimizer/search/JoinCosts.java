@@ -47,9 +47,16 @@ final class JoinCosts {
             * (locality == Locality.PER_BUCKET ? tableBytes * lanes.laneCount() : totalBytes);
     double residentFraction =
         model.getResidentFraction(probe.cost().peakBytes() + build.cost().heldBytes(), workerBytes);
-    if (residentFraction < 1 && probe.cost().heldBytes() > 0 && context.settings().strategy() == Strategy.SEGMENTED_BY_MEMORY) {
+    if (residentFraction < 1
+        && probe.cost().heldBytes() > 0
+        && context.settings().strategy() == Strategy.SEGMENTED_BY_MEMORY) {
       // The published rule: end the segment on disk when the next table does not fit.
-      return createJoin(context, task, probe.materialize(0), build, locality == Locality.PER_BUCKET ? Locality.PER_LANE : locality);
+      return createJoin(
+          context,
+          task,
+          probe.materialize(0),
+          build,
+          locality == Locality.PER_BUCKET ? Locality.PER_LANE : locality);
     }
     Work buildWork = build.getLanes().getCpuWork(CpuCosts.getBuildNanos(build.size(), tableBytes));
     Work probeWork = lanes.getCpuWork(getProbeNanos(task, probe.size(), build.size(), tableBytes));

@@ -123,8 +123,7 @@ final class JoinSearch {
   /** Adds the candidates that end a fragment after this set's last join. */
   private JoinSet addBoundaries(JoinSet set) {
     Frontier frontier = set.frontier().trim();
-    if (set.mask() == graph.getFullMask()
-        || !allowsBushyShapes()) {
+    if (set.mask() == graph.getFullMask() || !allowsBushyShapes()) {
       return set;
     }
     if (strategy == Strategy.MATERIALIZE_ALL) {

@@ -1,47 +1,52 @@
 package dev.trivet.optimizer.search;
 
-import dev.trivet.plan.Column;
-import dev.trivet.plan.ColumnAllocator;
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.optimizer.estimate.Estimate;
 import dev.trivet.optimizer.estimate.Estimator;
-import dev.trivet.plan.Expression;
-import dev.trivet.plan.Expressions;
-import java.util.HashMap;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.estimate.JoinTrees;
-import dev.trivet.plan.JoinType;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.trivet.plan.PlanNode;
+import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Predicates;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.ColumnAllocator;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Project;
-import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
-import java.util.Set;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
-import static java.util.Objects.requireNonNull;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes a top-N join in two steps. The first joins without the wide columns that only the result
- * needs, and keeps the rows that can be among the first N. The second looks those columns up by key.
+ * needs, and keeps the rows that can be among the first N. The second looks those columns up by
+ * key.
  *
- * <p>A lookup is right only if its key has one row. Statistics merely suggest that, so the lookup is
- * a SINGLE join: a duplicate raises a cardinality violation, and the query must then run as written.
+ * <p>A lookup is right only if its key has one row. Statistics merely suggest that, so the lookup
+ * is a SINGLE join: a duplicate raises a cardinality violation, and the query must then run as
+ * written.
  */
 public final class LateMaterialization {
   private static final long MAX_LIMIT = 20_000;
   private static final double MIN_SAVED_BITS = 24;
   private static final double MIN_ROWS_PER_CANDIDATE = 10;
 
-  /** Distinct counts are sketches, so a unique column's count can be a little below the row count. */
+  /**
+   * Distinct counts are sketches, so a unique column's count can be a little below the row count.
+   */
   private static final double MIN_UNIQUE_FRACTION = 0.93;
 
   /** No id of the binder's is negative. */
@@ -68,8 +73,11 @@ public final class LateMaterialization {
     definitions = PlanNodes.mapByIndex(sort.input().outputs(), graph.outputExpressions());
   }
 
-  /** Returns a plan with the outputs of {@code root}, or null if {@code root} is no wide top-N join. */
-  public static @Nullable PlanNode propose(PlanNode root, Estimator estimator, ColumnAllocator allocator) {
+  /**
+   * Returns a plan with the outputs of {@code root}, or null if {@code root} is no wide top-N join.
+   */
+  public static @Nullable PlanNode propose(
+      PlanNode root, Estimator estimator, ColumnAllocator allocator) {
     if (root instanceof Project project) {
       PlanNode input = propose(project.input(), estimator, allocator);
       return input == null ? null : PlanNodes.replaceInput(project, input);
@@ -86,18 +94,28 @@ public final class LateMaterialization {
 
   private @Nullable PlanNode propose() {
     int limit = (int) (sort.offset() + sort.limit());
-    List<Lookup> lookups = graph.inputs().stream().map(this::findLookup).filter(Objects::nonNull).toList();
-    if (lookups.isEmpty() || joins.estimateRowCount(graph.getFullMask()) < MIN_ROWS_PER_CANDIDATE * limit) {
+    List<Lookup> lookups =
+        graph.inputs().stream().map(this::findLookup).filter(Objects::nonNull).toList();
+    if (lookups.isEmpty()
+        || joins.estimateRowCount(graph.getFullMask()) < MIN_ROWS_PER_CANDIDATE * limit) {
       return null;
     }
     Map<Column, Expression> lateDefinitions = new HashMap<>(definitions);
     lateDefinitions.remove(firstKey);
-    Set<Column> carried = PlanNodes.findColumns(sort.input().outputs().stream().map(column -> Expressions.substitute(column, lateDefinitions)).toList());
+    Set<Column> carried =
+        PlanNodes.findColumns(
+            sort.input().outputs().stream()
+                .map(column -> Expressions.substitute(column, lateDefinitions))
+                .toList());
     for (Lookup lookup : lookups) {
       lookup.columns().forEach(carried::remove);
       carried.add(lookup.key());
     }
-    PlanNode joined = PlanNodes.defineColumns(JoinTrees.joinInputs(graph, null, 0, graph.getFullMask()), List.copyOf(carried), definitions);
+    PlanNode joined =
+        PlanNodes.defineColumns(
+            JoinTrees.joinInputs(graph, null, 0, graph.getFullMask()),
+            List.copyOf(carried),
+            definitions);
     PlanNode candidates = new TopFilter(joined, sort.keys().getFirst(), limit);
     PlanNode plan = new Shared(CANDIDATES_ID, candidates);
     Map<Column, Column> fetched = new HashMap<>();
@@ -105,10 +123,13 @@ public final class LateMaterialization {
       plan = addLookup(plan, candidates, lookup, fetched);
     }
     lateDefinitions.replaceAll((_, expression) -> Expressions.substitute(expression, fetched));
-    return PlanNodes.replaceInput(sort, PlanNodes.defineColumns(plan, sort.input().outputs(), lateDefinitions));
+    return PlanNodes.replaceInput(
+        sort, PlanNodes.defineColumns(plan, sort.input().outputs(), lateDefinitions));
   }
 
-  /** Returns the lookup of an input that has a unique key and wider result columns, or else null. */
+  /**
+   * Returns the lookup of an input that has a unique key and wider result columns, or else null.
+   */
   private @Nullable Lookup findLookup(JoinGraph.Input input) {
     if (!(input.node() instanceof Scan scan)) {
       return null;
@@ -120,34 +141,68 @@ public final class LateMaterialization {
       Column key = candidate.column();
       if (scan.outputs().contains(key)
           && !candidate.domain().nullable()
-          && estimate.getColumn(key).keySpaceSize() >= MIN_UNIQUE_FRACTION * estimate.unfilteredRowCount()
+          && estimate.getColumn(key).keySpaceSize()
+              >= MIN_UNIQUE_FRACTION * estimate.unfilteredRowCount()
           && key.type().isOrderedLong()) {
-        List<Column> columns = scan.outputs().stream().filter(column -> resultColumns.contains(column) && !column.equals(key)).toList();
+        List<Column> columns =
+            scan.outputs().stream()
+                .filter(column -> resultColumns.contains(column) && !column.equals(key))
+                .toList();
         RowSize size = estimate.getSize(columns);
-        double savedBits = size.packedBits() + Byte.SIZE * size.stringBytes() - estimate.getSize(List.of(key)).packedBits();
+        double savedBits =
+            size.packedBits()
+                + Byte.SIZE * size.stringBytes()
+                - estimate.getSize(List.of(key)).packedBits();
         return savedBits >= MIN_SAVED_BITS ? new Lookup(scan, key, columns) : null;
       }
     }
     return null;
   }
 
-  /** Scans the table again for the candidates' keys, and adds the new columns to {@code fetched}. */
-  private PlanNode addLookup(PlanNode plan, PlanNode candidates, Lookup lookup, Map<Column, Column> fetched) {
+  /**
+   * Scans the table again for the candidates' keys, and adds the new columns to {@code fetched}.
+   */
+  private PlanNode addLookup(
+      PlanNode plan, PlanNode candidates, Lookup lookup, Map<Column, Column> fetched) {
     Scan scan = lookup.scan();
-    Map<Column, Column> copies = copyColumns(scan.columns().stream().map(ScanColumn::column).toList());
+    Map<Column, Column> copies =
+        copyColumns(scan.columns().stream().map(ScanColumn::column).toList());
     Column tableKey = requireNonNull(copies.get(lookup.key()));
     List<ScanColumn> scanColumns =
-        scan.columns().stream().map(column -> new ScanColumn(requireNonNull(copies.get(column.column())), column.storageIndex(), column.domain())).toList();
+        scan.columns().stream()
+            .map(
+                column ->
+                    new ScanColumn(
+                        requireNonNull(copies.get(column.column())),
+                        column.storageIndex(),
+                        column.domain()))
+            .toList();
     List<Column> outputs = scanColumns.stream().map(ScanColumn::column).toList();
-    Scan table = new Scan(scan.tableId(), scan.tableName(), scanColumns, Expressions.substitute(scan.filter(), copies), List.of(), outputs);
+    Scan table =
+        new Scan(
+            scan.tableId(),
+            scan.tableName(),
+            scanColumns,
+            Expressions.substitute(scan.filter(), copies),
+            List.of(),
+            outputs);
     lookup.columns().forEach(column -> fetched.put(column, requireNonNull(copies.get(column))));
 
     Map<Column, Column> renames = copyColumns(candidates.outputs());
-    PlanNode keys = new Shared(CANDIDATES_ID, new Project(candidates, List.copyOf(renames.values()), List.copyOf(renames.keySet())));
-    Expression isCandidate = Predicates.createEquality(tableKey, requireNonNull(renames.get(lookup.key())));
+    PlanNode keys =
+        new Shared(
+            CANDIDATES_ID,
+            new Project(candidates, List.copyOf(renames.values()), List.copyOf(renames.keySet())));
+    Expression isCandidate =
+        Predicates.createEquality(tableKey, requireNonNull(renames.get(lookup.key())));
     PlanNode rows = PlanNodes.createJoin(JoinType.SEMI, table, keys, isCandidate, outputs, null);
     return PlanNodes.createJoin(
-        JoinType.SINGLE, plan, rows, Predicates.createEquality(lookup.key(), tableKey), PlanNodes.concat(plan.outputs(), outputs), null);
+        JoinType.SINGLE,
+        plan,
+        rows,
+        Predicates.createEquality(lookup.key(), tableKey),
+        PlanNodes.concat(plan.outputs(), outputs),
+        null);
   }
 
   private Map<Column, Column> copyColumns(List<Column> columns) {

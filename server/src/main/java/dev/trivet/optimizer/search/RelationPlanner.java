@@ -1,7 +1,5 @@
 package dev.trivet.optimizer.search;
 
-import dev.trivet.plan.PlanNode.TopFilter;
-
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
@@ -24,11 +22,11 @@ import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.TopFilter;
 import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.PlanNode.Window;
-import dev.trivet.plan.SortKey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -67,7 +65,7 @@ final class RelationPlanner {
     estimator = context.estimator();
     model = context.model();
     scans = new ScanPlanner(context);
-sorts = new SortPlanner(context);
+    sorts = new SortPlanner(context);
   }
 
   Frontier plan(PlanNode node) {
@@ -98,10 +96,11 @@ sorts = new SortPlanner(context);
               plan(project.input(), mapToInput(project, colocatingKeys)));
       case Expand expand -> planProjections(expand, expand.projections(), plan(expand.input()));
       case Aggregate aggregate -> planAggregate(aggregate, colocatingKeys);
-      case Window window -> plan(window.input()).map(candidate -> sorts.planWindow(window, candidate));
+      case Window window ->
+          plan(window.input()).map(candidate -> sorts.planWindow(window, candidate));
       case Sort sort -> plan(sort.input()).map(candidate -> sorts.planInnerSort(sort, candidate));
       case TopFilter top -> plan(top.input()).map(candidate -> sorts.planTopFilter(top, candidate));
- case Union union -> createFrontier(planUnion(union));
+      case Union union -> createFrontier(planUnion(union));
       case Shared shared -> createFrontier(planShared(shared));
       default ->
           throw new IllegalArgumentException(

@@ -1,7 +1,5 @@
 package dev.trivet.optimizer.search;
 
-import dev.trivet.plan.Routing.Owners;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.optimizer.rewrite.PlanNodes;
@@ -11,6 +9,7 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
+import dev.trivet.plan.Routing.Owners;
 import dev.trivet.plan.RuntimeFilter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -95,23 +94,33 @@ final class RuntimeFilterPlacer {
       Join join, List<Integer> keyIndexes, Scan scan, List<Column> columns, boolean isRemote) {
     Step.HashJoin step = requireNonNull(steps.get(join.id()));
     double matchFraction = estimateMatchFraction(step.task(), keyIndexes);
-    boolean global = isRemote && !join.isReplicated() && !isColocated(step, keyIndexes, scan, columns);
+    boolean global =
+        isRemote && !join.isReplicated() && !isColocated(step, keyIndexes, scan, columns);
     if (matchFraction <= MAX_MATCH_FRACTION
         && (!global || step.globalFilter() || repaysBroadcast(step, scan, matchFraction))) {
       addTarget(join, keyIndexes, global, scan, columns);
     }
   }
 
-  /** Returns whether each row of {@code scan} is read on the lane that has the build rows of its key. */
-  private boolean isColocated(Step.HashJoin step, List<Integer> keyIndexes, Scan scan, List<Column> columns) {
+  /**
+   * Returns whether each row of {@code scan} is read on the lane that has the build rows of its
+   * key.
+   */
+  private boolean isColocated(
+      Step.HashJoin step, List<Integer> keyIndexes, Scan scan, List<Column> columns) {
     Distribution build = step.build().distribution();
     List<Integer> positions =
-        step.task().findPartitioningKeys(build, JoinTask.Side.BUILD).stream().map(key -> keyIndexes.indexOf(step.task().keys().indexOf(key))).toList();
+        step.task().findPartitioningKeys(build, JoinTask.Side.BUILD).stream()
+            .map(key -> keyIndexes.indexOf(step.task().keys().indexOf(key)))
+            .toList();
     return !step.perBucket()
         && build.lanes().owners() == Owners.SCAN_LANES
         && !positions.isEmpty()
         && !positions.contains(-1)
-        && positions.stream().map(columns::get).toList().equals(new ScanPlanner(context).findDistributionKeys(scan));
+        && positions.stream()
+            .map(columns::get)
+            .toList()
+            .equals(new ScanPlanner(context).findDistributionKeys(scan));
   }
 
   /** Every worker receives all keys of a global filter, and must drop several rows for each. */

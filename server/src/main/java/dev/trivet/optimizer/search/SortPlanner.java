@@ -1,17 +1,17 @@
 package dev.trivet.optimizer.search;
 
-import dev.trivet.plan.Column;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
-import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.cost.Lanes;
-import java.util.List;
-import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.estimate.RowSize;
+import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode.Sort;
-import dev.trivet.plan.SortKey;
 import dev.trivet.plan.PlanNode.TopFilter;
 import dev.trivet.plan.PlanNode.Window;
+import dev.trivet.plan.SortKey;
+import java.util.List;
 
 /** Plans the operators that order rows: sorts, limits, windows and top-N filters. */
 final class SortPlanner {
@@ -90,24 +90,36 @@ final class SortPlanner {
         model);
   }
 
-  /** Filters on every lane, then on fewer lanes if one could not receive all that is left, then on one. */
+  /**
+   * Filters on every lane, then on fewer lanes if one could not receive all that is left, then on
+   * one.
+   */
   Candidate planTopFilter(TopFilter top, Candidate input) {
     Candidate filtered = addTopFilter(top, input);
     if (filtered.distribution().isSingle()) {
       return filtered;
     }
     Candidate direct = addTopFilter(top, filtered.gather(model));
-    Lanes lanes = model.chooseReceivers(filtered.size().getEncodedBytes(), filtered.size().rowCount());
-    Candidate refiltered = addTopFilter(top, filtered.repartition(List.of(top.key().column()), lanes, model));
+    Lanes lanes =
+        model.chooseReceivers(filtered.size().getEncodedBytes(), filtered.size().rowCount());
+    Candidate refiltered =
+        addTopFilter(top, filtered.repartition(List.of(top.key().column()), lanes, model));
     Candidate staged = addTopFilter(top, refiltered.gather(model));
     return staged.cost().getSeconds() < direct.cost().getSeconds() ? staged : direct;
   }
 
   private Candidate addTopFilter(TopFilter top, Candidate input) {
     double rowCount = input.size().rowCount();
-    double keptRowCount = estimator.estimate(top).rowCount() + (double) top.limit() * (input.getLanes().laneCount() - 1);
+    double keptRowCount =
+        estimator.estimate(top).rowCount()
+            + (double) top.limit() * (input.getLanes().laneCount() - 1);
     RowSize kept = input.size().withRowCount(Math.min(rowCount, keptRowCount));
     return input.addBlockingOperator(
-        node -> PlanNodes.replaceInput(top, node), kept, input.distribution(), CpuCosts.getSortNanos(rowCount, kept.rowCount()), kept.getTableBytes(), model);
+        node -> PlanNodes.replaceInput(top, node),
+        kept,
+        input.distribution(),
+        CpuCosts.getSortNanos(rowCount, kept.rowCount()),
+        kept.getTableBytes(),
+        model);
   }
 }

@@ -1,13 +1,13 @@
 package dev.trivet.sql.planner;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.execution.aggregation.SplitAggregates;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.Expressions;
-import dev.trivet.execution.aggregation.SplitAggregates;
+import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.SortKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,15 +48,21 @@ public final class GroupingSets {
     if (sets.size() == 1) {
       return new PlanNode.Aggregate(input, keys, calls, false);
     }
-    SplitAggregates split = keys.isEmpty() ? null : SplitAggregates.split(calls, context.getAllocator());
+    SplitAggregates split =
+        keys.isEmpty() ? null : SplitAggregates.split(calls, context.getAllocator());
     if (split == null) {
       return aggregateEachSet(input, calls);
     }
     // Grouping by all keys first makes the expansion repeat groups and not rows.
-    PlanNode merged = aggregateEachSet(new PlanNode.Aggregate(input, keys, split.partialCalls(), false), split.finalCalls());
+    PlanNode merged =
+        aggregateEachSet(
+            new PlanNode.Aggregate(input, keys, split.partialCalls(), false), split.finalCalls());
     List<Column> outputs = new ArrayList<>(Plans.concatenate(List.of(setIndex), outputKeys));
     calls.forEach(call -> outputs.add(call.output()));
-    return new PlanNode.Project(merged, outputs, outputs.stream().map(output -> Expressions.substitute(output, split.results())).toList());
+    return new PlanNode.Project(
+        merged,
+        outputs,
+        outputs.stream().map(output -> Expressions.substitute(output, split.results())).toList());
   }
 
   private PlanNode aggregateEachSet(PlanNode input, List<AggregateCall> calls) {
