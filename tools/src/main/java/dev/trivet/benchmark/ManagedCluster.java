@@ -46,11 +46,7 @@ public final class ManagedCluster implements AutoCloseable {
 
   /** Returns the CPU time that the operating system has counted for all nodes. */
   public Duration getCpuTime() {
-    return getCluster().getNodes().stream()
-        .flatMap(
-            node ->
-                node.findProcess().flatMap(process -> process.info().totalCpuDuration()).stream())
-        .reduce(Duration.ZERO, Duration::plus);
+return getCluster().getCpuTime();
   }
 
   /** Leaves the nodes running and the directory in place. */

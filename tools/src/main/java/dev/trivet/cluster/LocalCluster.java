@@ -138,7 +138,16 @@ public final class LocalCluster implements AutoCloseable {
     return Futures.await(transport.call(getNode(nodeId).getNodeId(), request), CALL_TIMEOUT);
   }
 
-  /** Returns the I/O counters of the nodes that answer. */
+  /** Returns the CPU time that the operating system has counted for all nodes. */
+  public Duration getCpuTime() {
+    return nodes.stream()
+        .flatMap(
+            node ->
+                node.findProcess().flatMap(process -> process.info().totalCpuDuration()).stream())
+        .reduce(Duration.ZERO, Duration::plus);
+  }
+
+/** Returns the I/O counters of the nodes that answer. */
   public Map<String, IoControl.Counters> getCounters() {
     return callRunningNodes(nodes, _ -> new IoControl.GetCounters(), CALL_TIMEOUT);
   }

@@ -1,0 +1,171 @@
+package dev.trivet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.benchmark.Jdbc;
+import dev.trivet.benchmark.ResourceAudit;
+import dev.trivet.cluster.ClusterNode;
+import dev.trivet.cluster.LocalCluster;
+import dev.trivet.io.Clock;
+import dev.trivet.loader.SqlUrl;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Drives one cluster of real processes through the command line. */
+@Timeout(300)
+class ClusterCommandTest {
+  private static final int ROW_COUNT = 200_000;
+  /** Below the ephemeral range, and different for builds that run at the same time. */
+private static final int BASE_PORT = 23_000 + (int) (ProcessHandle.current().pid() % 2500);
+
+private static final String PROFILE =
+      """
+      coordinator_count = 1
+      [[workers]]
+      count = 3
+      disk_bytes_per_second = 1_600_000
+      seek_bytes = 1_600
+      link_bytes_per_second = 2_000_000
+      memory_bytes = 48_000_000
+      """;
+
+  private record Outcome(int status, String output) {}
+
+  @TempDir private static Path directory;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startAndLoadCluster() throws IOException, SQLException {
+    Path profile = Files.writeString(directory.resolve("profile.toml"), PROFILE);
+    runSuccessfully("up", "--profile", profile.toString(), "--base-port", Integer.toString(BASE_PORT));
+    cluster = LocalCluster.open(directory);
+    runSuccessfully("throttle", "off");
+    try (Connection connection = connect()) {
+      Jdbc.execute(
+          connection,
+          "CREATE TABLE items AS SELECT i AS id, (random() * 1e9)::bigint AS code FROM generate_series(1, %d) AS i".formatted(ROW_COUNT));
+    }
+    runSuccessfully("throttle", "on");
+  }
+
+  @AfterAll
+  static void stopClusterWithAFrozenNode() {
+    cluster.getNode("worker-0").freeze();
+    runSuccessfully("down");
+    assertThat(cluster.getNodes()).allMatch(node -> node.findProcess().isEmpty());
+    assertThat(readStatus().findValuesAsString("state")).containsOnly("down");
+    cluster.close();
+  }
+
+  @Test
+  void statusDescribesEveryNodeAndSecretsArePrivate() throws IOException {
+    JsonNode status = readStatus();
+    assertThat(status.required("url").asString()).matches("postgresql://trivet:\\w+@127.0.0.1:\\d+/trivet");
+    JsonNode coordinator = status.required("nodes").get(0);
+    assertThat(coordinator.required("is_leader").asBoolean()).isTrue();
+    JsonNode worker = status.required("nodes").get(1);
+    assertThat(worker.propertyNames()).containsExactly("node_id", "role", "pid", "state", "data_directories");
+    assertThat(ProcessHandle.of(worker.required("pid").asLong()).orElseThrow().info().command().orElseThrow()).endsWith("java");
+    for (String name : List.of("cluster-secret", "admin-password")) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(name)))).isEqualTo("rw-------");
+    }
+  }
+
+  @Test
+  void aPartitionedWorkerIsUnreachableUntilHealed() throws SQLException {
+    runSuccessfully("partition", "worker-1");
+    while (!readStatus().findValuesAsString("state").get(2).equals("unreachable")) {
+      Clock.getSystemClock().sleep(Duration.ofMillis(200));
+    }
+    assertThat(countRows()).isEqualTo(ROW_COUNT);
+    runSuccessfully("heal");
+    cluster.awaitReady();
+  }
+
+  @Test
+  void upReopensTheDataAfterEveryProcessWasKilled() throws SQLException {
+    cluster.getNodes().forEach(ClusterNode::kill);
+    runSuccessfully("start-node", "worker-2");
+    runSuccessfully("up");
+    assertThat(countRows()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void explainAnalyzeAgreesWithTheOperatingSystemAndTheRates() throws SQLException {
+    try (Connection connection = connect()) {
+      ResourceAudit.QueryBytes bytes =
+          new ResourceAudit(cluster)
+              .measureQuery(connection, "SELECT sum(a.id + b.id) FROM items a JOIN items b ON a.code = b.code");
+      assertThat(bytes.reportedBytes()).isGreaterThan(20 * bytes.controlBytes());
+      assertThat(bytes).matches(ResourceAudit.QueryBytes::isConsistent);
+    }
+  }
+
+  @Test
+  void misuseGetsAMessageAndANonZeroStatus() throws IOException {
+    Path larger = Files.writeString(directory.resolve("larger.toml"), PROFILE.replace("count = 3", "count = 4"));
+    assertFails(1, "1 coordinators and 3 workers", "up", "--profile", larger.toString());
+    assertFails(1, "no node \"worker-9\"", "start-node", "worker-9");
+    assertFails(1, "running already", "start-node", "worker-0");
+    assertFails(2, "a rate needs --node", "throttle", "--disk-bytes-per-second", "5");
+  }
+
+  private static void assertFails(int status, String message, String command, String... arguments) {
+    Outcome outcome = runCommand(command, arguments);
+    assertThat(outcome.output).contains(message);
+    assertThat(outcome.status).isEqualTo(status);
+  }
+
+  private static long countRows() throws SQLException {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT count(DISTINCT id) FROM items")) {
+      assertThat(rows.next()).isTrue();
+      return rows.getLong(1);
+    }
+  }
+
+  private static Connection connect() throws SQLException {
+    return SqlUrl.parse(cluster.getUrl()).connect();
+  }
+
+  private static JsonNode readStatus() {
+    return JsonMapper.shared().readTree(runSuccessfully("status", "--json"));
+  }
+
+  private static String runSuccessfully(String command, String... arguments) {
+    Outcome outcome = runCommand(command, arguments);
+    assertThat(outcome.status).as(outcome.output).isZero();
+    return outcome.output;
+  }
+
+  private static Outcome runCommand(String command, String... arguments) {
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output, true);
+    String[] line =
+        Stream.concat(Stream.of("cluster", command, "--directory", directory.toString()), Stream.of(arguments)).toArray(String[]::new);
+    int status = TrivetCommand.createCommandLine().setOut(writer).setErr(writer).execute(line);
+    return new Outcome(status, output.toString());
+  }
+}
