@@ -46,7 +46,7 @@ public final class ManagedCluster implements AutoCloseable {
 
   /** Returns the CPU time that the operating system has counted for all nodes. */
   public Duration getCpuTime() {
-return getCluster().getCpuTime();
+    return getCluster().getCpuTime();
   }
 
   /** Leaves the nodes running and the directory in place. */

@@ -1,11 +1,10 @@
 package dev.trivet.benchmark;
 
-import dev.trivet.io.IoControl;
-import dev.trivet.io.TokenBucket;
-
 import dev.trivet.cluster.ClusterNode;
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.io.Clock;
+import dev.trivet.io.IoControl;
+import dev.trivet.io.TokenBucket;
 import dev.trivet.node.NodeConfig.Throttles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,7 +65,8 @@ public record ResourceAudit(LocalCluster cluster) {
     Jdbc.execute(connection, statement);
     long startControlBytes = sumControlBytes();
     long startSystemBytes = sumSystemBytes();
-    JsonNode report = JsonMapper.shared().readTree(Jdbc.queryStrings(connection, statement).getFirst());
+    JsonNode report =
+        JsonMapper.shared().readTree(Jdbc.queryStrings(connection, statement).getFirst());
     long systemBytes = sumSystemBytes() - startSystemBytes;
     long controlBytes = sumControlBytes() - startControlBytes;
 
@@ -90,11 +90,14 @@ public record ResourceAudit(LocalCluster cluster) {
   }
 
   private long sumControlBytes() {
-    return cluster.getCounters().values().stream().mapToLong(IoControl.Counters::controlBytes).sum();
+    return cluster.getCounters().values().stream()
+        .mapToLong(IoControl.Counters::controlBytes)
+        .sum();
   }
 
   private long sumSystemBytes() {
-    return sumField(cluster.getWorkers(), "io", "rchar:") + sumField(cluster.getWorkers(), "io", "wchar:");
+    return sumField(cluster.getWorkers(), "io", "rchar:")
+        + sumField(cluster.getWorkers(), "io", "wchar:");
   }
 
   private static double divideByRate(long bytes, long bytesPerSecond) {
@@ -104,7 +107,8 @@ public record ResourceAudit(LocalCluster cluster) {
   private static long sumField(List<ClusterNode> nodes, String fileName, String label) {
     return nodes.stream()
         .flatMap(node -> node.findProcess().stream())
-        .mapToLong(process -> readField(Path.of("/proc", Long.toString(process.pid()), fileName), label))
+        .mapToLong(
+            process -> readField(Path.of("/proc", Long.toString(process.pid()), fileName), label))
         .sum();
   }
 

@@ -15,7 +15,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
-/** {@code trivet benchmark resources}. Exits with 1 unless every query's counters are consistent. */
+/**
+ * {@code trivet benchmark resources}. Exits with 1 unless every query's counters are consistent.
+ */
 @Command(
     name = "resources",
     description =
@@ -43,7 +45,8 @@ final class ResourcesCommand implements Callable<Integer> {
       output.printf("idle cores: %.2f%n", audit.measureCoreCount(IDLE_INTERVAL));
       output.println("query  explain_mb  control_mb  system_mb  peak_utilization  resident_gb");
       boolean isConsistent = true;
-      for (Workload.Query query : new SiltmarkWorkload(1, SiltmarkWorkload.DEFAULT_SEED).getQueries()) {
+      for (Workload.Query query :
+          new SiltmarkWorkload(1, SiltmarkWorkload.DEFAULT_SEED).getQueries()) {
         ResourceAudit.QueryBytes bytes = audit.measureQuery(connection, query.sql());
         isConsistent &= bytes.isConsistent();
         output.printf(

@@ -147,7 +147,7 @@ public final class LocalCluster implements AutoCloseable {
         .reduce(Duration.ZERO, Duration::plus);
   }
 
-/** Returns the I/O counters of the nodes that answer. */
+  /** Returns the I/O counters of the nodes that answer. */
   public Map<String, IoControl.Counters> getCounters() {
     return callRunningNodes(nodes, _ -> new IoControl.GetCounters(), CALL_TIMEOUT);
   }

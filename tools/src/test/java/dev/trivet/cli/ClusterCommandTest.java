@@ -35,10 +35,11 @@ import tools.jackson.databind.json.JsonMapper;
 @Timeout(300)
 class ClusterCommandTest {
   private static final int ROW_COUNT = 200_000;
-  /** Below the ephemeral range, and different for builds that run at the same time. */
-private static final int BASE_PORT = 23_000 + (int) (ProcessHandle.current().pid() % 2500);
 
-private static final String PROFILE =
+  /** Below the ephemeral range, and different for builds that run at the same time. */
+  private static final int BASE_PORT = 23_000 + (int) (ProcessHandle.current().pid() % 2500);
+
+  private static final String PROFILE =
       """
       coordinator_count = 1
       [[workers]]
@@ -57,13 +58,15 @@ private static final String PROFILE =
   @BeforeAll
   static void startAndLoadCluster() throws IOException, SQLException {
     Path profile = Files.writeString(directory.resolve("profile.toml"), PROFILE);
-    runSuccessfully("up", "--profile", profile.toString(), "--base-port", Integer.toString(BASE_PORT));
+    runSuccessfully(
+        "up", "--profile", profile.toString(), "--base-port", Integer.toString(BASE_PORT));
     cluster = LocalCluster.open(directory);
     runSuccessfully("throttle", "off");
     try (Connection connection = connect()) {
       Jdbc.execute(
           connection,
-          "CREATE TABLE items AS SELECT i AS id, (random() * 1e9)::bigint AS code FROM generate_series(1, %d) AS i".formatted(ROW_COUNT));
+          "CREATE TABLE items AS SELECT i AS id, (random() * 1e9)::bigint AS code FROM generate_series(1, %d) AS i"
+              .formatted(ROW_COUNT));
     }
     runSuccessfully("throttle", "on");
   }
@@ -80,14 +83,24 @@ private static final String PROFILE =
   @Test
   void statusDescribesEveryNodeAndSecretsArePrivate() throws IOException {
     JsonNode status = readStatus();
-    assertThat(status.required("url").asString()).matches("postgresql://trivet:\\w+@127.0.0.1:\\d+/trivet");
+    assertThat(status.required("url").asString())
+        .matches("postgresql://trivet:\\w+@127.0.0.1:\\d+/trivet");
     JsonNode coordinator = status.required("nodes").get(0);
     assertThat(coordinator.required("is_leader").asBoolean()).isTrue();
     JsonNode worker = status.required("nodes").get(1);
-    assertThat(worker.propertyNames()).containsExactly("node_id", "role", "pid", "state", "data_directories");
-    assertThat(ProcessHandle.of(worker.required("pid").asLong()).orElseThrow().info().command().orElseThrow()).endsWith("java");
+    assertThat(worker.propertyNames())
+        .containsExactly("node_id", "role", "pid", "state", "data_directories");
+    assertThat(
+            ProcessHandle.of(worker.required("pid").asLong())
+                .orElseThrow()
+                .info()
+                .command()
+                .orElseThrow())
+        .endsWith("java");
     for (String name : List.of("cluster-secret", "admin-password")) {
-      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(name)))).isEqualTo("rw-------");
+      assertThat(
+              PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(name))))
+          .isEqualTo("rw-------");
     }
   }
 
@@ -116,7 +129,9 @@ private static final String PROFILE =
     try (Connection connection = connect()) {
       ResourceAudit.QueryBytes bytes =
           new ResourceAudit(cluster)
-              .measureQuery(connection, "SELECT sum(a.id + b.id) FROM items a JOIN items b ON a.code = b.code");
+              .measureQuery(
+                  connection,
+                  "SELECT sum(a.id + b.id) FROM items a JOIN items b ON a.code = b.code");
       assertThat(bytes.reportedBytes()).isGreaterThan(20 * bytes.controlBytes());
       assertThat(bytes).matches(ResourceAudit.QueryBytes::isConsistent);
     }
@@ -124,7 +139,9 @@ private static final String PROFILE =
 
   @Test
   void misuseGetsAMessageAndANonZeroStatus() throws IOException {
-    Path larger = Files.writeString(directory.resolve("larger.toml"), PROFILE.replace("count = 3", "count = 4"));
+    Path larger =
+        Files.writeString(
+            directory.resolve("larger.toml"), PROFILE.replace("count = 3", "count = 4"));
     assertFails(1, "1 coordinators and 3 workers", "up", "--profile", larger.toString());
     assertFails(1, "no node \"worker-9\"", "start-node", "worker-9");
     assertFails(1, "running already", "start-node", "worker-0");
@@ -164,7 +181,10 @@ private static final String PROFILE =
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output, true);
     String[] line =
-        Stream.concat(Stream.of("cluster", command, "--directory", directory.toString()), Stream.of(arguments)).toArray(String[]::new);
+        Stream.concat(
+                Stream.of("cluster", command, "--directory", directory.toString()),
+                Stream.of(arguments))
+            .toArray(String[]::new);
     int status = TrivetCommand.createCommandLine().setOut(writer).setErr(writer).execute(line);
     return new Outcome(status, output.toString());
   }
