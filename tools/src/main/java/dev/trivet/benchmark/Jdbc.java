@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** One-call forms of JDBC statements, for Trivet and DuckDB alike. */
 public final class Jdbc {
@@ -14,6 +15,14 @@ public final class Jdbc {
   public static void execute(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
+    }
+  }
+
+  /** Turns the buffer cache off, as every benchmark does, and then applies {@code settings}. */
+  static void applySettings(Connection trivet, Map<String, String> settings) throws SQLException {
+    execute(trivet, "SET trivet.buffer_cache = off");
+    for (Map.Entry<String, String> setting : settings.entrySet()) {
+      execute(trivet, "SET " + setting.getKey() + " = " + quoteLiteral(setting.getValue()));
     }
   }
 

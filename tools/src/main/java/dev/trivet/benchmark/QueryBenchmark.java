@@ -41,11 +41,7 @@ public record QueryBenchmark(
       throws IOException, SQLException {
     try (Connection trivet = SqlUrl.parse(url).connect();
         Connection duckDb = options.comparesDuckDb() ? dataset.openDuckDb("TABLE") : null) {
-      Jdbc.execute(trivet, "SET trivet.buffer_cache = off");
-      for (Map.Entry<String, String> setting : options.settings().entrySet()) {
-        Jdbc.execute(
-            trivet, "SET " + setting.getKey() + " = " + Jdbc.quoteLiteral(setting.getValue()));
-      }
+      Jdbc.applySettings(trivet, options.settings());
       List<Case> cases = new ArrayList<>();
       for (Query query : queries) {
         AnswerVerifier verifier =

@@ -67,11 +67,16 @@ public final class SiltmarkWorkload implements Workload {
   @Override
   public void writeSlice(Table table, int sliceIndex, Connection duckDb, Path file)
       throws SQLException {
+    defineViews(duckDb, sliceIndex, getSliceCount(table));
+    DuckDb.writeParquet(duckDb, table.name(), file);
+  }
+
+  /** Defines a view for one slice of each table. */
+  void defineViews(Connection duckDb, int sliceIndex, int sliceCount) throws SQLException {
     Jdbc.execute(duckDb, "SET VARIABLE scale_factor = " + Dataset.formatScaleFactor(scaleFactor));
     Jdbc.execute(duckDb, "SET VARIABLE seed = " + seed);
     Jdbc.execute(duckDb, "SET VARIABLE part_index = " + sliceIndex);
-    Jdbc.execute(duckDb, "SET VARIABLE part_count = " + getSliceCount(table));
+    Jdbc.execute(duckDb, "SET VARIABLE part_count = " + sliceCount);
     Jdbc.execute(duckDb, generator);
-    DuckDb.writeParquet(duckDb, table.name(), file);
   }
 }

@@ -11,6 +11,11 @@ final class Statistics {
     return (sorted.get((sorted.size() - 1) / 2) + sorted.get(sorted.size() / 2)) / 2;
   }
 
+  /** Returns the smallest value that at least {@code fraction} of the values do not exceed. */
+  static double computePercentile(List<Double> values, double fraction) {
+    return values.stream().sorted().toList().get((int) Math.ceil(fraction * values.size()) - 1);
+  }
+
   static double computeGeometricMean(List<Double> values) {
     return Math.exp(values.stream().mapToDouble(Math::log).sum() / values.size());
   }

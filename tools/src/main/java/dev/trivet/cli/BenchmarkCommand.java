@@ -73,6 +73,34 @@ final class BenchmarkCommand {
   }
 
   @Command(
+      name = "load",
+      description = "Measure the waits of Siltmark's analysts while new sales are loaded.",
+      footer = EXAMPLE + "load --profile siltmark-240 --scale-factor 30 --rate 40 --arrivals 400")
+  int runTraffic(
+      @Mixin BenchmarkOptions options,
+      @Mixin ScaleOption scale,
+      @Mixin SeedOption seed,
+      @Option(
+              names = "--rate",
+              defaultValue = "40",
+              paramLabel = "N",
+              description = "Queries per projected hour. Default: ${DEFAULT-VALUE}.")
+          double queriesPerHour,
+      @Option(
+              names = "--arrivals",
+              defaultValue = "400",
+              paramLabel = "N",
+              description = "The number of queries. Default: ${DEFAULT-VALUE}.")
+          int arrivalCount)
+      throws IOException, SQLException {
+    return options.runTraffic(
+        new SiltmarkWorkload(scale.getValue(), seed.value),
+        queriesPerHour,
+        arrivalCount,
+        seed.value);
+  }
+
+  @Command(
       name = "tpch",
       description = "Run the 22 queries of TPC-H.",
       footer = EXAMPLE + "tpch --profile unthrottled-8 --scale-factor 1 --compare-duckdb")

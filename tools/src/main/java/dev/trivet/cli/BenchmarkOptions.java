@@ -4,9 +4,11 @@ import dev.trivet.benchmark.Dataset;
 import dev.trivet.benchmark.DatasetLoader;
 import dev.trivet.benchmark.DatasetLoader.Layout;
 import dev.trivet.benchmark.FileCache;
+import dev.trivet.benchmark.LoadBenchmark;
 import dev.trivet.benchmark.ManagedCluster;
 import dev.trivet.benchmark.QueryBenchmark;
 import dev.trivet.benchmark.StorageReport;
+import dev.trivet.benchmark.SiltmarkWorkload;
 import dev.trivet.benchmark.Workload;
 import dev.trivet.benchmark.WorkloadFiles;
 import dev.trivet.cluster.LocalCluster;
@@ -20,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -112,23 +115,66 @@ final class BenchmarkOptions {
     return Profile.read(WorkloadFiles.findProfile(profile));
   }
 
-  /** Returns the exit status. */
+  /** Times each query alone, and returns the exit status. */
   int run(Workload workload) throws IOException, SQLException {
-    validate();
-    Profile hardware = readProfile();
-    List<Workload.Query> queries =
-        queryNames == null ? workload.getQueries() : workload.selectQueries(queryNames);
-    Dataset dataset = prepareDataset(workload, queries);
+    Dataset dataset = prepareDataset(workload);
     QueryBenchmark benchmark =
         new QueryBenchmark(
             dataset,
-            queries,
-            hardware,
+            selectQueries(workload),
+            readProfile(),
             new QueryBenchmark.Options(warmupCount, runCount, settings, comparesDuckDb));
+    return runOnCluster(
+            dataset, (clusterUrl, cpuClock) -> benchmark.run(clusterUrl, cpuClock, getOutput()))
+        ? 0
+        : 1;
+  }
+
+  /** Measures waits under traffic, and returns the exit status. */
+  int runTraffic(SiltmarkWorkload workload, double queriesPerHour, int arrivalCount, long seed)
+      throws IOException, SQLException {
+    if (!(queriesPerHour >= 1) || arrivalCount < 1 || arrivalCount > 500 * queriesPerHour) {
+      throw new ParameterException(
+          spec.commandLine(), "--rate must be at least 1, and --arrivals from 1 to 500 times it");
+    }
+    Dataset dataset = prepareDataset(workload);
+    LoadBenchmark benchmark =
+        new LoadBenchmark(
+            workload,
+            dataset,
+            selectQueries(workload),
+            new LoadBenchmark.Options(
+                queriesPerHour,
+                arrivalCount,
+                seed,
+                (double) readProfile().timeFactor(),
+                warmupCount,
+                settings));
+    runOnCluster(
+        dataset,
+        (clusterUrl, _) -> {
+          benchmark.run(clusterUrl);
+          return true;
+        });
+    // The reference answers are computed once the cluster has given its memory back.
+    return benchmark.printReport(getOutput()) ? 0 : 1;
+  }
+
+  private interface Measurement {
+    boolean run(String url, Supplier<Duration> cpuClock) throws IOException, SQLException;
+  }
+
+  private List<Workload.Query> selectQueries(Workload workload) {
+    return queryNames == null ? workload.getQueries() : workload.selectQueries(queryNames);
+  }
+
+  private boolean runOnCluster(Dataset dataset, Measurement measurement)
+      throws IOException, SQLException {
     if (url != null) {
       load(url, dataset, _ -> {});
-      return benchmark.run(url, () -> Duration.ZERO, getOutput()) ? 0 : 1;
+      return measurement.run(url, () -> Duration.ZERO);
     }
+    Profile hardware = readProfile();
     long startNanos = System.nanoTime();
     try (ManagedCluster managed = ManagedCluster.start(directory, hardware, basePort)) {
       LocalCluster cluster = managed.getCluster();
@@ -139,7 +185,7 @@ final class BenchmarkOptions {
         managed.keepRunning();
       }
       load(cluster.getUrl(), dataset, cluster::setThrottled);
-      return benchmark.run(cluster.getUrl(), managed::getCpuTime, getOutput()) ? 0 : 1;
+      return measurement.run(cluster.getUrl(), managed::getCpuTime);
     }
   }
 
@@ -154,8 +200,10 @@ final class BenchmarkOptions {
   }
 
   /** Runs DuckDB before the cluster starts, so that they do not compete for memory. */
-  private Dataset prepareDataset(Workload workload, List<Workload.Query> queries)
-      throws IOException, SQLException {
+  private Dataset prepareDataset(Workload workload) throws IOException, SQLException {
+    validate();
+    readProfile();
+    List<Workload.Query> queries = selectQueries(workload);
     long startNanos = System.nanoTime();
     getOutput().println("preparing data and reference answers in " + cacheDirectory);
     Dataset dataset = Dataset.prepare(workload, cacheDirectory);
