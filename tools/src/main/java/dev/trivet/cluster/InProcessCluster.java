@@ -34,6 +34,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -146,9 +148,15 @@ public final class InProcessCluster implements AutoCloseable {
 
   /** Waits until every running coordinator is ready, and sees exactly the running workers so. */
   public void waitUntilReady() {
-    waitUntil(
-        "all running nodes are ready",
-        () -> coordinators.values().stream().allMatch(this::isReady));
+    try {
+      waitUntil(
+          "all running nodes are ready",
+          () -> coordinators.values().stream().allMatch(this::isReady));
+    } catch (TrivetException e) {
+      List<ClusterStatus> views =
+          coordinators.values().stream().map(Coordinator::getStatus).toList();
+      throw new TrivetException(e.getSqlState(), e.getMessage() + ": " + views, e);
+    }
   }
 
   /** Returns {@code postgresql://user:password@host:port,.../trivet}, with all coordinators. */
@@ -216,7 +224,10 @@ public final class InProcessCluster implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    coordinators.values().forEach(Coordinator::close);
+    // In parallel, because Ratis takes up to a second to stop its log writer.
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      coordinators.values().forEach(coordinator -> executor.execute(coordinator::close));
+    }
     coordinators.clear();
     workers.values().forEach(Worker::close);
     workers.clear();

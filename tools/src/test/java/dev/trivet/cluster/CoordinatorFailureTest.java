@@ -140,6 +140,22 @@ class CoordinatorFailureTest extends ClusterFixture {
     assertThat(getTableNames(firstFollowerId)).containsExactly("t");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsContinueAfterEachFollowerHasRestarted(boolean emptyDisk) {
+    createTable(leaderId, "t");
+    for (String nodeId : List.of(firstFollowerId, secondFollowerId)) {
+      cluster.killNode(nodeId);
+      if (emptyDisk) {
+        eraseDisks(nodeId);
+      }
+      cluster.startNode(nodeId);
+      cluster.waitUntilReady();
+    }
+    createTable(leaderId, "u");
+    assertThat(getTableNames(secondFollowerId)).containsExactly("t", "u");
+  }
+
   @Test
   void twoEmptyReplacementsCopyTheSurvivorsLog() {
     createTable(firstFollowerId, "t");

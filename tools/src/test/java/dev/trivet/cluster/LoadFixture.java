@@ -7,6 +7,7 @@ import dev.trivet.catalog.LoadRecord;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.Futures;
@@ -94,9 +95,14 @@ abstract class LoadFixture extends ClusterFixture {
 
   /** Waits until the running workers store two copies of each section, and nothing else. */
   void waitForExactlyTwoCopies() {
-    InProcessCluster.waitUntil(
-        "the workers store what the catalog names",
-        () -> listRecordedSections().equals(listStoredSections()));
+    try {
+      InProcessCluster.waitUntil(
+          "the workers store what the catalog names",
+          () -> listRecordedSections().equals(listStoredSections()));
+    } catch (TrivetException e) {
+      assertThat(listStoredSections()).containsExactlyElementsOf(listRecordedSections());
+      throw e;
+    }
   }
 
   List<LoadRecord.State> getLoadStates(String coordinatorId) {

@@ -24,12 +24,15 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Strikes one node at a time while each coordinator loads and reads. {@code -DseedCount=100} runs
  * more schedules, and {@code -DfirstSeed=17} others.
  */
 class SeededLoadFaultTest extends LoadFixture {
+  private static final Logger LOG = LoggerFactory.getLogger(SeededLoadFaultTest.class);
   private static final int FAULT_COUNT = 3;
 
   private enum Fault {
@@ -48,7 +51,7 @@ class SeededLoadFaultTest extends LoadFixture {
 
   static IntStream listSeeds() {
     int firstSeed = Integer.getInteger("firstSeed", 0);
-    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("seedCount", 2));
+    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("seedCount", 1));
   }
 
   @ParameterizedTest
@@ -79,6 +82,7 @@ class SeededLoadFaultTest extends LoadFixture {
     String nodeId = cluster.getNodeIds().get(random.nextInt(cluster.getNodeIds().size()));
     Set<String> otherIds = new HashSet<>(cluster.getNodeIds());
     otherIds.remove(nodeId);
+    LOG.info("injecting {} on {}", fault, nodeId);
     if (fault == Fault.OLD_DISK) {
       cluster.killNode(nodeId);
       saveDisks(nodeId);

@@ -71,8 +71,9 @@ final class RaftMember implements AutoCloseable {
     peerIds = memberIds.stream().filter(id -> !id.equals(transport.getNodeId())).toList();
     requestTimeout = electionTimeout.multipliedBy(2);
     guard = new RestartGuard(transport, disk, peerIds, electionTimeout);
-    rpc = new RaftRpc(transport, guard, requestTimeout);
-    stateMachine = new CatalogStateMachine(rpc::triggerHeartbeats);
+    FollowerProgress followers = new FollowerProgress();
+    rpc = new RaftRpc(transport, guard, followers, requestTimeout);
+    stateMachine = new CatalogStateMachine(followers::triggerHeartbeats);
     server = buildServer(disk, memberIds, electionTimeout);
     try {
       server.start();
@@ -149,7 +150,7 @@ final class RaftMember implements AutoCloseable {
 
   private LogPosition getLogPosition(GetLogPosition request) {
     guard.markPresent(request.nodeId());
-    rpc.resetFollower(request.nodeId());
+
     TermIndex logEnd = division.getRaftLog().getLastEntryTermIndex();
     // The log is empty if a snapshot has replaced all of it.
     TermIndex last = logEnd == null ? stateMachine.getLastAppliedTermIndex() : logEnd;

@@ -10,9 +10,7 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -22,7 +20,6 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
@@ -48,27 +45,14 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   private final Transport transport;
   private final RestartGuard guard;
   private final Duration timeout;
-  private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
+  private final FollowerProgress followers;
+  private final Object appendLock = new Object();
 
-  RaftRpc(Transport transport, RestartGuard guard, Duration timeout) {
+  RaftRpc(Transport transport, RestartGuard guard, FollowerProgress followers, Duration timeout) {
+    this.followers = followers;
     this.transport = transport;
     this.guard = guard;
     this.timeout = timeout;
-  }
-
-  /** Sends the commit index now, because a follower's reads wait for it. */
-  void triggerHeartbeats() {
-    appenders.values().forEach(LogAppender::triggerHeartbeat);
-  }
-
-  /** Forgets what a restarted follower has acknowledged; Ratis never lowers that by itself. */
-  void resetFollower(String nodeId) {
-    LogAppender appender = appenders.get(nodeId);
-    if (appender != null && appender.isRunning()) {
-      synchronized (appender.getServer()) {
-        appender.getLeaderState().restart(appender);
-      }
-    }
   }
 
   /** Starts passing incoming messages to {@code server}. */
@@ -84,14 +68,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    LogAppender appender = LogAppender.newLogAppenderDefault(division, leader, follower);
-    appenders.put(follower.getId().toString(), appender);
-    return appender;
-  }
-
-  @Override
-  public void notifyNotLeader(RaftGroupId groupId) {
-    appenders.values().removeIf(appender -> !appender.isRunning());
+    return followers.createAppender(division, leader, follower);
   }
 
   @Override
@@ -113,8 +90,12 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    return AppendEntriesReplyProto.parseFrom(
-        sendMessage(request.getServerRequest(), Operation.APPEND, request));
+    byte[] reply =
+        sendMessage(
+            request.getServerRequest(),
+            Operation.APPEND,
+            FollowerProgress.limitCommitIndex(request));
+    return followers.reviewReply(request, AppendEntriesReplyProto.parseFrom(reply));
   }
 
   @Override
@@ -190,7 +171,10 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
       case APPEND -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.protobuf);
         guard.checkLeader(request.getLeaderTerm());
-        yield server.appendEntries(request);
+        // A repeat must not be acknowledged while the first copy is still being synced.
+        synchronized (appendLock) {
+          yield server.appendEntries(request);
+        }
       }
       case INSTALL_SNAPSHOT -> {
         InstallSnapshotRequestProto request =

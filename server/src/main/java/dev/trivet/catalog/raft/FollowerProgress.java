@@ -1,0 +1,94 @@
+package dev.trivet.catalog.raft;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a Ratis 3.2 leader's record of its followers' logs true. See journal/catalog-raft.md. */
+final class FollowerProgress {
+  private static final Logger LOG = LoggerFactory.getLogger(FollowerProgress.class);
+  private static final long STEP_DOWN_TIMEOUT_MILLIS = 10_000;
+
+  private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
+
+  LogAppender createAppender(
+      RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+    LogAppender appender = LogAppender.newLogAppenderDefault(division, leader, follower);
+    appenders.put(follower.getId().toString(), appender);
+    return appender;
+  }
+
+  /** Sends the commit index now, because a follower's reads wait for it. */
+  void triggerHeartbeats() {
+    appenders.values().forEach(LogAppender::triggerHeartbeat);
+  }
+
+  /**
+   * Without a previous entry, Ratis lets the follower commit one entry more than the request has
+   * matched. If that entry is from a deposed leader, the follower can never replace it.
+   */
+  static AppendEntriesRequestProto limitCommitIndex(AppendEntriesRequestProto request) {
+    if (request.hasPreviousLog()) {
+      return request;
+    }
+    long matchedIndex =
+        request.getEntriesCount() == 0
+            ? RaftLog.INVALID_LOG_INDEX
+            : request.getEntriesList().getLast().getIndex();
+    return request.toBuilder()
+        .setLeaderCommit(Math.min(request.getLeaderCommit(), matchedIndex))
+        .build();
+  }
+
+  /** Returns the reply that Ratis should see. */
+  AppendEntriesReplyProto reviewReply(
+      AppendEntriesRequestProto request, AppendEntriesReplyProto reply) throws IOException {
+    LogAppender appender = appenders.get(request.getServerRequest().getReplyId().toStringUtf8());
+    if (appender == null || !appender.isRunning()) {
+      return reply;
+    }
+    FollowerInfo follower = appender.getFollower();
+    // Within a term, Ratis never lowers a match index, and never counts the acknowledgments of an
+    // appender that it has restarted after an error, which it marks as initializing.
+    boolean hasLostEntries =
+        reply.getResult() == AppendResult.INCONSISTENCY
+            && reply.getNextIndex() <= follower.getMatchIndex();
+    if (hasLostEntries || request.getInitializing()) {
+      stepDown(appender.getServer(), follower);
+    }
+    // A heartbeat's reply names the end of the follower's log, and Ratis would take all of that log
+    // as matching, although a tail from an earlier term has not been compared.
+    return request.getEntriesCount() == 0 && reply.getResult() == AppendResult.SUCCESS
+        ? reply.toBuilder().setNextIndex(follower.getNextIndex()).build()
+        : reply;
+  }
+
+  private static void stepDown(RaftServer.Division leader, FollowerInfo follower)
+      throws IOException {
+    LOG.warn("starting a new term, so that the log of {} is compared again", follower.getId());
+    var _ =
+        leader
+            .getRaftServer()
+            .transferLeadershipAsync(
+                new TransferLeadershipRequest(
+                    ClientId.randomId(),
+                    leader.getId(),
+                    leader.getMemberId().getGroupId(),
+                    CallId.getAndIncrement(),
+                    null,
+                    STEP_DOWN_TIMEOUT_MILLIS));
+  }
+}
