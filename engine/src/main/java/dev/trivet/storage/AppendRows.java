@@ -8,4 +8,6 @@ import dev.trivet.io.Request;
  *
  * @param sequence with {@code writerId}, orders the messages of a load alike on both replicas
  */
-record AppendRows(long loadId, long writerId, int sequence) implements Request<Void> {}
+record AppendRows(long loadId, long writerId, int sequence) implements Request<Void> {
+  static final int MAX_BATCH_ROW_COUNT = 4096;
+}

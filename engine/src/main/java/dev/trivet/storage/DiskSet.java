@@ -2,13 +2,10 @@ package dev.trivet.storage;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -17,11 +14,9 @@ import org.slf4j.LoggerFactory;
 /** A node's disks. New files avoid a disk for a while after a write to it has failed. */
 final class DiskSet {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSet.class);
-  private static final double EXCLUSION_SECONDS = 30;
 
   private final List<Disk> disks;
-  private final Clock clock = Clock.getSystemClock();
-  private final Map<Disk, Long> failureNanos = new ConcurrentHashMap<>();
+  private final RecentFailures<Disk> failedDisks = new RecentFailures<>();
   private final AtomicInteger rotation = new AtomicInteger();
 
   DiskSet(List<Disk> disks) {
@@ -48,17 +43,17 @@ final class DiskSet {
    */
   <T> T writeWithFailover(Function<List<Disk>, T> writer) {
     List<Disk> targets = new ArrayList<>(disks);
-    if (!targets.stream().allMatch(this::isExcluded)) {
-      targets.removeIf(this::isExcluded);
+    if (!targets.stream().allMatch(failedDisks::contains)) {
+      targets.removeIf(failedDisks::contains);
     }
     Collections.rotate(targets, rotation.getAndIncrement());
     while (true) {
-      long startNanos = clock.getNanoTime();
+      long startNanos = RecentFailures.getNanoTime();
       try {
         return writer.apply(List.copyOf(targets));
       } catch (TrivetException e) {
         boolean hasFailedDisk =
-            targets.removeIf(disk -> failureNanos.getOrDefault(disk, startNanos) - startNanos > 0);
+            targets.removeIf(disk -> failedDisks.hasFailedAfter(disk, startNanos));
         if (!hasFailedDisk || targets.isEmpty() || e.getSqlState() == SqlState.QUERY_CANCELED) {
           throw e;
         }
@@ -73,7 +68,7 @@ final class DiskSet {
     } catch (TrivetException e) {
       if (isDiskFailure(e)) {
         LOG.warn("a write to disk {} failed: {}", disk.getRoot(), e.getMessage());
-        failureNanos.put(disk, clock.getNanoTime());
+        failedDisks.add(disk);
       }
       throw e;
     }
@@ -86,10 +81,5 @@ final class DiskSet {
     } catch (TrivetException e) {
       LOG.warn("a file could not be cleaned up: {}", e.getMessage());
     }
-  }
-
-  private boolean isExcluded(Disk disk) {
-    Long nanos = failureNanos.get(disk);
-    return nanos != null && clock.getSecondsSince(nanos) < EXCLUSION_SECONDS;
   }
 }

@@ -28,12 +28,13 @@ import java.util.concurrent.ThreadLocalRandom;
  * the failed nodes in its summary.
  */
 public final class LoadWriter implements BatchSink {
-  /** With 1,920 buckets, this gives batches of about 100 rows of a typical fact table. */
-  public static final int DEFAULT_BUFFER_BYTES = 32 << 20;
+  /** With 1,920 buckets, this gives batches of about 250 rows of a typical fact table. */
+  public static final int DEFAULT_BUFFER_BYTES = 64 << 20;
 
-  private static final int MAX_ROW_BYTES = 16 << 20;
+  /** A worker holds several copies of a row while it encodes it. */
+  private static final int MAX_ROW_BYTES = 4 << 20;
+
   private static final int MAX_BATCH_BYTES = 256 << 10;
-  private static final int MAX_BATCH_ROW_COUNT = 4096;
 
   /** The partitioner's memory for a row: its hash and its position. */
   private static final int ROW_OVERHEAD_BYTES = 12;
@@ -135,8 +136,10 @@ public final class LoadWriter implements BatchSink {
     permuter.permute(batch, partitions.destinations());
     for (int bucket = 0; bucket < bucketRowCounts.length; bucket++) {
       int end = partitions.starts()[bucket + 1];
-      for (int start = partitions.starts()[bucket]; start < end; start += MAX_BATCH_ROW_COUNT) {
-        sendRows(bucket, batch, start, Math.min(start + MAX_BATCH_ROW_COUNT, end));
+      for (int start = partitions.starts()[bucket];
+          start < end;
+          start += AppendRows.MAX_BATCH_ROW_COUNT) {
+        sendRows(bucket, batch, start, Math.min(start + AppendRows.MAX_BATCH_ROW_COUNT, end));
       }
     }
     senders.values().forEach(ReplicaSender::flush);

@@ -49,7 +49,12 @@ final class ReadAhead implements AutoCloseable {
     this.resources = resources;
     this.planner = planner;
     this.account = account;
-    startReads();
+    try {
+      startReads();
+    } catch (RuntimeException e) {
+      close(); // The caller has no reader to close, and the budget is shared.
+      throw e;
+    }
   }
 
   /** Returns the next slice, which replaces the previous one, or null at the end. */

@@ -10,8 +10,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Reads sections from other workers, and serves their reads. Replicas hold the same bytes, so any
@@ -33,6 +35,7 @@ final class ReplicaReader {
 
   private final Transport transport;
   private final SectionStore store;
+  private final RecentFailures<String> unreachableNodes = new RecentFailures<>();
 
   ReplicaReader(Transport transport, SectionStore store) {
     this.transport = transport;
@@ -90,19 +93,32 @@ final class ReplicaReader {
   private <T> T readFromAnyNode(SectionLocation location, Function<String, T> reader) {
     Map<String, String> failures = new LinkedHashMap<>();
     SqlState state = SqlState.DATA_CORRUPTED;
-    for (String nodeId : location.nodeIds()) {
+    for (String nodeId : sortByReachability(location.nodeIds())) {
       try {
         return reader.apply(nodeId);
       } catch (TrivetException e) {
         PeerCalls.checkNotCanceled(e);
         failures.put(nodeId, e.getMessage());
-        state = DiskSet.isDiskFailure(e) ? state : SqlState.CONNECTION_FAILURE;
+        if (!DiskSet.isDiskFailure(e)) {
+          unreachableNodes.add(nodeId);
+          state = SqlState.CONNECTION_FAILURE;
+        }
       }
     }
     throw new TrivetException(
         state,
         "no replica of %s can supply bucket %d of load %d: %s"
             .formatted(location.owner(), location.bucket(), location.loadId(), failures));
+  }
+
+  /** Puts a node that failed recently last, so that a frozen one costs one timeout, not many. */
+  private List<String> sortByReachability(List<String> nodeIds) {
+    Map<Boolean, List<String>> groups =
+        nodeIds.stream()
+            .collect(
+                Collectors.groupingBy(
+                    unreachableNodes::contains, TreeMap::new, Collectors.toList()));
+    return groups.values().stream().flatMap(List::stream).toList();
   }
 
   private <R> Reply<R> call(String nodeId, Request<R> request, IoAccount account) {

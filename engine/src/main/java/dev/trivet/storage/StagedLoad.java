@@ -2,6 +2,7 @@ package dev.trivet.storage;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.io.Disk;
 import dev.trivet.io.DiskFile;
 import dev.trivet.io.Futures;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class StagedLoad {
   static final String DIRECTORY = "staging";
   private static final int BATCH_OVERHEAD_BYTES = 16;
+  private static final int SPILL_WRITE_BYTES = 128 << 10;
 
   /** One encoded batch. Either {@code bytes} is set, or {@code file} and {@code offset} are. */
   static final class StagedBatch {
@@ -40,6 +42,11 @@ final class StagedLoad {
       this.bytes = bytes;
       length = bytes.length;
       checksum = Checksums.compute(bytes, 0, length);
+    }
+
+    private void moveTo(DiskFile spillFile) {
+      file = spillFile;
+      bytes = null;
     }
   }
 
@@ -142,15 +149,25 @@ final class StagedLoad {
     return writes;
   }
 
+  /** Writes a bucket's batches in few large requests, since each request has a CPU cost. */
   private void spillBatches(
       List<StagedBatch> batches, DiskFile file, List<CompletableFuture<Void>> writes) {
-    for (StagedBatch batch : batches) {
+    ByteOutput buffer = new ByteOutput();
+    List<StagedBatch> buffered = new ArrayList<>();
+    for (int i = 0; i < batches.size(); i++) {
+      StagedBatch batch = batches.get(i);
       if (batch.bytes != null) {
-        batch.offset = file.getSize();
-        writes.add(file.appendAsync(batch.bytes, 0, batch.length, account));
-        batch.file = file;
-        batch.bytes = null;
-        changeMemory(-(batch.length + BATCH_OVERHEAD_BYTES));
+        batch.offset = file.getSize() + buffer.getSize();
+        buffer.writeBytes(batch.bytes, 0, batch.length);
+        buffered.add(batch);
+      }
+      if (!buffered.isEmpty()
+          && (buffer.getSize() >= SPILL_WRITE_BYTES || i == batches.size() - 1)) {
+        writes.add(file.appendAsync(buffer.getData(), 0, buffer.getSize(), account));
+        buffered.forEach(written -> written.moveTo(file));
+        changeMemory(-((long) buffer.getSize() + (long) buffered.size() * BATCH_OVERHEAD_BYTES));
+        buffer.clear();
+        buffered.clear();
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.trivet.storage;
 
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.io.IoAccount;
 import dev.trivet.storage.StagedLoad.StagedBatch;
@@ -58,6 +60,14 @@ final class StagingArea {
       int bucket = input.readVarInt();
       int rowCount = input.readVarInt();
       byte[] bytes = input.readBytes(input.readVarInt());
+      if (rowCount < 1
+          || rowCount > AppendRows.MAX_BATCH_ROW_COUNT
+          || new ByteInput(bytes, 0).readVarLong() != rowCount) {
+        throw new TrivetException(
+            SqlState.PROTOCOL_VIOLATION,
+            "a batch of load %d has the invalid row count %d"
+                .formatted(request.loadId(), rowCount));
+      }
       addBatch(
           openLoad(request.loadId()),
           bucket,

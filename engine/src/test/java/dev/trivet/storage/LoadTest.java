@@ -17,6 +17,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
 import dev.trivet.io.Serialization;
 import dev.trivet.io.Transport;
 import dev.trivet.io.TransportConfig;
@@ -142,10 +143,10 @@ class LoadTest {
     assertThatThrownBy(() -> cluster.writeRows(cluster.createTarget(LAYOUT), rows))
         .hasMessageContaining("null value in column \"day\" of relation \"events\"");
     Batch oversized =
-        new Batch(1, new BytesVector(new byte[17 << 20], new int[] {0, 17 << 20}, null));
+        new Batch(1, new BytesVector(new byte[5 << 20], new int[] {0, 5 << 20}, null));
     LoadTarget target = cluster.createTarget(createSingleColumnLayout(DataType.TEXT));
     assertThatThrownBy(() -> cluster.writeRows(target, oversized))
-        .hasMessageContaining("exceeds the limit of 16777216");
+        .hasMessageContaining("exceeds the limit of 4194304");
   }
 
   @Test
@@ -186,6 +187,16 @@ class LoadTest {
     assertThat(cluster.listFiles("a")).isEmpty();
     assertThat(cluster.listInventory("a").loads()).isEmpty();
     assertThat(cluster.getNode("a").reservedBytes()).hasValue(0);
+  }
+
+  @Test
+  void refusesABatchWhoseRowCountIsWrong() {
+    byte[] payload = {0, 5, 1, 6}; // Bucket 0, five rows, one byte, which states six rows.
+    assertThatThrownBy(
+            () ->
+                Futures.await(
+                    cluster.client.call("a", new AppendRows(1, 1, 0), payload, new IoAccount())))
+        .hasMessage("a batch of load 1 has the invalid row count 5");
   }
 
   @Test

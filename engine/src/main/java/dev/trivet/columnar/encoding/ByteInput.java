@@ -1,6 +1,7 @@
 package dev.trivet.columnar.encoding;
 
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * A cursor over the bytes of a {@link ByteOutput}. Bit fields must be followed by {@link
@@ -37,6 +38,7 @@ public final class ByteInput {
   }
 
   public byte[] readBytes(int length) {
+    Objects.checkFromIndexSize(position, length, data.length);
     position += length;
     return Arrays.copyOfRange(data, position - length, position);
   }
