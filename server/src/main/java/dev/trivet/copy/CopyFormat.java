@@ -63,7 +63,7 @@ public record CopyFormat(
   /** Returns the data records of a COPY stream: after the header, up to the end-of-data marker. */
   public RecordReader openReader(InputStream input) {
     RecordReader records =
-        csv ? new CsvRecordReader(input, this) : new EscapedRecordReader(input, this);
+        csv ? new CsvRecordReader(input, this, 0) : new EscapedRecordReader(input, this);
     if (header) {
       records.read();
     }

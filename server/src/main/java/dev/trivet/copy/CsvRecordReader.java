@@ -32,9 +32,12 @@ public final class CsvRecordReader implements RecordReader {
   private static final int INVALID_BYTE = 0xFF;
   private static final char MAX_ASCII = 0x7F;
 
+  private final FieldCollector collector;
   private final Iterator<TextRecord> records;
 
-  public CsvRecordReader(InputStream input, CopyFormat format) {
+  /** {@code precedingLineCount} is the number of lines of the file before {@code input}. */
+  public CsvRecordReader(InputStream input, CopyFormat format, long precedingLineCount) {
+    collector = new FieldCollector(format.nullText(), precedingLineCount);
     CharsetDecoder decoder =
         format
             .charset()
@@ -51,7 +54,7 @@ public final class CsvRecordReader implements RecordReader {
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
             .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
             .maxBufferSize(TextRecord.MAX_RECORD_BYTES)
-            .build(new FieldCollector(format.nullText()), new InputStreamReader(input, decoder))
+            .build(collector, new InputStreamReader(input, decoder))
             .iterator();
   }
 
@@ -60,10 +63,15 @@ public final class CsvRecordReader implements RecordReader {
     try {
       return records.hasNext() ? records.next() : null;
     } catch (CsvParseException error) {
-      throw error.getCause() != null
-          ? TrivetException.from(error)
-          : new TrivetException(
-              SqlState.BAD_COPY_FILE_FORMAT, "malformed CSV: " + error.getMessage(), error);
+      if (error.getCause() != null) {
+        throw TrivetException.from(error);
+      }
+      // FastCSV's own line number does not count the preceding lines.
+      String problem = String.valueOf(error.getMessage()).replaceAll(" \\(record starting.*", "");
+      throw new TrivetException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "line %d is malformed CSV: %s".formatted(collector.record.getLineNumber(), problem),
+          error);
     }
   }
 
@@ -71,14 +79,16 @@ public final class CsvRecordReader implements RecordReader {
     private final TextRecord record = new TextRecord();
     private final CharsetEncoder encoder = UTF_8.newEncoder();
     private final char[] nullText;
+    private final long precedingLineCount;
 
-    FieldCollector(String nullText) {
+    FieldCollector(String nullText, long precedingLineCount) {
+      this.precedingLineCount = precedingLineCount;
       this.nullText = nullText.toCharArray();
     }
 
     @Override
     protected void beginRecord(long lineNumber) {
-      record.reset(lineNumber);
+      record.reset(precedingLineCount + lineNumber);
     }
 
     @Override

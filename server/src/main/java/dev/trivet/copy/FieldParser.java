@@ -6,4 +6,9 @@ import dev.trivet.columnar.VectorBuilder;
 public interface FieldParser {
   /** Appends the value of the UTF-8 text from {@code start} up to {@code end}. */
   void parse(byte[] data, int start, int end, VectorBuilder builder);
+
+  /** Returns whether a text other than the format's NULL text stands for NULL too. */
+  default boolean isNull(byte[] data, int start, int end) {
+    return false;
+  }
 }

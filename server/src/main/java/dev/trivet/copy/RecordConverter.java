@@ -68,7 +68,9 @@ public final class RecordConverter implements BatchReader {
 
   private void appendValue(TextRecord record, int column) {
     int field = fieldIndexes[column];
-    if (field == ABSENT || record.isNull(field)) {
+    if (field == ABSENT
+        || record.isNull(field)
+        || parsers[column].isNull(record.getData(), record.getStart(field), record.getEnd(field))) {
       if (columns[column].notNull()) {
         throw ValueErrors.createNullViolation(getLocation(record), columns[column].name());
       }

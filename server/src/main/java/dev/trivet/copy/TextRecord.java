@@ -42,9 +42,18 @@ public final class TextRecord {
     return nulls[field];
   }
 
-  /** Returns whether every field is empty. */
+  /** Returns whether every field is empty or only spaces. */
   public boolean isBlank() {
-    return length == 0;
+    return isBlank(data, 0, length);
+  }
+
+  /** Returns whether the bytes from {@code start} up to {@code end} are all spaces or tabs. */
+  public static boolean isBlank(byte[] text, int start, int end) {
+    int index = start;
+    while (index < end && (text[index] == ' ' || text[index] == '\t')) {
+      index++;
+    }
+    return index == end;
   }
 
   byte[] getData() {

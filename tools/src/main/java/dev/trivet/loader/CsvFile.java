@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A file of delimited text. It is one split: a quoted line break looks like a record's end. */
+/** A file of delimited text. */
 record CsvFile(Path path, FileOptions options, LoadListener listener) implements DataFile {
+  private static final long SPLIT_BYTES = 32 << 20;
+
   @Override
   public List<ColumnLayout> inferColumns() throws IOException {
     CsvHeader header =
@@ -24,7 +26,7 @@ record CsvFile(Path path, FileOptions options, LoadListener listener) implements
             .filter(_ -> options.header())
             .orElseThrow(() -> createFormatError("--create needs a header row"));
     TypeInference inference = new TypeInference(createParsers(header), header.names());
-    try (DataRecords records = new DataRecords(header)) {
+    try (DataRecords records = new DataRecords(header, CsvRange.ofFile(path))) {
       for (TextRecord record; (record = records.read()) != null; ) {
         inference.addRecord(record);
       }
@@ -41,8 +43,18 @@ record CsvFile(Path path, FileOptions options, LoadListener listener) implements
       listener.reportNotice(
           "%s: skipped %d rows above the header".formatted(path, header.recordIndex()));
     }
-    return List.of(
-        new Split(path, Files.size(path), () -> openBatches(header, columns, fieldIndexes)));
+    List<CsvRange> ranges =
+        Files.size(path) > SPLIT_BYTES && CsvSource.isSplittable(path, options)
+            ? CsvRange.splitFile(path, header, SPLIT_BYTES)
+            : List.of(CsvRange.ofFile(path));
+    return ranges.stream()
+        .map(
+            range ->
+                new Split(
+                    path,
+                    range.getSizeBytes(),
+                    () -> openBatches(header, range, columns, fieldIndexes)))
+        .toList();
   }
 
   private CsvHeader findHeader(ColumnMatcher matcher) throws IOException {
@@ -69,21 +81,21 @@ record CsvFile(Path path, FileOptions options, LoadListener listener) implements
     return new FieldParsers(options, header.delimiter());
   }
 
-  private BatchReader openBatches(CsvHeader header, List<ColumnLayout> columns, int[] fieldIndexes)
+  private BatchReader openBatches(
+      CsvHeader header, CsvRange range, List<ColumnLayout> columns, int[] fieldIndexes)
       throws IOException {
-    DataRecords records = new DataRecords(header);
+    DataRecords records = new DataRecords(header, range);
     RecordConverter converter =
         new RecordConverter(
             records, columns, fieldIndexes, header.names().size(), createParsers(header)::create);
     return new BatchReader() {
-      private long reportedBytes;
+      private long unreportedBytes = range.getSizeBytes();
 
       @Override
       public @Nullable Batch read() {
         Batch batch = converter.read();
-        long position = records.source.getPosition();
-        listener.reportProgress(position - reportedBytes);
-        reportedBytes = position;
+        listener.reportProgress(unreportedBytes - records.source.getRemainingBytes());
+        unreportedBytes = records.source.getRemainingBytes();
         return batch;
       }
 
@@ -109,9 +121,9 @@ record CsvFile(Path path, FileOptions options, LoadListener listener) implements
     private final int[] unnamedFields;
     private long blankRowCount;
 
-    DataRecords(CsvHeader header) throws IOException {
-      source = new CsvSource(path, header.delimiter(), options);
-      for (int i = 0; i <= header.recordIndex(); i++) {
+    DataRecords(CsvHeader header, CsvRange range) throws IOException {
+      source = new CsvSource(path, range, header.delimiter(), options);
+      for (int i = 0; range.startOffset() == 0 && i <= header.recordIndex(); i++) {
         source.read();
       }
       unnamedFields =

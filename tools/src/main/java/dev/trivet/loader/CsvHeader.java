@@ -28,7 +28,7 @@ record CsvHeader(char delimiter, int recordIndex, List<String> names) {
     List<CsvHeader> candidates = new ArrayList<>();
     TrivetException firstError = null;
     for (char delimiter : options.delimiter() == null ? DELIMITERS : List.of(options.delimiter())) {
-      try (CsvSource source = new CsvSource(file, delimiter, options)) {
+      try (CsvSource source = new CsvSource(file, CsvRange.ofFile(file), delimiter, options)) {
         TextRecord record;
         for (int i = 0; i < MAX_SEARCHED_RECORDS && (record = source.read()) != null; i++) {
           candidates.add(new CsvHeader(delimiter, i, record.getTexts()));

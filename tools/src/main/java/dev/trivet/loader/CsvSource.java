@@ -8,12 +8,12 @@ import dev.trivet.copy.CsvRecordReader;
 import dev.trivet.copy.RecordReader;
 import dev.trivet.copy.TextRecord;
 import java.io.BufferedInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.zip.GZIPInputStream;
@@ -21,28 +21,46 @@ import org.jspecify.annotations.Nullable;
 
 /** The records of a delimited file, which may be compressed with gzip or have a byte-order mark. */
 final class CsvSource implements RecordReader, AutoCloseable {
+  private static final String UTF_8_MARK = "efbbbf";
+
+  private static final String GZIP_MAGIC = "1f8b";
+  private static final String UTF_16_MARK = "fffe|feff";
   private static final int BUFFER_BYTES = 64 << 10;
 
-  private final FileChannel channel;
+  private final RangeInputStream stored;
   private final InputStream input;
   private final RecordReader records;
 
-  CsvSource(Path file, char delimiter, FileOptions options) throws IOException {
-    channel = FileChannel.open(file);
+  CsvSource(Path file, CsvRange range, char delimiter, FileOptions options) throws IOException {
+    stored = new RangeInputStream(Files.newInputStream(file), range.getSizeBytes());
     try {
-      InputStream stored = new BufferedInputStream(Channels.newInputStream(channel), BUFFER_BYTES);
+      stored.skipNBytes(range.startOffset());
+      boolean isStart = range.startOffset() == 0;
+      InputStream buffered = new BufferedInputStream(stored, BUFFER_BYTES);
       input =
-          startsWith(stored, "1f8b")
-              ? new BufferedInputStream(new GZIPInputStream(stored, BUFFER_BYTES))
-              : stored;
-      Charset charset = consumeByteOrderMark(input, options.charset());
-      records =
-          new CsvRecordReader(
-              input, new CopyFormat(true, delimiter, '"', options.nullText(), false, charset));
+          isStart && startsWith(buffered, GZIP_MAGIC)
+              ? new BufferedInputStream(new GZIPInputStream(buffered, BUFFER_BYTES))
+              : buffered;
+      Charset charset = isStart ? consumeByteOrderMark(input, options.charset()) : UTF_8;
+      CopyFormat format = new CopyFormat(true, delimiter, '"', options.nullText(), false, charset);
+      records = new CsvRecordReader(input, format, range.precedingLineCount());
     } catch (IOException | RuntimeException error) {
-      channel.close();
+      stored.close();
       throw error;
     }
+  }
+
+  /** Returns whether the file is uncompressed UTF-8, so that reading can start at any record. */
+  static boolean isSplittable(Path file, FileOptions options) throws IOException {
+    try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
+      return !startsWith(input, GZIP_MAGIC)
+          && consumeByteOrderMark(input, options.charset()).equals(UTF_8);
+    }
+  }
+
+  /** Skips a UTF-8 byte-order mark, and returns its length or 0. */
+  static int skipUtf8Mark(InputStream input) throws IOException {
+    return startsWith(input, UTF_8_MARK) ? input.readNBytes(UTF_8_MARK.length() / 2).length : 0;
   }
 
   @Override
@@ -50,13 +68,9 @@ final class CsvSource implements RecordReader, AutoCloseable {
     return records.read();
   }
 
-  /** Returns how many bytes of the stored file have been read. */
-  long getPosition() {
-    try {
-      return channel.position();
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
-    }
+  /** Returns how many stored bytes of the range have not been read. */
+  long getRemainingBytes() {
+    return stored.remainingBytes;
   }
 
   @Override
@@ -70,18 +84,43 @@ final class CsvSource implements RecordReader, AutoCloseable {
 
   private static Charset consumeByteOrderMark(InputStream input, Charset defaultCharset)
       throws IOException {
-    if (startsWith(input, "efbbbf")) {
-      input.skipNBytes(3);
+    if (skipUtf8Mark(input) > 0) {
       return UTF_8;
     }
     // The UTF-16 decoder consumes the mark itself.
-    return startsWith(input, "fffe") || startsWith(input, "feff") ? UTF_16 : defaultCharset;
+    return startsWith(input, UTF_16_MARK) ? UTF_16 : defaultCharset;
   }
 
-  private static boolean startsWith(InputStream input, String hexPrefix) throws IOException {
-    input.mark(hexPrefix.length());
-    byte[] prefix = input.readNBytes(hexPrefix.length() / 2);
+  private static boolean startsWith(InputStream input, String hexPattern) throws IOException {
+    input.mark(Integer.BYTES);
+    byte[] prefix = input.readNBytes(Integer.BYTES);
     input.reset();
-    return HexFormat.of().formatHex(prefix).equals(hexPrefix);
+    return HexFormat.of().formatHex(prefix).matches("(" + hexPattern + ").*");
+  }
+
+  /** Ends after a number of bytes. Skipped bytes do not count. */
+  private static final class RangeInputStream extends FilterInputStream {
+    long remainingBytes;
+
+    RangeInputStream(InputStream input, long sizeBytes) {
+      super(input);
+      remainingBytes = sizeBytes;
+    }
+
+    @Override
+    public int read() throws IOException {
+      byte[] single = new byte[1];
+      return read(single, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(single[0]);
+    }
+
+    @Override
+    public int read(byte[] destination, int offset, int length) throws IOException {
+      int count =
+          remainingBytes == 0
+              ? -1
+              : in.read(destination, offset, (int) Math.min(length, remainingBytes));
+      remainingBytes -= Math.max(count, 0);
+      return count;
+    }
   }
 }

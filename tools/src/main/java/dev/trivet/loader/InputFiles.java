@@ -76,7 +76,7 @@ final class InputFiles {
 
   /** Returns the largest splits first, so that the threads end at about the same time. */
   List<Split> createSplits(List<ColumnLayout> columns) {
-    return files.stream()
+    return files.parallelStream()
         .flatMap(file -> readFile(file.path(), () -> file.createSplits(columns)).stream())
         .sorted(Comparator.comparingLong(Split::sizeBytes).reversed())
         .toList();

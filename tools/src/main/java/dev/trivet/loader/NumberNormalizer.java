@@ -59,7 +59,7 @@ record NumberNormalizer(
 
   private static Pattern createPattern(String groupSeparator, String decimalSeparator) {
     return Pattern.compile(
-        "[-+]?(?:\\d*|[1-9]\\d{0,2}(?:[%s'\\h]\\d{3}){1,20})(?:%s\\d*)?(?:[eE][-+]?\\d+)?"
+        "[-+]?(\\d*(%2$s\\d*)?([eE][-+]?\\d+)?|[1-9]\\d{0,2}([%1$s'\\h]\\d{3}){1,20}(%2$s\\d*)?)"
             .formatted(groupSeparator, decimalSeparator));
   }
 }

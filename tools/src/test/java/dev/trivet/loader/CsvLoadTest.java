@@ -60,6 +60,14 @@ class CsvLoadTest extends LoadTestBase {
   }
 
   @Test
+  void readsBlankNonTextFieldsAsNullAndKeepsEmptyStrings() throws IOException, SQLException {
+    client.execute("CREATE TABLE blanks " + COLUMNS);
+    loadFiles("blanks", writeFile("blanks.csv", CLEAN + "2,\"\",9.999E+01,\"\"\n  \n3, , ,\n"));
+    client.assertRows(
+        "SELECT * FROM blanks WHERE store_id > 1 ORDER BY 1", "2|null|99.99|", "3|null|null|null");
+  }
+
+  @Test
   void leavesNothingVisibleAfterAnErrorInTheLastRow() throws IOException, SQLException {
     client.execute("CREATE TABLE last_row " + COLUMNS);
     writeFile("good.csv", CLEAN);
