@@ -12,6 +12,7 @@ final class CaseEvaluator implements CompiledExpression {
   private final List<Operand> results;
   private final Operand otherwise;
   private final BranchMerger merger;
+  private final RowMarks decided = new RowMarks();
   private final ResultBuffer remainingBuffer = new ResultBuffer();
   private final ResultBuffer takenBuffer = new ResultBuffer();
 
@@ -29,6 +30,7 @@ final class CaseEvaluator implements CompiledExpression {
     int[] remaining = Selections.selectAll(remainingBuffer.getRows(count), count);
     int[] taken = takenBuffer.getRows(count);
     merger.start(count);
+    decided.clear(count);
     // Copying a column or constant to all rows first saves finding the rows that reach ELSE.
     boolean prefilled = otherwise.isTrivial();
     if (prefilled) {
@@ -41,7 +43,8 @@ final class CaseEvaluator implements CompiledExpression {
         merger.put(results.get(branch).evaluate(batch, taken, takenCount), taken, takenCount);
       }
       if (!prefilled || branch + 1 < conditions.size()) {
-        count = Selections.removeAll(remaining, count, taken, takenCount);
+        decided.mark(taken, takenCount);
+        count = decided.select(false, remaining, count, remaining);
       }
     }
     if (!prefilled && count > 0) {

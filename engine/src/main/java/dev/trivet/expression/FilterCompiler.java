@@ -69,8 +69,8 @@ final class FilterCompiler {
   /** Selects the rows that any term accepts. Each term sees the rows that no earlier one did. */
   private static final class UnionFilter implements CompiledFilter {
     private final List<CompiledFilter> terms;
-    private final ResultBuffer rejectedBuffer = new ResultBuffer();
-    private final ResultBuffer acceptedBuffer = new ResultBuffer();
+    private final ResultBuffer buffer = new ResultBuffer();
+    private final RowMarks accepted = new RowMarks();
 
     UnionFilter(List<CompiledFilter> terms) {
       this.terms = terms;
@@ -78,16 +78,18 @@ final class FilterCompiler {
 
     @Override
     public int refine(Batch batch, int[] selection, int count) {
-      int[] rejected = rejectedBuffer.getRows(count);
-      int[] accepted = acceptedBuffer.getRows(count);
-      System.arraycopy(selection, 0, rejected, 0, count);
-      int rejectedCount = count;
-      for (int index = 0; index < terms.size() && rejectedCount > 0; index++) {
-        System.arraycopy(rejected, 0, accepted, 0, rejectedCount);
-        int acceptedCount = terms.get(index).refine(batch, accepted, rejectedCount);
-        rejectedCount = Selections.removeAll(rejected, rejectedCount, accepted, acceptedCount);
+      int[] candidates = buffer.getRows(count);
+      accepted.clear(batch.rowCount());
+      System.arraycopy(selection, 0, candidates, 0, count);
+      for (int index = 0; index < terms.size(); index++) {
+        int candidateCount =
+            index == 0 ? count : accepted.select(false, selection, count, candidates);
+        if (candidateCount == 0) {
+          return count;
+        }
+        accepted.mark(candidates, terms.get(index).refine(batch, candidates, candidateCount));
       }
-      return Selections.removeAll(selection, count, rejected, rejectedCount);
+      return accepted.select(true, selection, count, selection);
     }
   }
 }

@@ -74,12 +74,24 @@ final class LikePattern {
       } else if (retryIndex < 0) {
         return false;
       } else {
-        retryOffset = Strings.skipCharacters(data, retryOffset, end, 1);
+        retryOffset = findCandidate(data, retryOffset, end, tokens[retryIndex]);
         offset = retryOffset;
         index = retryIndex;
       }
     }
     return true;
+  }
+
+  /** Returns the next character's offset after {@code offset} at which {@code token} may match. */
+  private int findCandidate(byte[] data, int offset, int end, int token) {
+    if (token == ANY_CHARACTER) {
+      return Strings.skipCharacters(data, offset, end, 1);
+    }
+    int candidate = offset + 1;
+    while (candidate < end && foldCase(data[candidate]) != token) {
+      candidate++;
+    }
+    return candidate;
   }
 
   private int foldCase(byte unit) {

@@ -27,17 +27,4 @@ final class Selections {
     }
     return kept;
   }
-
-  /** Removes {@code subset}, whose rows must all be in {@code selection}. */
-  static int removeAll(int[] selection, int count, int[] subset, int subsetCount) {
-    int removed = 0;
-    int i = 0;
-    for (; removed < subsetCount; i++) {
-      int row = selection[i];
-      selection[i - removed] = row;
-      removed += row == subset[removed] ? 1 : 0;
-    }
-    System.arraycopy(selection, i, selection, i - removed, count - i);
-    return count - removed;
-  }
 }

@@ -50,6 +50,13 @@ final class DifferentialCommand implements Callable<Integer> {
   int clientCount = 4;
 
   @Option(
+      names = "--assumed-bytes-per-second",
+      paramLabel = "R",
+      description =
+          "The disk and link rate that the planner assumes. Nothing is throttled. At a low rate, small tables get the plans of large ones.")
+  int assumedBytesPerSecond = DifferentialTester.SLOW_BYTES_PER_SECOND;
+
+  @Option(
       names = "--output-directory",
       paramLabel = "DIR",
       description = "Where the shrunk failures go, as seed-N.sql.")
@@ -61,8 +68,10 @@ final class DifferentialCommand implements Callable<Integer> {
     checkRange("--workers", workerCount, 2, MAX_PARALLELISM);
     checkRange("--lanes", laneCount, 1, MAX_PARALLELISM);
     checkRange("--clients", clientCount, 1, MAX_PARALLELISM);
+    checkRange("--assumed-bytes-per-second", assumedBytesPerSecond, 1, Integer.MAX_VALUE);
     Path directory = Files.createTempDirectory("trivet-differential");
-    InProcessOptions shape = InProcessOptions.ofWorkers(workerCount).withLaneCount(laneCount);
+    InProcessOptions shape =
+        DifferentialTester.describeCluster(workerCount, laneCount, assumedBytesPerSecond);
     try (InProcessCluster cluster = InProcessCluster.start(directory, shape)) {
       DifferentialTester.Options options =
           new DifferentialTester.Options(reference, seed, queryCount, clientCount, outputDirectory);

@@ -308,7 +308,8 @@ public final class InProcessCluster implements AutoCloseable {
             options.laneCount(),
             coordinatorOptions == null
                 ? throttles
-                : new NodeConfig.Throttles(0, 0, throttles.linkBytesPerSecond(), true),
+                : new NodeConfig.Throttles(
+                    0, 0, throttles.linkBytesPerSecond(), throttles.enabled()),
             true,
             options.timing(),
             null,

@@ -25,15 +25,23 @@ final class DatabasePair implements AutoCloseable {
     this.reference = reference;
   }
 
+  /** Returns whether the reference accepts the query and answers it with at least one row. */
+  boolean returnsRows(TestCase testCase) throws SQLException {
+    replaceTables(testCase.tables());
+    try {
+      return hasReferenceRow(testCase.query().toString(), 0);
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+
   Outcome run(TestCase testCase) throws SQLException {
     replaceTables(testCase.tables());
     String query = testCase.query().toString();
     Answer expected;
-    try (Statement statement = reference.createStatement()) {
-      statement.setQueryTimeout(REFERENCE_TIMEOUT_SECONDS);
+    try {
       // The limit keeps a join that explodes out of this process's memory.
-      String probe = "SELECT * FROM (" + query + ") AS probe LIMIT 1 OFFSET " + MAX_ROW_COUNT;
-      if (statement.executeQuery(probe).next()) {
+      if (hasReferenceRow(query, MAX_ROW_COUNT)) {
         return new Outcome(Verdict.SKIPPED, "the answer exceeds " + MAX_ROW_COUNT + " rows");
       }
       expected = Answer.fetch(reference, query);
@@ -62,6 +70,15 @@ final class DatabasePair implements AutoCloseable {
     try (trivet;
         reference) {
       replaceTables(List.of());
+    }
+  }
+
+  private boolean hasReferenceRow(String query, int rowIndex) throws SQLException {
+    try (Statement statement = reference.createStatement()) {
+      statement.setQueryTimeout(REFERENCE_TIMEOUT_SECONDS);
+      return statement
+          .executeQuery("SELECT * FROM (" + query + ") AS probe LIMIT 1 OFFSET " + rowIndex)
+          .next();
     }
   }
 

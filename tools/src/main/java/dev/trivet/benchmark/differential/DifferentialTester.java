@@ -2,7 +2,9 @@ package dev.trivet.benchmark.differential;
 
 import dev.trivet.benchmark.differential.Outcome.Verdict;
 import dev.trivet.cluster.InProcessCluster;
+import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.io.Futures;
+import dev.trivet.node.NodeConfig.Throttles;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs generated queries. A query's seed alone decides its schema, text and settings. */
 public final class DifferentialTester {
+  /** A rate at which the bytes of small tables outweigh a plan's fixed costs. */
+  public static final int SLOW_BYTES_PER_SECOND = 1000;
+
   /** Consecutive seeds share a schema, because loading one costs as much as many queries. */
   private static final int QUERIES_PER_SCHEMA = 100;
 
@@ -50,6 +55,18 @@ public final class DifferentialTester {
     this.output = output;
     templates = new Templates(options.reference() == Reference.Kind.POSTGRESQL);
     nextSchemaSeed = new AtomicLong(Math.floorDiv(options.firstSeed(), QUERIES_PER_SCHEMA));
+  }
+
+  /** Returns workers with one and two disks in turn, whose token buckets are switched off. */
+  public static InProcessOptions describeCluster(
+      int workerCount, int laneCount, int assumedBytesPerSecond) {
+    return InProcessOptions.ofWorkers(workerCount)
+        .withDiskCounts(
+            IntStream.range(0, workerCount)
+                .mapToObj(index -> 1 + index % 2)
+                .toArray(Integer[]::new))
+        .withLaneCount(laneCount)
+        .withThrottles(new Throttles(assumedBytesPerSecond, 0, assumedBytesPerSecond, false));
   }
 
   /** Runs all queries, or stops early after 20 failures. */
@@ -92,16 +109,25 @@ public final class DifferentialTester {
   private void runQuery(DatabasePair databases, List<GeneratedTable> tables, long seed)
       throws SQLException, IOException {
     Choices choices = new Choices(seed);
-    Sql query = new QueryGenerator(choices, templates, tables).generateStatement();
-    TestCase testCase = new TestCase(tables, TestCase.generateSettings(choices), query);
+    TestCase testCase = generateCase(choices, tables);
+    if (!databases.returnsRows(testCase)) {
+      // An empty answer shows few faults, and about half of all drawn queries have one.
+      testCase = generateCase(choices, tables);
+    }
     Outcome outcome = databases.run(testCase);
     countOutcome(outcome);
     if (outcome.verdict().isFailure()) {
       Path file =
           Files.createDirectories(options.outputDirectory()).resolve("seed-" + seed + ".sql");
       output.println(file + ": " + outcome.verdict() + ": " + outcome.detail());
+      Files.writeString(file, testCase.formatScript(outcome.detail()));
       Files.writeString(file, new Shrinker(databases::run, testCase, outcome).shrink());
     }
+  }
+
+  private TestCase generateCase(Choices choices, List<GeneratedTable> tables) {
+    Sql query = QueryGenerator.generate(choices, templates, tables);
+    return new TestCase(tables, TestCase.generateSettings(choices), query);
   }
 
   private synchronized void countOutcome(Outcome outcome) {

@@ -18,6 +18,10 @@ final class ExpressionGenerator {
     this.templates = templates;
   }
 
+  boolean isPostgresql() {
+    return templates.isPostgresql();
+  }
+
   Sql generateScalar(ValueType type, List<Attribute> scope, int depth) {
     if (depth > 0 && choices.decide(0.5)) {
       return expand("scalar", type, scope, depth - 1);

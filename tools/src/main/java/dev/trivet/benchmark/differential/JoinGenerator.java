@@ -13,10 +13,16 @@ final class JoinGenerator {
 
   private final Choices choices;
   private final ExpressionGenerator expressions;
+  private double peakRowCount;
 
   JoinGenerator(Choices choices, ExpressionGenerator expressions) {
     this.choices = choices;
     this.expressions = expressions;
+  }
+
+  /** Returns the largest row count that a join generated so far may have. */
+  double getPeakRowCount() {
+    return peakRowCount;
   }
 
   Relation generateTree(int leafCount, Supplier<Relation> leaves) {
@@ -27,7 +33,8 @@ final class JoinGenerator {
     Relation left = generateTree(leafCount - rightCount, leaves);
     Relation right = generateTree(rightCount, leaves);
     Sql rightSql = rightCount == 1 ? right.sql() : Sql.of("(%s)", right.sql());
-    String type = choices.pickText("", "", "", "", "LEFT ", "LEFT ", "LEFT ", "RIGHT ", "FULL ");
+    String type =
+        choices.pickText("", "", "", "", "LEFT ", "LEFT ", "LEFT ", "LEFT ", "RIGHT ", "FULL ");
     double rowCount = left.rowCount() * right.rowCount();
     Sql sql;
     if (rowCount < MAX_ROW_COUNT / 4 && choices.decide(0.15)) {
@@ -48,6 +55,7 @@ final class JoinGenerator {
       }
       sql = Sql.of("%s\n" + type + "JOIN %s %s", left.sql(), rightSql, condition);
     }
+    peakRowCount = Math.max(peakRowCount, rowCount);
     List<Attribute> attributes = new ArrayList<>(scaleFanOuts(left, rowCount));
     attributes.addAll(scaleFanOuts(right, rowCount));
     return new Relation(sql.withReductions(left.sql(), right.sql()), attributes, rowCount);
@@ -67,7 +75,7 @@ final class JoinGenerator {
             .filter(other -> getUnqualifiedName(other).equals(getUnqualifiedName(key)))
             .toList();
     Sql other =
-        matches.isEmpty() || choices.decide(0.1)
+        matches.isEmpty() || choices.decide(0.07)
             ? expressions.generateScalar(key.type(), scope, 1)
             : choices
                 .pick(!namesakes.isEmpty() && choices.decide(0.5) ? namesakes : matches)
@@ -93,7 +101,7 @@ final class JoinGenerator {
 
   private Sql generateCondition(Relation left, Relation right, Attribute rightKey) {
     List<Sql> terms = new ArrayList<>(List.of(generateEquality(left.attributes(), rightKey)));
-    if (choices.decide(0.15)) {
+    if (choices.decide(0.12)) {
       // Over several left tables, a second key makes the join graph cyclic.
       terms.add(generateEquality(left.attributes(), pickKey(right.attributes(), Double.MAX_VALUE)));
     }

@@ -6,12 +6,17 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Generates one query that reads 2 to 10 tables. Each query's columns are c1, c2 and so on. */
+/**
+ * Generates one query that reads 2 to 10 tables, or 15, which is beyond the exhaustive join search.
+ * Each query's columns are c1, c2 and so on.
+ */
 final class QueryGenerator {
   private static final List<ValueType> COLUMN_TYPES =
       Stream.concat(
               Stream.of(ValueType.values()), Collections.nCopies(4, ValueType.INTEGER).stream())
           .toList();
+
+  private static final double MAX_JOIN_ROW_COUNT = 1e6;
 
   private final Choices choices;
   private final ExpressionGenerator expressions;
@@ -20,7 +25,7 @@ final class QueryGenerator {
   private final List<Relation> tables;
   private int aliasCount;
 
-  QueryGenerator(Choices choices, Templates templates, List<GeneratedTable> schema) {
+  private QueryGenerator(Choices choices, Templates templates, List<GeneratedTable> schema) {
     this.choices = choices;
     expressions = new ExpressionGenerator(choices, templates);
     joins = new JoinGenerator(choices, expressions);
@@ -28,8 +33,19 @@ final class QueryGenerator {
     tables = new ArrayList<>(schema.stream().map(GeneratedTable::relation).toList());
   }
 
-  Sql generateStatement() {
-    int tableCount = choices.pick(List.of(2, 2, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7, 8, 9, 10));
+  /** Draws queries until one has no join that may explode, whose timeout would prove nothing. */
+  static Sql generate(Choices choices, Templates templates, List<GeneratedTable> schema) {
+    while (true) {
+      QueryGenerator generator = new QueryGenerator(choices, templates, schema);
+      Sql statement = generator.generateStatement();
+      if (generator.joins.getPeakRowCount() <= MAX_JOIN_ROW_COUNT) {
+        return statement;
+      }
+    }
+  }
+
+  private Sql generateStatement() {
+    int tableCount = choices.pick(List.of(2, 2, 2, 3, 3, 3, 4, 4, 5, 5, 6, 7, 8, 9, 10, 15));
     Sql with = Sql.EMPTY;
     if (choices.decide(0.15)) {
       int sharedCount = choices.pickBetween(1, Math.min(3, tableCount - 1));
@@ -62,28 +78,29 @@ final class QueryGenerator {
   }
 
   /** Generates a FROM clause. Subqueries in it take some of the {@code tableCount} tables. */
-  Relation generateFrom(int tableCount) {
+  Relation generateFrom(int tableCount, List<Attribute> outerScope) {
     int derivedCount = choices.decide(0.3) ? choices.pickBetween(1, tableCount) : 0;
     int leafCount = tableCount - derivedCount + Math.min(1, derivedCount);
     if (leafCount > 1 && derivedCount > 0 && choices.decide(0.15)) {
-      return addLateral(generateFrom(tableCount - derivedCount), derivedCount);
+      return addLateral(generateFrom(tableCount - derivedCount, outerScope), derivedCount);
     }
     List<Relation> leaves = choices.repeat(leafCount, leafCount, this::pickTable);
     if (derivedCount > 0) {
       leaves.set(
           choices.pickBetween(0, leafCount - 1),
-          parenthesize(generateQuery(generateTypes(), derivedCount, List.of())));
+          parenthesize(
+              generateQuery(
+                  generateTypes(), derivedCount, choices.decide(0.3) ? outerScope : List.of())));
     }
     return joins.generateTree(leafCount, () -> leaves.removeFirst().withAlias(createAlias()));
   }
 
-  /** Names the columns of a query. */
+  /** Names the columns of a query. Each may turn out to be constant. */
   static Relation createQuery(Sql sql, List<ValueType> types, double rowCount) {
     List<Attribute> attributes =
         IntStream.range(0, types.size())
             .mapToObj(
-                index ->
-                    new Attribute("c" + (index + 1), types.get(index), Math.max(1, rowCount / 5)))
+                index -> new Attribute("c" + (index + 1), types.get(index), Math.max(1, rowCount)))
             .toList();
     return new Relation(sql, attributes, rowCount);
   }

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 /** Generates tables with NULLs, duplicates, hot keys, mixed key types and every distribution. */
 final class SchemaGenerator {
   private static final int TABLE_COUNT = 7;
+  private static final int LARGE_ROW_COUNT = 30_000;
   private static final List<Integer> ROW_COUNTS =
       List.of(1, 5, 10, 20, 30, 30, 50, 50, 100, 100, 300, 2500);
   private static final List<ValueType> KEY_TYPES =
@@ -38,6 +39,10 @@ final class SchemaGenerator {
     }
     tables.add(deriveTable("TABLE", prefix + "copy", tables.get(0), generateDistribution()));
     tables.add(deriveTable("VIEW", prefix + "view", tables.get(1), ""));
+    if (choices.decide(0.3)) {
+      tables.add(multiplyTable(prefix + "large1", tables.get(2)));
+      tables.add(multiplyTable(prefix + "large2", tables.get(3)));
+    }
     return tables;
   }
 
@@ -76,6 +81,32 @@ final class SchemaGenerator {
     String definition = "AS SELECT * FROM " + source.getName() + " WHERE id % 7 <> 3";
     return new GeneratedTable(
         kind, source.relation().withSql(Sql.of(name)), definition, distribution, List.of(), 1);
+  }
+
+  /** Some plans, such as those with global runtime filters, are chosen only for large tables. */
+  private GeneratedTable multiplyTable(String name, GeneratedTable source) {
+    int rowCount = Math.max(1, source.rows().size());
+    int copyCount = LARGE_ROW_COUNT / rowCount;
+    List<String> items = new ArrayList<>();
+    List<Attribute> attributes = new ArrayList<>();
+    for (Attribute attribute : source.relation().attributes()) {
+      String column = attribute.name();
+      boolean isIdentifier = column.equals("id");
+      items.add(isIdentifier ? "id + n * " + rowCount + " AS id" : column);
+      attributes.add(
+          new Attribute(
+              column, attribute.type(), isIdentifier ? 1 : attribute.fanOut() * copyCount));
+    }
+    String definition =
+        "AS SELECT %s FROM %s, generate_series(0, %d) AS copies (n)"
+            .formatted(String.join(", ", items), source.getName(), copyCount - 1);
+    return new GeneratedTable(
+        "TABLE",
+        new Relation(Sql.of(name), attributes, LARGE_ROW_COUNT),
+        definition,
+        generateDistribution(),
+        List.of(),
+        1);
   }
 
   /** An identifier is unique, except that a few tables repeat one value to mislead the planner. */

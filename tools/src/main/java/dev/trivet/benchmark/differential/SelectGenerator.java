@@ -24,8 +24,9 @@ final class SelectGenerator {
 
   Relation generateSelect(List<ValueType> types, int tableCount, List<Attribute> outerScope) {
     int filterTableCount = takeTables(tableCount, 0.35);
-    int itemTableCount = takeTables(tableCount - filterTableCount, 0.12);
-    Relation from = queries.generateFrom(tableCount - filterTableCount - itemTableCount);
+    int itemTableCount = takeTables(tableCount - filterTableCount, 0.18);
+    Relation from =
+        queries.generateFrom(tableCount - filterTableCount - itemTableCount, outerScope);
     List<Attribute> scope = from.attributes();
     List<Attribute> wideScope = Stream.concat(scope.stream(), outerScope.stream()).toList();
     List<Sql> terms =
@@ -39,9 +40,9 @@ final class SelectGenerator {
     if (filterTableCount > 0) {
       Sql subquery =
           generateSubquery(
-              ValueType.BOOLEAN, filterTableCount, choices.decide(0.2) ? wideScope : scope);
+              ValueType.BOOLEAN, filterTableCount, choices.decide(0.2) ? wideScope : scope, true);
       terms.add(
-          choices.decide(0.2)
+          choices.decide(0.4)
               ? Sql.of("(%s OR %s)", subquery, expressions.generatePredicate(scope))
                   .withReductions(subquery)
               : subquery);
@@ -51,8 +52,8 @@ final class SelectGenerator {
             ? Sql.EMPTY
             : Sql.of("\nWHERE %s", Sql.joinDroppable(" AND ", terms)).makeOptional();
     Relation input = from.withSql(Sql.of("\nFROM %s%s", from.sql(), where));
-    return itemTableCount == 0 && choices.decide(0.4)
-        ? generateGrouping(types, input)
+    return choices.decide(0.4)
+        ? generateGrouping(types, input, itemTableCount)
         : generateProjection(types, input, choices.decide(0.2) ? wideScope : scope, itemTableCount);
   }
 
@@ -69,7 +70,7 @@ final class SelectGenerator {
             types.stream().map(type -> expressions.generateScalar(type, scope, 2)).toList());
     if (subqueryTableCount > 0) {
       int index = choices.pickBetween(0, types.size() - 1);
-      items.set(index, generateSubquery(types.get(index), subqueryTableCount, scope));
+      items.set(index, generateSubquery(types.get(index), subqueryTableCount, scope, true));
     }
     Sql distinct = choices.decide(0.12) ? Sql.of("DISTINCT ").makeOptional() : Sql.EMPTY;
     Sql sql =
@@ -77,7 +78,7 @@ final class SelectGenerator {
     return QueryGenerator.createQuery(sql, types, input.rowCount());
   }
 
-  private Relation generateGrouping(List<ValueType> types, Relation input) {
+  private Relation generateGrouping(List<ValueType> types, Relation input, int subqueryTableCount) {
     List<Attribute> scope = input.attributes();
     List<Attribute> keys =
         choices.repeat(0, 3, () -> choices.pick(scope)).stream().distinct().toList();
@@ -85,7 +86,15 @@ final class SelectGenerator {
     List<Sql> items =
         types.stream().map(type -> generateGroupItem(type, keys, scope, hasSets)).toList();
     Sql having = Sql.EMPTY;
-    if (choices.decide(0.2)) {
+    if (subqueryTableCount > 0) {
+      Sql subquery =
+          generateSubquery(
+              ValueType.BOOLEAN,
+              subqueryTableCount,
+              keys.isEmpty() ? List.of(new Attribute("count(*)", ValueType.INTEGER, 1)) : keys,
+              !keys.isEmpty());
+      having = Sql.of("\nHAVING %s", subquery).makeOptional();
+    } else if (choices.decide(0.2)) {
       having =
           Sql.of(
                   "\nHAVING %s " + choices.pickText(">=", "<>", "<") + " %s",
@@ -129,8 +138,9 @@ final class SelectGenerator {
     return Sql.of("\nGROUP BY %s", hasSets ? Sql.of(sets, list).withReductions(list) : list);
   }
 
-  private Sql generateSubquery(ValueType type, int tableCount, List<Attribute> scope) {
-    List<Attribute> outerScope = choices.decide(0.6) ? scope : List.of();
+  private Sql generateSubquery(
+      ValueType type, int tableCount, List<Attribute> scope, boolean mayCorrelate) {
+    List<Attribute> outerScope = mayCorrelate && choices.decide(0.6) ? scope : List.of();
     Sql subquery =
         type == ValueType.BOOLEAN
             ? generateSubqueryPredicate(tableCount, scope, outerScope)
@@ -149,8 +159,18 @@ final class SelectGenerator {
           operand,
           generateScalarSubquery(type, tableCount, outerScope));
     }
-    Sql query = queries.generateQuery(List.of(type), tableCount, outerScope).sql();
     String negation = choices.pickText("", "NOT ");
+    if (expressions.isPostgresql() && choices.decide(0.15)) {
+      // DuckDB compares rows as values, in which NULL equals NULL.
+      Sql pairs =
+          queries.generateQuery(List.of(type, ValueType.INTEGER), tableCount, outerScope).sql();
+      return Sql.of(
+          "((%s, %s) " + negation + "IN (%s))",
+          operand,
+          expressions.generateScalar(ValueType.INTEGER, scope, 0),
+          pairs);
+    }
+    Sql query = queries.generateQuery(List.of(type), tableCount, outerScope).sql();
     return switch (choices.pickBetween(0, 4)) {
       case 0, 1 -> Sql.of("(" + negation + "EXISTS (%s))", query);
       case 2, 3 -> Sql.of("(%s " + negation + "IN (%s))", operand, query);
@@ -165,7 +185,7 @@ final class SelectGenerator {
           "(%s ORDER BY c1 LIMIT 1)",
           queries.generateQuery(List.of(type), tableCount, outerScope).sql());
     }
-    Relation from = queries.generateFrom(tableCount);
+    Relation from = queries.generateFrom(tableCount, outerScope);
     Sql condition =
         outerScope.isEmpty()
             ? expressions.generatePredicate(from.attributes())

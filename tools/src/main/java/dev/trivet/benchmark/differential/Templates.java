@@ -22,7 +22,10 @@ final class Templates {
 
   private final Map<String, List<String>> templates = new HashMap<>();
 
+  private final boolean isPostgresql;
+
   Templates(boolean isPostgresql) {
+    this.isPostgresql = isPostgresql;
     String section = "";
     for (String line : readLines()) {
       if (line.startsWith("[")) {
@@ -35,6 +38,10 @@ final class Templates {
             .add(line.replace(POSTGRESQL_ONLY, ""));
       }
     }
+  }
+
+  boolean isPostgresql() {
+    return isPostgresql;
   }
 
   /** Returns the templates for {@code type}. In those for any type, SAME stands for it. */

@@ -8,7 +8,7 @@ enum ValueType {
   INTEGER("integer", "bigint", "smallint"),
   /** Integers that fill a long, and so take no part in arithmetic. */
   LARGE("bigint", "decimal(24,0)"),
-  DECIMAL("decimal(9,2)", "decimal(20,4)", "decimal(12,3)"),
+  DECIMAL("decimal(9,2)", "decimal(20,4)", "decimal(12,3)", "numeric"),
   /** Multiples of 1/4, whose sums do not depend on their order. */
   FLOAT("double precision", "real"),
   TEXT("text", "varchar", "varchar(30)"),

@@ -57,7 +57,8 @@ class DifferentialTesterTest {
   }
 
   private void assertClean(Reference.Kind reference, int queryCount) throws IOException {
-    InProcessOptions shape = InProcessOptions.ofWorkers(3).withLaneCount(2);
+    InProcessOptions shape =
+        DifferentialTester.describeCluster(3, 2, DifferentialTester.SLOW_BYTES_PER_SECOND);
     try (InProcessCluster cluster = InProcessCluster.start(directory, shape)) {
       DifferentialTester.Options options =
           new DifferentialTester.Options(
