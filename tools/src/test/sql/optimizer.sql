@@ -51,3 +51,4 @@ SELECT kind, item_id % 2, count(*), min(name) FROM articles WHERE item_id < 7 GR
 --> 2|1|2|item with a long name 5
 --> 2|NULL|3|item with a long name 2
 --> NULL|NULL|8|item with a long name 0
+DROP TABLE purchases, articles, shops;
