@@ -12,17 +12,21 @@ import tools.jackson.databind.json.JsonMapper;
  * One run's totals over all nodes, from EXPLAIN ANALYZE.
  *
  * @param cpuSkew the busiest node's CPU time over the mean
+ * @param diskSkew the same for the busy time of each node's busiest disk
  */
-record ResourceUse(double diskBytes, double networkBytes, double cpuSeconds, double cpuSkew) {
+record ResourceUse(
+    double diskBytes, double networkBytes, double cpuSeconds, double cpuSkew, double diskSkew) {
   static ResourceUse measure(Connection connection, String sql) throws SQLException {
     String json = Jdbc.queryStrings(connection, "EXPLAIN (ANALYZE, FORMAT JSON) " + sql).getFirst();
     JsonNode nodes = JsonMapper.shared().readTree(json).required("nodes");
     DoubleSummaryStatistics cpu = summarize(nodes, "cpu_seconds");
+    DoubleSummaryStatistics disk = summarize(nodes, "disk_busy_seconds");
     return new ResourceUse(
         summarize(nodes, "disk_bytes").getSum(),
         summarize(nodes, "network_sent_bytes").getSum(),
         cpu.getSum(),
-        cpu.getMax() / cpu.getAverage());
+        cpu.getMax() / cpu.getAverage(),
+        disk.getMax() / disk.getAverage());
   }
 
   /** Returns the time of the busiest resource if this work were spread perfectly. */

@@ -21,6 +21,8 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import dev.trivet.benchmark.ShapeBenchmark;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -117,17 +119,19 @@ final class BenchmarkOptions {
 
   /** Times each query alone, and returns the exit status. */
   int run(Workload workload) throws IOException, SQLException {
-    Dataset dataset = prepareDataset(workload);
-    QueryBenchmark benchmark =
-        new QueryBenchmark(
-            dataset,
-            selectQueries(workload),
-            readProfile(),
-            new QueryBenchmark.Options(warmupCount, runCount, settings, comparesDuckDb));
-    return runOnCluster(
-            dataset, (clusterUrl, cpuClock) -> benchmark.run(clusterUrl, cpuClock, getOutput()))
-        ? 0
-        : 1;
+    QueryBenchmark benchmark = createQueryBenchmark(workload);
+    return runOnCluster(benchmark.dataset(), (clusterUrl, cpuClock) -> benchmark.run(clusterUrl, cpuClock, getOutput())) ? 0 : 1;
+  }
+
+  /** Times each query under several planner settings, and returns the exit status. */
+  int runShapes(Workload workload, Function<QueryBenchmark, ShapeBenchmark> factory) throws IOException, SQLException {
+    QueryBenchmark base = createQueryBenchmark(workload);
+    return runOnCluster(base.dataset(), (clusterUrl, _) -> factory.apply(base).run(clusterUrl, getOutput())) ? 0 : 1;
+  }
+
+  private QueryBenchmark createQueryBenchmark(Workload workload) throws IOException, SQLException {
+    return new QueryBenchmark(
+        prepareDataset(workload), selectQueries(workload), readProfile(), new QueryBenchmark.Options(warmupCount, runCount, settings, comparesDuckDb));
   }
 
   /** Measures waits under traffic, and returns the exit status. */

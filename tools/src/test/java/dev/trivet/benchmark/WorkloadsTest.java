@@ -65,6 +65,25 @@ class WorkloadsTest {
   }
 
   @Test
+  void shapesCommandSkipsEqualPlansAndResumes() {
+    String[] command = {
+      "shapes",
+      "--variants=right_deep,segmented_by_memory,published",
+      "--cutoff=0",
+      "--results=" + clusterDirectory.resolve("shapes.txt")
+    };
+    try (InProcessCluster cluster = startCluster()) {
+      String first = runBenchmark(cluster, 0, command);
+      assertThat(first)
+          .containsPattern("q01 +segmented_by_memory +same_plan")
+          .containsPattern("q09 +published +measured")
+          .contains("regret: ");
+      assertThat(runBenchmark(cluster, 0, command).lines().filter(line -> line.startsWith("q0")))
+          .containsExactlyElementsOf(first.lines().filter(line -> line.startsWith("q0")).toList());
+    }
+  }
+
+  @Test
   void commandReusesLoadedDataAndRefusesOtherData() {
     try (InProcessCluster cluster = startCluster()) {
       assertThat(runCommand(cluster, "keyed", 0))
@@ -77,24 +96,30 @@ class WorkloadsTest {
   }
 
   private static String runCommand(InProcessCluster cluster, String layout, int expectedStatus) {
+    return runBenchmark(
+        cluster, expectedStatus, "queries", "--compare-parquet", "--layout=" + layout);
+  }
+
+  private static String runBenchmark(
+      InProcessCluster cluster, int expectedStatus, String... subcommand) {
+    List<String> arguments = new ArrayList<>(List.of("benchmark"));
+    arguments.addAll(List.of(subcommand));
+    arguments.addAll(
+        List.of(
+            "--profile=small-5",
+            "--scale-factor=0.02",
+            "--seed=7",
+            "--queries=q01,q09",
+            "--runs=1",
+            "--url=" + cluster.getUrl(),
+            "--cache-directory=" + cacheDirectory));
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output);
     int status =
         TrivetCommand.createCommandLine()
             .setOut(writer)
             .setErr(writer)
-            .execute(
-                "benchmark",
-                "queries",
-                "--profile=small-5",
-                "--scale-factor=0.02",
-                "--seed=7",
-                "--queries=q01,q09",
-                "--runs=1",
-                "--compare-parquet",
-                "--layout=" + layout,
-                "--url=" + cluster.getUrl(),
-                "--cache-directory=" + cacheDirectory);
+            .execute(arguments.toArray(String[]::new));
     assertThat(status).as(output.toString()).isEqualTo(expectedStatus);
     return output.toString();
   }

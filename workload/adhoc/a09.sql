@@ -1,0 +1,13 @@
+SELECT sp.display_location, r.reason, count(*) AS line_count,
+       sum(s.quantity) AS first_measure, sum(sp.shelf_price - sp.competitor_price) AS second_measure
+FROM sales s
+JOIN baskets b ON b.basket_id = s.basket_id
+JOIN customers c ON c.customer_id = b.customer_id
+JOIN stores hs ON hs.store_id = c.home_store_id
+JOIN stores st ON st.store_id = s.store_id
+JOIN products p ON p.product_id = s.product_id
+JOIN calendar cal ON cal.calendar_date = s.sale_date
+JOIN store_prices sp ON sp.store_id = s.store_id AND sp.product_id = s.product_id AND sp.week_id = cal.week_id
+JOIN inventory i ON i.store_id = s.store_id AND i.product_id = s.product_id AND i.week_id = cal.week_id
+JOIN returns r ON r.basket_id = s.basket_id AND r.line_number = s.line_number
+GROUP BY sp.display_location, r.reason
