@@ -2,8 +2,8 @@ package dev.trivet.benchmark;
 
 import dev.trivet.benchmark.ShapeResult.Outcome;
 import dev.trivet.benchmark.Workload.Query;
-import java.io.IOException;
 import dev.trivet.loader.SqlUrl;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +41,7 @@ public record ShapeBenchmark(
           Connection session = SqlUrl.parse(url).connect();
           sessions.put(variant, session);
           Jdbc.applySettings(session, base.options().settings());
- Jdbc.execute(session, variant.getScript());
+          Jdbc.execute(session, variant.getScript());
         }
       }
       for (Query query : base.queries()) {

@@ -123,7 +123,9 @@ final class BenchmarkCommand {
           SqlState.INVALID_PARAMETER_VALUE,
           "--cutoff must be 0, or from 1 to 1000, not " + shapes.cutoff);
     }
-    return options.runShapes(siltmark.createWorkload(), base -> new ShapeBenchmark(base, shapes.variants, shapes.cutoff, shapes.resultsFile));
+    return options.runShapes(
+        siltmark.createWorkload(),
+        base -> new ShapeBenchmark(base, shapes.variants, shapes.cutoff, shapes.resultsFile));
   }
 
   @Command(

@@ -7,6 +7,7 @@ import dev.trivet.benchmark.FileCache;
 import dev.trivet.benchmark.LoadBenchmark;
 import dev.trivet.benchmark.ManagedCluster;
 import dev.trivet.benchmark.QueryBenchmark;
+import dev.trivet.benchmark.ShapeBenchmark;
 import dev.trivet.benchmark.SiltmarkWorkload;
 import dev.trivet.benchmark.StorageReport;
 import dev.trivet.benchmark.Workload;
@@ -21,9 +22,8 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
-import dev.trivet.benchmark.ShapeBenchmark;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -120,18 +120,29 @@ final class BenchmarkOptions {
   /** Times each query alone, and returns the exit status. */
   int run(Workload workload) throws IOException, SQLException {
     QueryBenchmark benchmark = createQueryBenchmark(workload);
-    return runOnCluster(benchmark.dataset(), (clusterUrl, cpuClock) -> benchmark.run(clusterUrl, cpuClock, getOutput())) ? 0 : 1;
+    return runOnCluster(
+            benchmark.dataset(),
+            (clusterUrl, cpuClock) -> benchmark.run(clusterUrl, cpuClock, getOutput()))
+        ? 0
+        : 1;
   }
 
   /** Times each query under several planner settings, and returns the exit status. */
-  int runShapes(Workload workload, Function<QueryBenchmark, ShapeBenchmark> factory) throws IOException, SQLException {
+  int runShapes(Workload workload, Function<QueryBenchmark, ShapeBenchmark> factory)
+      throws IOException, SQLException {
     QueryBenchmark base = createQueryBenchmark(workload);
-    return runOnCluster(base.dataset(), (clusterUrl, _) -> factory.apply(base).run(clusterUrl, getOutput())) ? 0 : 1;
+    return runOnCluster(
+            base.dataset(), (clusterUrl, _) -> factory.apply(base).run(clusterUrl, getOutput()))
+        ? 0
+        : 1;
   }
 
   private QueryBenchmark createQueryBenchmark(Workload workload) throws IOException, SQLException {
     return new QueryBenchmark(
-        prepareDataset(workload), selectQueries(workload), readProfile(), new QueryBenchmark.Options(warmupCount, runCount, settings, comparesDuckDb));
+        prepareDataset(workload),
+        selectQueries(workload),
+        readProfile(),
+        new QueryBenchmark.Options(warmupCount, runCount, settings, comparesDuckDb));
   }
 
   /** Measures waits under traffic, and returns the exit status. */
