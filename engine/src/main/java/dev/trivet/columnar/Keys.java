@@ -27,13 +27,21 @@ public final class Keys {
       if (vector.isNull(row)) {
         builder.appendNull();
       } else if (type.kind() == DataType.Kind.NUMERIC) {
-        builder.append(
-            Decimals.encodeNumeric(Decimals.read(type, vector, row).stripTrailingZeros()));
+        appendNormalizedNumeric((ByteStringVector) vector, row, builder);
       } else {
         builder.append(Interval.read((ByteStringVector) vector, row).encodeKey());
       }
     }
     return builder.build();
+  }
+
+  private static void appendNormalizedNumeric(ByteStringVector values, int row, BytesVectorBuilder builder) {
+    // A scale of 0 is already the lowest, and an odd number has no trailing zero.
+    if (values.data()[values.getStart(row)] == 0 || (values.data()[values.getEnd(row) - 1] & 1) != 0) {
+      builder.appendRow(values, row);
+    } else {
+      builder.append(Decimals.encodeNumeric(Decimals.read(DataType.NUMERIC, values, row).stripTrailingZeros()));
+    }
   }
 
   /** Compares two non-NULL values of {@code type}. NaN is equal to itself and above all numbers. */

@@ -44,14 +44,15 @@ class WorkloadsTest {
     try (InProcessCluster cluster = startAndLoad(dataset, layout);
         Connection connection = cluster.connect()) {
 
+      // With memory for all hash tables at once, segmented_by_memory has nothing to cut.
+      Jdbc.execute(connection, "SET trivet.query_memory_bytes = 100000");
       for (String strategy : STRATEGIES) {
         Jdbc.execute(connection, "SET trivet.strategy = " + strategy);
         verifyQueries(dataset, connection, strategy);
         shapes.put(strategy, explainQueries(dataset, connection));
       }
     }
-    // With memory for all hash tables at once, segmented_by_memory has nothing to cut.
-    assertThat(shapes.remove("segmented_by_memory")).isEqualTo(shapes.get("right_deep"));
+    
     assertThat(shapes.values()).doesNotHaveDuplicates();
   }
 

@@ -49,10 +49,11 @@ public final class Accumulators {
 
   private static Accumulator createStatistic(
       CallInput input, String function, DataType type, DataType resultType) {
-    Reducer<?> reducer =
-        Decomposer.hasExactMoments(function, type)
-            ? new ExactMoments.MomentReducer(function, type)
-            : new FloatMoments.MomentReducer(function);
-    return new ReducingAccumulator<>(input, resultType, reducer);
+    if (!Decomposer.hasExactMoments(function, type)) {
+      return new FloatMomentsAccumulator(input, function, resultType);
+    }
+    return type.isLong()
+        ? new ExactMomentsAccumulator(input, function, type, resultType)
+        : new ReducingAccumulator<>(input, resultType, new ExactMoments.MomentReducer(function, type));
   }
 }

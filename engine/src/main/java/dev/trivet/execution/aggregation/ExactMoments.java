@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of a variance or standard deviation of exact numbers. */
 record ExactMoments(long count, BigDecimal sum, BigDecimal squareSum) {
+ static final int SIZE_BYTES = 2 * Reducer.OBJECT_BYTES;
+
+
   /** Follows PostgreSQL's numeric_stddev_internal, which also decides the result's scale. */
   @Nullable BigDecimal computeResult(String function) {
     long freedom = function.endsWith("_samp") ? count - 1 : count;
@@ -88,7 +91,7 @@ record ExactMoments(long count, BigDecimal sum, BigDecimal squareSum) {
 
     @Override
     public int getSizeBytes(ExactMoments state) {
-      return 2 * OBJECT_BYTES;
+      return SIZE_BYTES;
     }
   }
 }

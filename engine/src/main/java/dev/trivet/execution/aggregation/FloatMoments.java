@@ -19,7 +19,20 @@ import org.jspecify.annotations.Nullable;
  * of one argument has it as both x and y.
  */
 record FloatMoments(long count, double meanX, double meanY, double sxx, double syy, double sxy) {
-  private static final int ENCODED_BYTES = 6 * Long.BYTES;
+  static final int FIELD_COUNT = 6;
+
+  static FloatMoments read(double[] fields, int offset) {
+    return new FloatMoments((long) fields[offset], fields[offset + 1], fields[offset + 2], fields[offset + 3], fields[offset + 4], fields[offset + 5]);
+  }
+
+  void write(double[] fields, int offset) {
+    fields[offset] = (double) count;
+    fields[offset + 1] = meanX;
+    fields[offset + 2] = meanY;
+    fields[offset + 3] = sxx;
+    fields[offset + 4] = syy;
+    fields[offset + 5] = sxy;
+  }
 
   static FloatMoments of(double y, double x) {
     // Each product is 0 for finite values and NaN for any other, as in PostgreSQL.
@@ -61,69 +74,5 @@ record FloatMoments(long count, double meanX, double meanY, double sxx, double s
       case "regr_r2" -> sxx == 0 ? null : syy == 0 ? 1 : sxy * sxy / (sxx * syy);
       default -> throw new IllegalArgumentException("unknown aggregate function " + function);
     };
-  }
-
-  /** Any step of a function (see {@link Decomposer}) whose original arguments are doubles. */
-  static final class MomentReducer implements Reducer<FloatMoments> {
-    private final String function;
-    private final boolean readsMoments;
-    private final boolean writesMoments;
-    private final int lastArgument;
-
-    MomentReducer(String step) {
-      function = Decomposer.getBaseFunction(step);
-      readsMoments = Decomposer.readsMoments(step);
-      writesMoments = Decomposer.writesMoments(step);
-      lastArgument = AggregateFunctions.REGRESSIONS.contains(function) ? 1 : 0;
-    }
-
-    @Override
-    public FloatMoments read(CallInput input, Batch batch, int row) {
-      if (!readsMoments) {
-        return of(
-            Double.longBitsToDouble(input.getLongs(batch, 0)[row]),
-            Double.longBitsToDouble(input.getLongs(batch, lastArgument)[row]));
-      }
-      ByteBuffer buffer =
-          ByteBuffer.wrap(((ByteStringVector) input.getArgument(batch, 0)).copyValue(row));
-      return new FloatMoments(
-          buffer.getLong(),
-          buffer.getDouble(),
-          buffer.getDouble(),
-          buffer.getDouble(),
-          buffer.getDouble(),
-          buffer.getDouble());
-    }
-
-    @Override
-    public FloatMoments combine(FloatMoments first, FloatMoments second) {
-      return first.combine(second);
-    }
-
-    @Override
-    public void write(FloatMoments state, VectorBuilder results) {
-      if (writesMoments) {
-        ByteBuffer buffer = ByteBuffer.allocate(ENCODED_BYTES).putLong(state.count);
-        buffer.putDouble(state.meanX).putDouble(state.meanY);
-        buffer.putDouble(state.sxx).putDouble(state.syy).putDouble(state.sxy);
-        ((BytesVectorBuilder) results).append(buffer.array());
-      } else if (function.equals("regr_count")) {
-        ((LongVectorBuilder) results).append(state.count);
-      } else {
-        Double result = state.computeResult(function);
-        Constants.append(
-            result == null ? Constant.ofNull(DataType.DOUBLE) : Constants.ofDouble(result),
-            results);
-      }
-    }
-
-    @Override
-    public void writeEmpty(VectorBuilder results) {
-      if (function.equals("regr_count") && !writesMoments) {
-        ((LongVectorBuilder) results).append(0);
-      } else {
-        results.appendNull();
-      }
-    }
   }
 }

@@ -15,10 +15,7 @@ interface Reducer<T> {
 
   void write(T state, VectorBuilder results);
 
-  /** Appends the result of a group without rows. */
-  default void writeEmpty(VectorBuilder results) {
-    results.appendNull();
-  }
+  
 
   default int getSizeBytes(T state) {
     return OBJECT_BYTES;

@@ -49,7 +49,7 @@ class ReducingAccumulator<T> extends Accumulator {
     results.clear();
     for (T state : states.subList(start, end)) {
       if (state == null) {
-        reducer.writeEmpty(results);
+        results.appendNull();
       } else {
         reducer.write(state, results);
       }
@@ -69,7 +69,7 @@ class ReducingAccumulator<T> extends Accumulator {
     return stateBytes + (long) states.size() * Integer.BYTES;
   }
 
-  private void combine(int group, T addition) {
+  final void combine(int group, T addition) {
     T previous = states.get(group);
     T state = previous == null ? addition : reducer.combine(previous, addition);
     stateBytes += getSizeBytes(state) - getSizeBytes(previous);

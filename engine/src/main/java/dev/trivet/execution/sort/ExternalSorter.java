@@ -49,10 +49,7 @@ public final class ExternalSorter implements AutoCloseable {
   public void add(Batch batch) {
     threshold.appendPrecedingRows(batch, buffer);
     if (buffer.getRowCount() / 2 >= limit) {
-      Batch rows = buffer.build();
-      int[] sortedRows = sortAndTruncate(rows);
-      buffer = new BatchBuilder(types);
-      buffer.appendRows(rows, sortedRows, 0, sortedRows.length);
+      keepRows(sortAndTruncate(buffer.build()));
     }
     // The extra half covers most of the buffer's next doubling.
     long bytes =
@@ -77,8 +74,15 @@ public final class ExternalSorter implements AutoCloseable {
   /** Returns a source of independent cursors over the sorted rows. */
   public Supplier<RowCursor> materialize() {
     if (runs.isEmpty()) {
-      Batch rows = buffer.build();
-      RowCursor cursor = new RowCursor.InMemory(rows, sortAndTruncate(rows));
+      int[] sortedRows = sortAndTruncate(buffer.build());
+      // In sorted order, the rows cost each cursor no cache miss of its own.
+      long reservedBytes = memory.getBytes();
+      if (memory.tryResize(reservedBytes + buffer.getRetainedBytes())) {
+        keepRows(sortedRows);
+        Arrays.setAll(sortedRows, position -> position);
+        memory.resize(reservedBytes);
+      }
+      RowCursor cursor = new RowCursor.InMemory(buffer.build(), sortedRows);
       return () -> cursor;
     }
     spillBuffer();
@@ -94,6 +98,12 @@ public final class ExternalSorter implements AutoCloseable {
     runs.clear();
     buffer = new BatchBuilder(types);
     memory.close();
+  }
+
+  private void keepRows(int[] rowNumbers) {
+    Batch rows = buffer.build();
+    buffer = new BatchBuilder(types);
+    buffer.appendRows(rows, rowNumbers, 0, rowNumbers.length);
   }
 
   private int[] sortAndTruncate(Batch rows) {

@@ -67,7 +67,12 @@ class AggregateFunctionsTest {
   }
 
   @Test
-  void varianceIsUnaffectedByLargeMean() {
+  void exactVarianceSurvivesSquaresBeyondLongRange() {
+    long large = Integer.MIN_VALUE;
+    assertThat(aggregateValues("var_pop", BIGINT, large, large, -large, -large)).isEqualTo(BigDecimal.TWO.pow(62));
+  }
+
+  @Test void varianceIsUnaffectedByLargeMean() {
     assertThat(aggregateValues("var_samp", DOUBLE, 1e9 + 1, 1e9 + 2, 1e9 + 3)).isEqualTo(1.0);
     assertThat(aggregateValues("var_pop", DOUBLE, 0.1, 0.1, 0.1)).isEqualTo(0.0);
     assertThat(aggregateValues("var_samp", DOUBLE, 1.0)).isNull();

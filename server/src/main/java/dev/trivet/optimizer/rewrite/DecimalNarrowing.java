@@ -1,5 +1,6 @@
 package dev.trivet.optimizer.rewrite;
 
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
 import dev.trivet.plan.AggregateCall;
@@ -111,7 +112,7 @@ final class DecimalNarrowing {
       Expression expression = Expressions.substitute(project.expressions().get(index), widenings);
       Expression narrow = narrowing.findNarrowForm(expression);
       if (narrow != null) {
-        narrowColumns.computeIfAbsent(project.outputs().get(index), this::allocateNarrowColumn);
+        narrowColumns.computeIfAbsent(project.outputs().get(index), wide -> allocator.allocate(wide.name(), narrow.type()));
       }
       expressions.add(narrow == null ? narrowing.narrowSubexpressions(expression) : narrow);
     }
@@ -125,7 +126,7 @@ final class DecimalNarrowing {
                 call ->
                     NARROW_ARGUMENT_FUNCTIONS.contains(call.function())
                         || Column.getTypes(call.arguments()).stream()
-                            .noneMatch(ExpressionNarrowing::isWide));
+                            .noneMatch(type -> ExpressionNarrowing.isWide(type) || type.equals(DataType.NUMERIC)));
     PlanNode input =
         acceptsNarrowInput ? narrowNode(aggregate.input()) : narrowPlan(aggregate.input());
     List<AggregateCall> calls = new ArrayList<>();

@@ -70,6 +70,10 @@ final class ExpressionNarrowing {
 
   /** Returns a wide expression as a long DECIMAL of the same scale, or null if it may not fit. */
   @Nullable Expression findNarrowForm(Expression expression) {
+    if (expression.type().equals(DataType.NUMERIC)) {
+      Expression fixedPoint = findFixedPointForm(expression);
+      return fixedPoint == null ? null : findNarrowForm(fixedPoint);
+    }
     if (!isWide(expression.type())) {
       return null;
     }
@@ -89,11 +93,54 @@ final class ExpressionNarrowing {
         : null;
   }
 
+  /**
+   * Returns NUMERIC arithmetic on fixed-point values, whose scale is the same in every row, as a
+   * wide DECIMAL. The result is only for narrowing, which proves that it does not overflow.
+   */
+  private static @Nullable Expression findFixedPointForm(Expression expression) {
+    if (isFixedPoint(expression.type())) {
+      return expression;
+    }
+    return switch (expression) {
+      case Cast(Expression argument, DataType _) when isFixedPoint(argument.type()) ->
+          widen(argument, argument.type().scale());
+      case Constant constant when !constant.isNull() -> {
+        Constant decimal = Constants.ofDecimal(Constants.toDecimal(constant));
+        yield isFixedPoint(decimal.type()) ? widen(decimal, decimal.type().scale()) : null;
+      }
+      case Call(String function, List<Expression> operands, DataType _) when ARITHMETIC.contains(function) ->
+          combineFixedPoint(function, findFixedPointForm(operands.getFirst()), findFixedPointForm(operands.getLast()));
+      default -> null;
+    };
+  }
+
+  private static @Nullable Expression combineFixedPoint(String function, @Nullable Expression left, @Nullable Expression right) {
+    if (left == null || right == null) {
+      return null;
+    }
+    boolean isProduct = function.equals("*");
+    int scale = isProduct ? left.type().scale() + right.type().scale() : Math.max(left.type().scale(), right.type().scale());
+    if (scale > DataType.MAX_LONG_PRECISION) {
+      return null;
+    }
+    List<Expression> operands = isProduct ? List.of(left, right) : List.of(widen(left, scale), widen(right, scale));
+    return new Call(function, operands, DataType.decimal(DataType.MAX_PRECISION, scale));
+  }
+
+  private static Expression widen(Expression expression, int scale) {
+    DataType type = DataType.decimal(DataType.MAX_PRECISION, scale);
+    return expression.type().equals(type) ? expression : new Cast(expression, type);
+  }
+
+  private static boolean isFixedPoint(DataType type) {
+    return type.isInteger() || type.kind() == DataType.Kind.DECIMAL;
+  }
+
   private @Nullable Expression retype(Expression expression, DataType type) {
     return switch (expression) {
       case Constant constant -> retypeConstant(constant, type);
       case Cast(Expression argument, DataType _)
-          when argument.type().isInteger() || argument.type().kind() == DataType.Kind.DECIMAL ->
+          when isFixedPoint(argument.type()) ->
           rebuild(List.of(argument), operands -> new Cast(operands.getFirst(), type));
       case Call call when ARITHMETIC.contains(call.function()) ->
           rebuild(call.arguments(), operands -> new Call(call.function(), operands, type));
