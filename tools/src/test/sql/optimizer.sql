@@ -53,4 +53,5 @@ SELECT kind, item_id % 2, count(*), min(name) FROM articles WHERE item_id < 7 GR
 --> NULL|NULL|8|item with a long name 0
 -- Products beyond 38 declared digits keep their scale, whether or not the values fit a long.
 SELECT sum(a * (1 - a) * (a + 2.5)), max(a * a * a + 1), avg(a * a * a), sum(b * b * b) FROM (SELECT amount::numeric(15,2) AS a, (amount * 1000000)::numeric(15,2) AS b FROM purchases) p;
+--> -16107347832.421875|16003009.000000|3995440.726566406250|15981762906265625000000000000.000000
 DROP TABLE purchases, articles, shops;

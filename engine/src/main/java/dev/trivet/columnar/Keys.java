@@ -35,12 +35,16 @@ public final class Keys {
     return builder.build();
   }
 
-  private static void appendNormalizedNumeric(ByteStringVector values, int row, BytesVectorBuilder builder) {
+  private static void appendNormalizedNumeric(
+      ByteStringVector values, int row, BytesVectorBuilder builder) {
     // A scale of 0 is already the lowest, and an odd number has no trailing zero.
-    if (values.data()[values.getStart(row)] == 0 || (values.data()[values.getEnd(row) - 1] & 1) != 0) {
+    if (values.data()[values.getStart(row)] == 0
+        || (values.data()[values.getEnd(row) - 1] & 1) != 0) {
       builder.appendRow(values, row);
     } else {
-      builder.append(Decimals.encodeNumeric(Decimals.read(DataType.NUMERIC, values, row).stripTrailingZeros()));
+      builder.append(
+          Decimals.encodeNumeric(
+              Decimals.read(DataType.NUMERIC, values, row).stripTrailingZeros()));
     }
   }
 

@@ -52,7 +52,7 @@ class WorkloadsTest {
         shapes.put(strategy, explainQueries(dataset, connection));
       }
     }
-    
+
     assertThat(shapes.values()).doesNotHaveDuplicates();
   }
 

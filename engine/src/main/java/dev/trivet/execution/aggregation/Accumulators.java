@@ -54,6 +54,7 @@ public final class Accumulators {
     }
     return type.isLong()
         ? new ExactMomentsAccumulator(input, function, type, resultType)
-        : new ReducingAccumulator<>(input, resultType, new ExactMoments.MomentReducer(function, type));
+        : new ReducingAccumulator<>(
+            input, resultType, new ExactMoments.MomentReducer(function, type));
   }
 }

@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of a variance or standard deviation of exact numbers. */
 record ExactMoments(long count, BigDecimal sum, BigDecimal squareSum) {
- static final int SIZE_BYTES = 2 * Reducer.OBJECT_BYTES;
-
+  static final int SIZE_BYTES = 2 * Reducer.OBJECT_BYTES;
 
   /** Follows PostgreSQL's numeric_stddev_internal, which also decides the result's scale. */
   @Nullable BigDecimal computeResult(String function) {

@@ -77,7 +77,10 @@ final class ExactMomentsAccumulator extends ReducingAccumulator<ExactMoments> {
     int offset = group * FIELD_COUNT;
     if (pending[offset] > 0) {
       BigDecimal sum = BigDecimal.valueOf(pending[offset + 1], scale);
-      combine(group, new ExactMoments(pending[offset], sum, BigDecimal.valueOf(pending[offset + 2], 2 * scale)));
+      combine(
+          group,
+          new ExactMoments(
+              pending[offset], sum, BigDecimal.valueOf(pending[offset + 2], 2 * scale)));
       Arrays.fill(pending, offset, offset + FIELD_COUNT, 0);
     }
   }

@@ -2,15 +2,6 @@ package dev.trivet.execution.aggregation;
 
 import static dev.trivet.execution.aggregation.FloatSumAccumulator.checkOverflow;
 
-import dev.trivet.columnar.Batch;
-import dev.trivet.columnar.ByteStringVector;
-import dev.trivet.columnar.BytesVectorBuilder;
-import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.LongVectorBuilder;
-import dev.trivet.columnar.VectorBuilder;
-import dev.trivet.expression.Constants;
-import dev.trivet.plan.Expression.Constant;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +13,13 @@ record FloatMoments(long count, double meanX, double meanY, double sxx, double s
   static final int FIELD_COUNT = 6;
 
   static FloatMoments read(double[] fields, int offset) {
-    return new FloatMoments((long) fields[offset], fields[offset + 1], fields[offset + 2], fields[offset + 3], fields[offset + 4], fields[offset + 5]);
+    return new FloatMoments(
+        (long) fields[offset],
+        fields[offset + 1],
+        fields[offset + 2],
+        fields[offset + 3],
+        fields[offset + 4],
+        fields[offset + 5]);
   }
 
   void write(double[] fields, int offset) {

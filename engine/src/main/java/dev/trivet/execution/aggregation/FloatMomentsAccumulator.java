@@ -39,11 +39,15 @@ final class FloatMomentsAccumulator extends Accumulator {
   void accumulate(int group, Batch batch, int row) {
     if (readsMoments) {
       double[] fields = new double[FIELD_COUNT];
-      ByteBuffer.wrap(((ByteStringVector) input.getArgument(batch, 0)).copyValue(row)).asDoubleBuffer().get(fields);
+      ByteBuffer.wrap(((ByteStringVector) input.getArgument(batch, 0)).copyValue(row))
+          .asDoubleBuffer()
+          .get(fields);
       combine(group, FloatMoments.read(fields, 0));
     } else {
       double y = Double.longBitsToDouble(input.getLongs(batch, 0)[row]);
-      combine(group, FloatMoments.of(y, Double.longBitsToDouble(input.getLongs(batch, lastArgument)[row])));
+      combine(
+          group,
+          FloatMoments.of(y, Double.longBitsToDouble(input.getLongs(batch, lastArgument)[row])));
     }
   }
 

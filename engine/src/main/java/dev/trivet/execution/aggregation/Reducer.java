@@ -15,8 +15,6 @@ interface Reducer<T> {
 
   void write(T state, VectorBuilder results);
 
-  
-
   default int getSizeBytes(T state) {
     return OBJECT_BYTES;
   }

@@ -69,10 +69,12 @@ class AggregateFunctionsTest {
   @Test
   void exactVarianceSurvivesSquaresBeyondLongRange() {
     long large = Integer.MIN_VALUE;
-    assertThat(aggregateValues("var_pop", BIGINT, large, large, -large, -large)).isEqualTo(BigDecimal.TWO.pow(62));
+    assertThat(aggregateValues("var_pop", BIGINT, large, large, -large, -large))
+        .isEqualTo(BigDecimal.TWO.pow(62));
   }
 
-  @Test void varianceIsUnaffectedByLargeMean() {
+  @Test
+  void varianceIsUnaffectedByLargeMean() {
     assertThat(aggregateValues("var_samp", DOUBLE, 1e9 + 1, 1e9 + 2, 1e9 + 3)).isEqualTo(1.0);
     assertThat(aggregateValues("var_pop", DOUBLE, 0.1, 0.1, 0.1)).isEqualTo(0.0);
     assertThat(aggregateValues("var_samp", DOUBLE, 1.0)).isNull();

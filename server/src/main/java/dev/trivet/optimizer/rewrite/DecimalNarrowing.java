@@ -112,7 +112,8 @@ final class DecimalNarrowing {
       Expression expression = Expressions.substitute(project.expressions().get(index), widenings);
       Expression narrow = narrowing.findNarrowForm(expression);
       if (narrow != null) {
-        narrowColumns.computeIfAbsent(project.outputs().get(index), wide -> allocator.allocate(wide.name(), narrow.type()));
+        narrowColumns.computeIfAbsent(
+            project.outputs().get(index), wide -> allocator.allocate(wide.name(), narrow.type()));
       }
       expressions.add(narrow == null ? narrowing.narrowSubexpressions(expression) : narrow);
     }
@@ -126,7 +127,10 @@ final class DecimalNarrowing {
                 call ->
                     NARROW_ARGUMENT_FUNCTIONS.contains(call.function())
                         || Column.getTypes(call.arguments()).stream()
-                            .noneMatch(type -> ExpressionNarrowing.isWide(type) || type.equals(DataType.NUMERIC)));
+                            .noneMatch(
+                                type ->
+                                    ExpressionNarrowing.isWide(type)
+                                        || type.equals(DataType.NUMERIC)));
     PlanNode input =
         acceptsNarrowInput ? narrowNode(aggregate.input()) : narrowPlan(aggregate.input());
     List<AggregateCall> calls = new ArrayList<>();

@@ -108,22 +108,31 @@ final class ExpressionNarrowing {
         Constant decimal = Constants.ofDecimal(Constants.toDecimal(constant));
         yield isFixedPoint(decimal.type()) ? widen(decimal, decimal.type().scale()) : null;
       }
-      case Call(String function, List<Expression> operands, DataType _) when ARITHMETIC.contains(function) ->
-          combineFixedPoint(function, findFixedPointForm(operands.getFirst()), findFixedPointForm(operands.getLast()));
+      case Call(String function, List<Expression> operands, DataType _)
+          when ARITHMETIC.contains(function) ->
+          combineFixedPoint(
+              function,
+              findFixedPointForm(operands.getFirst()),
+              findFixedPointForm(operands.getLast()));
       default -> null;
     };
   }
 
-  private static @Nullable Expression combineFixedPoint(String function, @Nullable Expression left, @Nullable Expression right) {
+  private static @Nullable Expression combineFixedPoint(
+      String function, @Nullable Expression left, @Nullable Expression right) {
     if (left == null || right == null) {
       return null;
     }
     boolean isProduct = function.equals("*");
-    int scale = isProduct ? left.type().scale() + right.type().scale() : Math.max(left.type().scale(), right.type().scale());
+    int scale =
+        isProduct
+            ? left.type().scale() + right.type().scale()
+            : Math.max(left.type().scale(), right.type().scale());
     if (scale > DataType.MAX_LONG_PRECISION) {
       return null;
     }
-    List<Expression> operands = isProduct ? List.of(left, right) : List.of(widen(left, scale), widen(right, scale));
+    List<Expression> operands =
+        isProduct ? List.of(left, right) : List.of(widen(left, scale), widen(right, scale));
     return new Call(function, operands, DataType.decimal(DataType.MAX_PRECISION, scale));
   }
 
@@ -139,8 +148,7 @@ final class ExpressionNarrowing {
   private @Nullable Expression retype(Expression expression, DataType type) {
     return switch (expression) {
       case Constant constant -> retypeConstant(constant, type);
-      case Cast(Expression argument, DataType _)
-          when isFixedPoint(argument.type()) ->
+      case Cast(Expression argument, DataType _) when isFixedPoint(argument.type()) ->
           rebuild(List.of(argument), operands -> new Cast(operands.getFirst(), type));
       case Call call when ARITHMETIC.contains(call.function()) ->
           rebuild(call.arguments(), operands -> new Call(call.function(), operands, type));
