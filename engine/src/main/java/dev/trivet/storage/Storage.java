@@ -13,6 +13,7 @@ import dev.trivet.storage.StorageMessages.CompactLoads;
 import dev.trivet.storage.StorageMessages.CopySections;
 import dev.trivet.storage.StorageMessages.DeleteLoads;
 import dev.trivet.storage.StorageMessages.DeleteSections;
+import dev.trivet.storage.StorageMessages.DiscardStagedRows;
 import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StorageMessages.ListInventory;
 import dev.trivet.storage.StorageMessages.SealLoad;
@@ -57,6 +58,8 @@ public final class Storage implements AutoCloseable {
         CopySections.class, new SectionCopier(store, replicas, maintenanceAccount)::copySections);
     transport.registerAction(
         DeleteLoads.class, request -> request.loadIds().forEach(this::deleteLoad));
+    transport.registerAction(
+        DiscardStagedRows.class, request -> request.loadIds().forEach(staging::closeLoad));
     transport.registerAction(
         DeleteSections.class,
         request -> store.deleteSections(request.loadId(), request.buckets()::contains));

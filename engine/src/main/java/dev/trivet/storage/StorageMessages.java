@@ -50,6 +50,9 @@ public final class StorageMessages {
    */
   public record DeleteLoads(List<Long> loadIds) implements Request<Void> {}
 
+  /** Discards the unsealed rows of loads that committed without this worker. Sections stay. */
+  public record DiscardStagedRows(List<Long> loadIds) implements Request<Void> {}
+
   /** Deletes a live load's sections in buckets that moved away. */
   public record DeleteSections(long loadId, BucketSet buckets) implements Request<Void> {}
 

@@ -100,6 +100,16 @@ class LoadCommitTest extends LoadFixture {
   }
 
   @Test
+  void workerThatMissedTheSealDiscardsItsStagedRows() {
+    startClusterWithTable(InProcessOptions.ofWorkers(3));
+    runLoad(COORDINATOR, Step.SEAL, () -> cluster.partitionNodes(Set.of("worker-0")));
+    cluster.healNetwork();
+    cluster.waitUntilReady();
+    waitForExactlyTwoCopies();
+    assertLoads(0);
+  }
+
+  @Test
   void loadIsRefusedWithOneWorkerLeft() {
     startClusterWithTable(InProcessOptions.ofWorkers(2));
     assertFails(

@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
  *
  * @param loadsByNode by node id and then by load id; an unsealed load has no buckets
  */
-record ClusterInventory(Map<String, Map<Long, BucketSet>> loadsByNode) {
+record ClusterInventory(
+    Map<String, Map<Long, BucketSet>> loadsByNode, Map<String, List<Long>> stagedLoadIds) {
   private static final BucketSet NO_BUCKETS = BucketSet.of(IntStream.empty());
 
   static ClusterInventory fetch(
@@ -30,10 +31,15 @@ record ClusterInventory(Map<String, Map<Long, BucketSet>> loadsByNode) {
         workers.stream()
             .collect(Collectors.toMap(WorkerStatus::getNodeId, _ -> new ListInventory()));
     Map<String, Map<Long, BucketSet>> loadsByNode = new TreeMap<>();
+    Map<String, List<Long>> stagedLoadIds = new TreeMap<>();
     WorkerReplies.callWorkers(transport, membership, requests)
         .responses()
-        .forEach((nodeId, inventory) -> loadsByNode.put(nodeId, indexLoads(inventory)));
-    return new ClusterInventory(loadsByNode);
+        .forEach(
+            (nodeId, inventory) -> {
+              loadsByNode.put(nodeId, indexLoads(inventory));
+              stagedLoadIds.put(nodeId, inventory.stagedLoadIds());
+            });
+    return new ClusterInventory(loadsByNode, stagedLoadIds);
   }
 
   Set<String> getNodeIds() {

@@ -16,6 +16,7 @@ import dev.trivet.storage.BucketSet;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StorageMessages.DeleteLoads;
 import dev.trivet.storage.StorageMessages.DeleteSections;
+import dev.trivet.storage.StorageMessages.DiscardStagedRows;
 import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,6 +58,7 @@ final class Collector {
    * @param isRepaired false if repair may have moved replicas since {@code current}
    */
   boolean collectGarbage(CatalogState current, ClusterInventory inventory, boolean isRepaired) {
+    discardStagedRows(current, inventory);
     long oldestLeasedVersion = pollCoordinators(current);
     CatalogState horizon =
         oldestLeasedVersion >= current.version() || pendingHorizon == null
@@ -114,6 +116,25 @@ final class Collector {
     }
   }
 
+  /** No snapshot reads unsealed rows, so those of a load that has ended need no horizon. */
+  private void discardStagedRows(CatalogState current, ClusterInventory inventory) {
+    Map<String, DiscardStagedRows> requests = new HashMap<>();
+    inventory
+        .stagedLoadIds()
+        .forEach(
+            (nodeId, loadIds) -> {
+              List<Long> endedIds = loadIds.stream().filter(id -> hasEnded(current, id)).toList();
+              if (!endedIds.isEmpty()) {
+                requests.put(nodeId, new DiscardStagedRows(endedIds));
+              }
+            });
+    WorkerReplies.callWorkers(transport, membership, requests);
+  }
+
+  private static boolean hasEnded(CatalogState state, long loadId) {
+    return loadId <= state.version() && !state.runningLoads().containsKey(loadId);
+  }
+
   private void deleteLoads(CatalogState horizon, ClusterInventory inventory) {
     Map<Long, StoredLoad> liveLoads = horizon.getStoredLoads();
     Map<String, DeleteLoads> requests = new HashMap<>();
@@ -123,8 +144,7 @@ final class Collector {
             (nodeId, loads) -> {
               List<Long> deadIds =
                   loads.keySet().stream()
-                      .filter(id -> id <= horizon.version() && !liveLoads.containsKey(id))
-                      .filter(id -> !horizon.runningLoads().containsKey(id))
+                      .filter(id -> hasEnded(horizon, id) && !liveLoads.containsKey(id))
                       .toList();
               if (!deadIds.isEmpty()) {
                 requests.put(nodeId, new DeleteLoads(deadIds));

@@ -161,7 +161,9 @@ public final class Maintenance implements AutoCloseable {
         ClusterInventory inventory = fetchInventory(workers);
         boolean isRepaired = repairer.repairLoads(snapshot, inventory, workers);
         boolean isCollected = collector.collectGarbage(snapshot.getState(), inventory, isRepaired);
-        if (isRepaired) {
+        // Also during repair: a merge goes straight to the homes, and replaces many small copies.
+        if (snapshot.getPlacement().replicas().stream()
+            .allMatch(inventory.getNodeIds()::containsAll)) {
           compactor.compactTables(snapshot);
         }
         return isRepaired && isCollected && inventory.getNodeIds().size() == workers.size();

@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
 final class Repairer {
   private static final Logger LOG = LoggerFactory.getLogger(Repairer.class);
 
-  /** A round ends after this many maintenance intervals, so that it never acts on an old view. */
-  private static final int MAX_ROUND_INTERVALS = 10;
+  /** Bounds the size of a round's catalog entry. */
+  private static final int MAX_MOVES_PER_ROUND = 256;
 
   private record Repair(Table table, StoredLoad load, RepairPlan plan) {}
 
@@ -109,13 +109,32 @@ final class Repairer {
       }
     }
     reportProgress(workers, inventory, laggingIds);
+    runRepairs(repairs);
+    return repairs.isEmpty();
+  }
+
+  /**
+   * Copies first and records afterwards, so the catalog never names a copy that is not synced. It
+   * starts no copy after the failure timeout, by when the plans may be out of date.
+   */
+  private void runRepairs(List<Repair> repairs) {
     long startNanos = clock.getNanoTime();
+    List<Change> moves = new ArrayList<>();
     for (Repair repair : repairs) {
-      if (!hasElapsed(startNanos, timing.maintenanceInterval().multipliedBy(MAX_ROUND_INTERVALS))) {
-        runRepair(repair);
+      if (moves.size() == MAX_MOVES_PER_ROUND || hasElapsed(startNanos, timing.failureTimeout())) {
+        break;
+      }
+      StoredLoad load = repair.load;
+      ReplicaMap repaired = repair.plan.getRepairedMap(copySections(repair));
+      if (repaired.id() != load.replicaMapId()) {
+        moves.add(
+            new Change.MoveReplicas(
+                repair.table.id(), load.loadId(), load.replicaMapId(), repaired));
       }
     }
-    return repairs.isEmpty();
+    if (!moves.isEmpty()) {
+      catalog.commitChanges(moves);
+    }
   }
 
   private void reportProgress(
@@ -131,8 +150,8 @@ final class Repairer {
     WorkerReplies.callWorkers(transport, membership, verdicts);
   }
 
-  /** Copies first and records afterwards, so the catalog never names a copy that is not synced. */
-  private void runRepair(Repair repair) {
+  /** Returns the workers whose copies failed. */
+  private Set<String> copySections(Repair repair) {
     long startNanos = clock.getNanoTime();
     WorkerReplies<SealedSections> replies =
         WorkerReplies.callWorkers(transport, membership, repair.plan.getCopies());
@@ -150,18 +169,11 @@ final class Repairer {
                 unwritableSinceNanos.put(nodeId, clock.getNanoTime());
               }
             });
-    Duration copyTime = Duration.ofNanos(clock.getNanoTime() - startNanos);
-    ReplicaMap repaired = repair.plan.getRepairedMap(replies.errors().keySet());
-    if (repaired.id() != repair.load.replicaMapId()) {
-      catalog.commitChanges(
-          List.of(
-              new Change.MoveReplicas(
-                  repair.table.id(), repair.load.loadId(), repair.load.replicaMapId(), repaired)));
-    }
     if (replies.errors().isEmpty()) {
       // Repair takes at most half of any disk's or link's time.
-      clock.sleep(copyTime);
+      clock.sleep(Duration.ofNanos(clock.getNanoTime() - startNanos));
     }
+    return replies.errors().keySet();
   }
 
   private boolean hasElapsed(long startNanos, Duration duration) {
