@@ -181,7 +181,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     Credential credential = scope.isEmpty() ? secret : secret.deriveToken(scope);
     verifyProof(hello, credential);
     String nodeId = hello.name().substring(0, separatorIndex);
-    peer = network.acceptPeer(nodeId, scope, hello.accountId(), hello.id());
+    peer = network.acceptPeer(nodeId, scope, hello.context(), hello.id());
     writeIdentity(Frame.Type.WELCOME, network.getConfig().nodeId(), credential);
     finishHandshake(peer);
   }
@@ -192,7 +192,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     check(
         welcome.name().equals(dialedPeer.getNodeId()),
         "its address belongs to node " + welcome.name());
-    check(dialedPeer.bindSession(welcome.accountId(), welcome.id()), "its session has changed");
+    check(dialedPeer.bindSession(welcome.context(), welcome.id()), "its session has changed");
     finishHandshake(dialedPeer);
   }
 
@@ -233,7 +233,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
             .putInt(name.length)
             .put((byte) identity.type().ordinal())
             .putLong(identity.id())
-            .putLong(identity.accountId());
+            .putLong(identity.context());
     SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
     byte[] binding = tlsHandler == null ? Reply.NO_PAYLOAD : Tls.getChannelBinding(tlsHandler);
     return credential.sign(fields.array(), verifierNonce, identity.body(), name, binding);

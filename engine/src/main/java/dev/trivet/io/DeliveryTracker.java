@@ -36,9 +36,17 @@ final class DeliveryTracker {
     return receivedCount.get();
   }
 
-  synchronized void onProbeReply(long peerReceivedCount) {
-    confirmedCount = Math.max(confirmedCount, peerReceivedCount);
-    awaitingReply = false;
+  /** Takes the count that a call's reply carries, which spares heartbeats their probes. */
+synchronized void confirmFrames(long peerReceivedCount) {
+confirmedCount = Math.max(confirmedCount, peerReceivedCount);
+if (confirmedCount >= sentCount.get()) {
+unprobedTicks = 0;
+}
+}
+
+synchronized void onProbeReply(long peerReceivedCount) {
+    confirmFrames(peerReceivedCount);
+awaitingReply = false;
     probeAgeTicks = 0;
     shortReplyCount = confirmedCount < probedCount ? shortReplyCount + 1 : 0;
   }

@@ -40,7 +40,7 @@ final class FrameCodec extends ChannelInboundHandlerAdapter {
         .putInt(length)
         .put((byte) frame.type().ordinal())
         .putLong(frame.id())
-        .putLong(frame.accountId())
+        .putLong(frame.context())
         .putFloat(frame.prioritySeconds())
         .putShort((short) name.length)
         .putInt(frame.body().length)

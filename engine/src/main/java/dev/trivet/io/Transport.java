@@ -256,9 +256,9 @@ public final class Transport implements AutoCloseable {
   }
 
   private IoAccount resolveAccount(Frame request) {
-    IoAccount account = request.accountId() == 0 ? null : accounts.get(request.accountId());
+    IoAccount account = request.context() == 0 ? null : accounts.get(request.context());
     if (account == null) {
-      account = new IoAccount(request.accountId());
+      account = new IoAccount(request.context());
       account.setPrioritySeconds(request.prioritySeconds());
     }
     return account;
