@@ -49,3 +49,18 @@ The start includes 1 s of calibration. The cache was trained on the very queries
 measured, which a product may not do, so the last row is an upper bound. A cache must be made by the
 JDK that uses it, so a first `cluster up` would have to run a training cluster and then 7 s of
 dumping, to save about 8 s of a 240-worker start. It is the next thing to try for cold queries.
+
+## Idle CPU
+
+An idle 240-worker cluster used 2.2 cores just after its start. A heartbeat's round trip costs a
+worker about 0.6 ms of event loop time even when compiled, because every cache is cold, and 1.7 ms
+while its code is still interpreted. Five workers, scaled to 240, in their first 35 s:
+
+| Version | Cores |
+|---|---|
+| Three heartbeats a second | 2.6 to 3.0 |
+| The same after 2,000 extra rounds, which compile the path (an experiment only) | 0.8 |
+| Idle workers send every third heartbeat, calls have no timer, the monitor deflation thread sleeps longer | 1.3 to 1.8 |
+
+Five workers overstate it, because they have not run the 239 handshakes that compile Netty's code.
+Warming the path on purpose was rejected: it spends more CPU than it saves in minutes of idling.

@@ -37,16 +37,16 @@ final class DeliveryTracker {
   }
 
   /** Takes the count that a call's reply carries, which spares heartbeats their probes. */
-synchronized void confirmFrames(long peerReceivedCount) {
-confirmedCount = Math.max(confirmedCount, peerReceivedCount);
-if (confirmedCount >= sentCount.get()) {
-unprobedTicks = 0;
-}
-}
+  synchronized void confirmFrames(long peerReceivedCount) {
+    confirmedCount = Math.max(confirmedCount, peerReceivedCount);
+    if (confirmedCount >= sentCount.get()) {
+      unprobedTicks = 0;
+    }
+  }
 
-synchronized void onProbeReply(long peerReceivedCount) {
+  synchronized void onProbeReply(long peerReceivedCount) {
     confirmFrames(peerReceivedCount);
-awaitingReply = false;
+    awaitingReply = false;
     probeAgeTicks = 0;
     shortReplyCount = confirmedCount < probedCount ? shortReplyCount + 1 : 0;
   }

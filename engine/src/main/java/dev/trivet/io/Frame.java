@@ -4,7 +4,8 @@ package dev.trivet.io;
  * The unit of the wire protocol between nodes. {@link FrameCodec} has its encoding.
  *
  * @param id the call's identifier; in a handshake, the sender's incarnation
- * @param context the sender's account; in a handshake, its {@link Peer} session; in a REPLY, the number of frames that it has received
+ * @param context the sender's account; in a handshake, its {@link Peer} session; in a REPLY, the
+ *     number of frames that it has received
  * @param name the request's class; in a handshake, the sender's node identifier and scope
  * @param payload row data. A frame that has any is charged, with its whole size.
  */

@@ -207,9 +207,9 @@ final class Network implements AutoCloseable {
       case PROBE_REPLY -> deliveries.onProbeReply(frame.id());
       default -> {
         deliveries.countReceivedFrame();
-if (frame.type() == Frame.Type.REPLY) {
-deliveries.confirmFrames(frame.context());
-}
+        if (frame.type() == Frame.Type.REPLY) {
+          deliveries.confirmFrames(frame.context());
+        }
         frameHandler.accept(peer, frame);
       }
     }

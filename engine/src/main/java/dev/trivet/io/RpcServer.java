@@ -74,7 +74,15 @@ final class RpcServer {
     try {
       Reply<?> reply = handler.invoke(peer, request, account);
       byte[] body = Serialization.toBytes(reply.response());
-      return Transport.checkSize(new Frame(Frame.Type.REPLY, request.id(), peer.getDeliveries().getReceivedCount(), 0, "", body, reply.payload()));
+      return Transport.checkSize(
+          new Frame(
+              Frame.Type.REPLY,
+              request.id(),
+              peer.getDeliveries().getReceivedCount(),
+              0,
+              "",
+              body,
+              reply.payload()));
     } catch (RuntimeException | Error e) {
       TrivetException error = TrivetException.from(e);
       if (error.getSqlState() == SqlState.INTERNAL_ERROR) {

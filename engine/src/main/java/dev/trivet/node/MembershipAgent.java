@@ -1,5 +1,6 @@
 package dev.trivet.node;
 
+import dev.trivet.io.Link;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Transport;
 import dev.trivet.io.Usage;
@@ -12,20 +13,25 @@ import dev.trivet.node.NodeMessages.WorkerDescription;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's side of membership: heartbeats to every coordinator, addresses, and calibration. */
 public final class MembershipAgent implements AutoCloseable {
+  /** A multiple of the idle interval, so that the first idle heartbeat announces the gap. */
+  private static final int QUIET_INTERVALS_UNTIL_IDLE = Heartbeat.IDLE_INTERVAL_COUNT;
+
   private final Node node;
   private final Transport transport;
   private final WorkerDescription description;
   private final Function<String, NodeRates> measureRates;
   private final Map<String, HeartbeatReply> lastReplies = new ConcurrentHashMap<>();
   private final PeriodicTask heartbeats;
+  private final AtomicInteger quietIntervalCount = new AtomicInteger();
   private long sequence;
+  private long lastLinkBytes;
   private volatile List<String> workerIds = List.of();
   private volatile @Nullable RateTracker rateTracker;
   private volatile boolean caughtUp;
@@ -64,23 +70,43 @@ public final class MembershipAgent implements AutoCloseable {
   private void sendHeartbeats() {
     RateTracker tracker = rateTracker;
     NodeRates rates = tracker == null ? null : tracker.updateRates();
-    long timeoutNanos = node.getConfig().timing().failureTimeout().toNanos();
     sequence++;
+    int quietCount = countQuietIntervals();
+    boolean idle = quietCount >= QUIET_INTERVALS_UNTIL_IDLE;
     for (String coordinatorId : node.getConfig().getCoordinatorIds()) {
-      Heartbeat heartbeat =
-          new Heartbeat(description, sequence, rates, caughtUp, lastReplies.get(coordinatorId));
-      var _ =
-          transport
-              .call(coordinatorId, heartbeat)
-              .orTimeout(timeoutNanos, TimeUnit.NANOSECONDS)
-              .thenAccept(reply -> acceptReply(coordinatorId, reply));
+      HeartbeatReply lastReply = lastReplies.get(coordinatorId);
+      if (!idle || lastReply == null || quietCount % Heartbeat.IDLE_INTERVAL_COUNT == 0) {
+        var _ =
+            transport
+                .call(
+                    coordinatorId,
+                    new Heartbeat(description, sequence, rates, caughtUp, idle, lastReply))
+                .thenAccept(reply -> acceptReply(coordinatorId, reply));
+      }
     }
+  }
+
+  /** Returns the intervals since this worker last moved rows or had news for the coordinators. */
+  private int countQuietIntervals() {
+    Link link = transport.getLink();
+    long linkBytes =
+        link.getSendBucket().getUsage().bytes() + link.getReceiveBucket().getUsage().bytes();
+    if (linkBytes != lastLinkBytes) {
+      lastLinkBytes = linkBytes;
+      quietIntervalCount.set(0);
+    }
+    return quietIntervalCount.getAndIncrement();
+  }
+
+  private void triggerHeartbeats() {
+    quietIntervalCount.set(0);
+    heartbeats.trigger();
   }
 
   private void acceptReply(String coordinatorId, HeartbeatReply reply) {
     if (lastReplies.put(coordinatorId, reply) == null) {
       // The coordinator admits this worker only after a reply has been echoed.
-      heartbeats.trigger();
+      triggerHeartbeats();
     }
   }
 
@@ -96,7 +122,7 @@ public final class MembershipAgent implements AutoCloseable {
   private void setCaughtUp(SetCaughtUp request) {
     if (request.incarnation() == description.incarnation()) {
       caughtUp = request.caughtUp();
-      heartbeats.trigger();
+      triggerHeartbeats();
     }
   }
 
@@ -111,7 +137,7 @@ public final class MembershipAgent implements AutoCloseable {
                   .toList(),
               transport.getLink().getSendBucket()::getUsage);
       rateTracker = tracker;
-      heartbeats.trigger();
+      triggerHeartbeats();
       // After calibration, whose CPU measurement the handshakes would disturb.
       transport.connectMesh(workerIds);
     }

@@ -20,6 +20,7 @@ public final class NodeMessages {
    * @param sequence increases, because calls may overtake each other
    * @param rates null until the worker has been calibrated
    * @param caughtUp the last value of {@link SetCaughtUp}
+   * @param idle whether the next heartbeat may take {@link #IDLE_INTERVAL_COUNT} intervals
    * @param lastReply proves that the coordinator's messages reach the worker too
    */
   public record Heartbeat(
@@ -27,8 +28,12 @@ public final class NodeMessages {
       long sequence,
       @Nullable NodeRates rates,
       boolean caughtUp,
+      boolean idle,
       @Nullable HeartbeatReply lastReply)
-      implements Request<HeartbeatReply> {}
+      implements Request<HeartbeatReply> {
+    /** At the full rate, 240 idle workers use more than two cores for heartbeats. */
+    public static final int IDLE_INTERVAL_COUNT = 3;
+  }
 
   /** The time on one coordinator's failure detector. */
   public record HeartbeatReply(long coordinatorIncarnation, long tick) {}

@@ -44,6 +44,8 @@ public final class JavaCommand {
     return List.of(
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:CompilerDirectivesFile=" + directivesFile,
+        // By default a thread of each idle JVM wakes four times a second.
+        "-XX:AsyncDeflationInterval=10000",
         "-XX:FreqInlineSize=70",
         "-XX:MaxInlineLevel=6",
         "-XX:InlineSmallCode=700",

@@ -136,7 +136,9 @@ final class HeartbeatMonitor implements Membership {
       entry.copyReport(heartbeat);
       HeartbeatReply echo = heartbeat.lastReply();
       if (echo != null && echo.coordinatorIncarnation() == transport.getIncarnation()) {
-        acceptEcho(entry, echo.tick());
+        // Skipped intervals age an echo twice: before it is sent, and until the next one.
+        int skippedTicks = heartbeat.idle() ? 2 * (Heartbeat.IDLE_INTERVAL_COUNT - 1) : 0;
+        acceptEcho(entry, echo.tick() + skippedTicks);
       }
       return new HeartbeatReply(transport.getIncarnation(), tick);
     }

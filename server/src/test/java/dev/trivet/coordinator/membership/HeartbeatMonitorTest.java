@@ -57,6 +57,22 @@ class HeartbeatMonitorTest {
   }
 
   @Test
+  void anIdleWorkerMayBeAsLateAsABusyOne() {
+    HeartbeatReply reply = sendHeartbeat(WORKER, null);
+    for (int tick = 0; tick < Heartbeat.IDLE_INTERVAL_COUNT; tick++) {
+      monitor.advanceTick();
+    }
+    monitor.acceptHeartbeat(new Heartbeat(WORKER, ++sequence, null, true, true, reply));
+    // A busy worker's next heartbeat is due when its echo is 2 ticks old.
+    for (int tick = 0; tick < Heartbeat.IDLE_INTERVAL_COUNT + TIMEOUT_TICKS - 2; tick++) {
+      monitor.advanceTick();
+    }
+    assertThat(getState()).isEqualTo(NodeState.READY);
+    monitor.advanceTick();
+    assertThat(getState()).isEqualTo(NodeState.UNREACHABLE);
+  }
+
+  @Test
   void newIncarnationEndsTheOldOneWithinOneTick() {
     sendHeartbeat(describeWorker("w", 2), null);
     assertThat(failures).extracting(WorkerStatus::incarnation).containsExactly(1L);
@@ -95,7 +111,7 @@ class HeartbeatMonitorTest {
   }
 
   private HeartbeatReply sendHeartbeat(WorkerDescription worker, HeartbeatReply lastReply) {
-    return monitor.acceptHeartbeat(new Heartbeat(worker, ++sequence, null, true, lastReply));
+    return monitor.acceptHeartbeat(new Heartbeat(worker, ++sequence, null, true, false, lastReply));
   }
 
   private NodeState getState() {
