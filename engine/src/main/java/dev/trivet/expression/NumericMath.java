@@ -25,6 +25,9 @@ public final class NumericMath {
   /** The fewest significant digits that PostgreSQL gives an inexact result. */
   static final int MIN_SIGNIFICANT_DIGITS = 16;
 
+  /** The largest scale that PostgreSQL gives an inexact result. */
+  private static final int MAX_INEXACT_SCALE = 1000;
+
   /** PostgreSQL stores numerics in base 10,000, and derives result scales from that form. */
   private static final int GROUP_DIGITS = 4;
 
@@ -61,8 +64,8 @@ public final class NumericMath {
   public static void append(DataType type, BigDecimal value, VectorBuilder builder) {
     if (type.kind() == Kind.NUMERIC) {
       checkMagnitude(value.precision() - (long) value.scale());
-      BigDecimal bounded =
-          value.scale() > MAX_SCALE ? value.setScale(MAX_SCALE, RoundingMode.HALF_UP) : value;
+      // Dropping zeros keeps the value exact. With other digits beyond MAX_SCALE, encoding fails.
+      BigDecimal bounded = value.scale() > MAX_SCALE ? value.stripTrailingZeros() : value;
       ((BytesVectorBuilder) builder).append(Decimals.encodeNumeric(bounded));
       return;
     }
@@ -105,7 +108,7 @@ public final class NumericMath {
   /** Returns the scale of an inexact result that has about {@code integerDigits} digits. */
   static int selectScale(int integerDigits, int argumentScale) {
     return Math.clamp(
-        Math.max(MIN_SIGNIFICANT_DIGITS - integerDigits, argumentScale), 0, MAX_SCALE);
+        Math.max(MIN_SIGNIFICANT_DIGITS - integerDigits, argumentScale), 0, MAX_INEXACT_SCALE);
   }
 
   /** Returns the power of 10,000 of the first non-zero digit group. */

@@ -1,5 +1,6 @@
 package dev.trivet.expression;
 
+import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.trivet.columnar.SqlState;
@@ -8,6 +9,13 @@ import java.util.stream.Stream;
 
 /** Compiles PostgreSQL's regular expressions with RE2, which matches in linear time. */
 final class RegularExpressions {
+  private static final int MAX_GROUP_DEPTH = 50;
+  private static final int MAX_EXPANDED_LENGTH = 2000;
+
+  /** An escape, a bracket expression, a bound with its larger count, or any other character. */
+  private static final Pattern TOKEN =
+      Pattern.compile("\\\\.|\\[\\^?]?[^]]*]|\\{(?:\\d*,)?(\\d{1,9}),?}|.", Pattern.DOTALL);
+
   private RegularExpressions() {}
 
   /** Compiles a POSIX expression. {@code flags} are those of {@code regexp_replace}. */
@@ -29,6 +37,7 @@ final class RegularExpressions {
                     "invalid regular expression option: \"" + flag + "\"");
           };
     }
+    checkComplexity(expression);
     try {
       return Pattern.compile(translateEscapes(expression), options);
     } catch (PatternSyntaxException exception) {
@@ -59,6 +68,35 @@ final class RegularExpressions {
       escaped = !escaped && codePoint == escapeCharacter;
     }
     return compile(expression.append(")$").toString(), "");
+  }
+
+  /** RE2/J unrolls bounds and recurses over the result, without a limit of its own. */
+  private static void checkComplexity(String expression) {
+    long[] groupStarts = new long[MAX_GROUP_DEPTH + 1];
+    int depth = 0;
+    long length = 0;
+    long atomLength = 0;
+    Matcher token = TOKEN.matcher(expression);
+    while (token.find()) {
+      if (token.group(1) != null) {
+        long added = atomLength * Math.max(0, Long.parseLong(token.group(1)) - 1);
+        length += added;
+        atomLength += added;
+      } else if (token.group().equals("(")) {
+        groupStarts[depth++] = length;
+      } else if (token.group().equals(")") && depth > 0) {
+        atomLength = ++length - groupStarts[--depth];
+      } else {
+        atomLength = 1;
+        length++;
+      }
+      if (depth > MAX_GROUP_DEPTH || length > MAX_EXPANDED_LENGTH) {
+        throw new TrivetException(
+            SqlState.INVALID_REGULAR_EXPRESSION,
+            "regular expression is too complex: the limits are %d nested groups and %d atoms, counting repetitions"
+                .formatted(MAX_GROUP_DEPTH, MAX_EXPANDED_LENGTH));
+      }
+    }
   }
 
   private static String translateSimilar(String character) {

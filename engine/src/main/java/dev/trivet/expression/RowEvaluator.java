@@ -4,6 +4,8 @@ import static dev.trivet.columnar.DataType.INTEGER;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.plan.Expression;
@@ -12,6 +14,9 @@ import java.util.List;
 
 /** Runs an {@link Implementation} on each row: the evaluator of every function without a kernel. */
 final class RowEvaluator implements CompiledExpression {
+  /** The output buffer is outside the memory pool, so a query must not grow it without bound. */
+  private static final int MAX_BATCH_BYTES = 32 << 20;
+
   private final Implementation implementation;
   private final List<CompiledExpression> evaluators;
   private final DataType type;
@@ -50,12 +55,20 @@ final class RowEvaluator implements CompiledExpression {
 
   private void appendRows(int rowCount, boolean checksNulls) {
     Implementation.Body body = implementation.body();
+    boolean buildsStrings = !type.isLong();
     for (int row = 0; row < rowCount; row++) {
       arguments.setRow(row);
       if (checksNulls && arguments.hasNull()) {
         output.appendNull();
       } else {
         body.append(arguments, type, output);
+      }
+      if (buildsStrings && output.getRetainedBytes() > MAX_BATCH_BYTES) {
+        throw new TrivetException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the results of a function for one batch of rows exceed the limit of "
+                + MAX_BATCH_BYTES
+                + " bytes; lower trivet.batch_row_count");
       }
     }
   }

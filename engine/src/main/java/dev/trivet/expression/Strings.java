@@ -13,7 +13,7 @@ import java.util.HexFormat;
 /** String operations that count code points, as PostgreSQL does. */
 final class Strings {
   /** The longest string that a function may build, in characters. */
-  static final int MAX_LENGTH = 16 << 20;
+  static final int MAX_LENGTH = 4 << 20;
 
   private Strings() {}
 

@@ -1,0 +1,69 @@
+package dev.trivet.expression;
+
+import static dev.trivet.columnar.DataType.INTEGER;
+import static dev.trivet.columnar.DataType.TEXT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression.Constant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExpressionLimitsTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"((a{1000}){1000}){1000}", "(a[)]{100}){1,100}", "(a{50,}b){50}"})
+  void regularExpressionThatExpandsTooFarIsRefused(String pattern) {
+    assertThatThrownBy(() -> match(pattern))
+        .hasMessageStartingWith("regular expression is too complex");
+  }
+
+  @Test
+  void regularExpressionsWithinTheLimitsFitASmallStack()
+      throws InterruptedException, ExecutionException {
+    List<String> patterns =
+        List.of("a?".repeat(1000), "(a{0,999}){2}", "(".repeat(50) + "a" + ")".repeat(50));
+    FutureTask<Boolean> task =
+        new FutureTask<>(
+            () -> patterns.stream().allMatch(pattern -> match(pattern).equals(Constant.TRUE)));
+    Thread.ofPlatform().stackSize(512 << 10).start(task);
+    assertThat(task.get()).isTrue();
+    assertThatThrownBy(() -> match("(".repeat(51))).hasMessageContaining("50 nested groups");
+  }
+
+  @Test
+  void longStringsAreRefusedPerValueAndPerBatch() {
+    Column count = new Column(0, "count", INTEGER);
+    CompiledExpression repeat =
+        ExpressionCompiler.compile(
+            Functions.resolve("repeat", List.of(Constant.ofString(TEXT, "x"), count)),
+            List.of(count));
+    long[] counts = new long[2048];
+    Arrays.fill(counts, Integer.MAX_VALUE);
+    Batch batch = new Batch(counts.length, new LongVector(counts, null));
+    assertThatThrownBy(() -> repeat.evaluate(batch))
+        .hasMessageStartingWith("requested length 2147483647");
+    Arrays.fill(counts, 1_000_000);
+    assertThatThrownBy(() -> repeat.evaluate(batch)).hasMessageContaining("trivet.batch_row_count");
+  }
+
+  @Test
+  void numericBeyondTheLargestScaleIsAnErrorAndNotZero() {
+    Constant tiny = Constants.parseNumber("1e-200");
+    assertThatThrownBy(() -> ConstantFolder.evaluate(Functions.resolve("*", List.of(tiny, tiny))))
+        .hasMessage("numeric scale 400 exceeds the limit of 255");
+  }
+
+  private static Constant match(String pattern) {
+    return ConstantFolder.evaluate(
+        Functions.resolve(
+            "~", List.of(Constant.ofString(TEXT, "aaa"), Constant.ofString(TEXT, pattern))));
+  }
+}
