@@ -19,7 +19,9 @@ public record PasswordVerifier(
   private static final int ITERATION_COUNT = 4096;
   private static final int SALT_BYTES = 16;
   private static final Pattern STORED_FORM =
-      Pattern.compile("SCRAM-SHA-256\\$(\\d{1,6}):([\\w+/=]+)\\$([\\w+/]{43}=):([\\w+/]{43}=)");
+      Pattern.compile(
+          "SCRAM-SHA-256\\$([1-9]\\d{0,4}):(%1$s{22}==)\\$(%1$s{43}=):(%1$s{43}=)"
+              .formatted("[A-Za-z0-9+/]"));
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final byte[] PROCESS_KEY = ScramFunctions.salt(32, RANDOM);
 

@@ -103,7 +103,7 @@ function renderSegment(detail, index, visited) {
       createElement("div", {}, `Predicted: ${predicted.join(", ")}. ${measured}`),
       createElement("ol", { className: "stages" }, ...segment.stages.map((stage) => createElement("li", {}, stage)))),
     createElement("ul", { className: "tree" },
-      ...detail.segmentInputs[index].map((input) => renderSegment(detail, input, visited))));
+      ...detail.segmentInputs[index].toSorted((a, b) => a - b).map((input) => renderSegment(detail, input, visited))));
 }
 
 function renderDetail(detail) {

@@ -80,6 +80,44 @@ class ProcessClusterTest {
 
   @Test
   @Tag("external")
+  void restoresColdBackupAndCsvExport() throws Exception {
+    Path live = directory.resolve("cluster");
+    Path archive = directory.resolve("backup.tar");
+    Path export = directory.resolve("backed_up.csv");
+    try (SqlClient client = connectClient()) {
+      client.execute("CREATE TABLE backed_up AS VALUES (1, ''), (2, NULL), (NULL, NULL)");
+    }
+    String copy = "\\copy backed_up to '" + export + "' csv header";
+    Programs.runProgram(new ProcessBuilder("psql", "-X", "-c", copy, cluster.getUrl()));
+    stopCluster();
+    Programs.runProgram(
+        new ProcessBuilder("tar", "-cf", archive.toString(), "-C", live.toString(), "."));
+    Files.move(live, directory.resolve("lost"));
+    Files.createDirectory(live);
+    Programs.runProgram(
+        new ProcessBuilder("tar", "-xf", archive.toString(), "-C", live.toString()));
+    cluster = LocalCluster.start(live, null, null);
+    assertThat(
+            TrivetCommand.createCommandLine()
+                .execute(
+                    "load",
+                    "--url",
+                    cluster.getUrl(),
+                    "--keep-blank-rows",
+                    "backed_up",
+                    export.toString()))
+        .isZero();
+    try (SqlClient client = connectClient()) {
+      client.assertRows(
+          "SELECT *, count(*) FROM backed_up GROUP BY 1, 2 ORDER BY 1",
+          "1||2",
+          "2|null|2",
+          "null|null|2");
+    }
+  }
+
+  @Test
+  @Tag("external")
   void streamsResultLargerThanCoordinatorHeapToPsql() throws Exception {
     try (SqlClient client = connectClient()) {
       client.execute("CREATE TABLE numbers AS SELECT i FROM generate_series(10000, 19999) i");

@@ -21,6 +21,7 @@ class SessionTest extends SqlClientTestBase {
     client.execute("BEGIN; SET LOCAL statement_timeout = '1h'; COMMIT");
     client.assertRows("SHOW statement_timeout", "2min");
     client.assertRows("SELECT current_setting('trivet.strategy')", "left_deep");
+    client.execute("SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *");
     client.execute("DISCARD ALL");
     client.assertRows("SHOW trivet.strategy", "balanced");
     client.assertError("SET trivet.strategy = fast", "22023", "balanced");

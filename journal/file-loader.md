@@ -1,0 +1,54 @@
+# Loading files: in parallel, and without guessing
+
+## Problem
+
+`COPY` parses on one coordinator thread. Loading hundreds of millions of rows needs every core of the
+client's machine, and users' files are not as clean as `COPY` demands.
+
+## Parallelism
+
+The loader begins and commits the load over SQL, and writes to the workers itself. Parquet splits by
+row group. A CSV file cannot be cut at an arbitrary line break, because the break may be quoted.
+
+| Option | Outcome |
+|---|---|
+| One thread for each file | The first version. One large export used one core. |
+| Guess the quoting state at each cut | Not built: a wrong guess can parse without an error. |
+| Count quotes from the start | Not built: `5" nail` in an unquoted field inverts the parity. |
+| Scan from the start with the parser's quoting rule | Chosen. It also gives each range its line number. `CsvRangeTest` compares it with the parser at every split size and on random quoting. |
+
+Single runs, 10,179,873 `sales` rows (839 MB of CSV, 132 MB of Parquet) into three unthrottled workers.
+The 32-core host was shared, at a load average of 85 to 145, so only the order is meaningful. Times are
+wall-clock seconds of the whole command.
+
+| Path | Seconds | Client CPU seconds |
+|---|---|---|
+| `\copy` from CSV | 15.4 | 1.7 |
+| `trivet load --threads 1`, CSV | 20.0 | 24.7 |
+| `trivet load`, the same file in ranges | 10.6 | 46.4 |
+| `trivet load`, Parquet | 11.7 | 54.1 |
+
+At this size the gain is under 2x, and the parallel paths use twice the CPU of one thread; a profile
+shows the JIT compiler as the busiest threads. Parquet decoding is not the cost: in that profile the
+top methods collect column statistics and partition rows.
+
+## Encodings
+
+A decoder that throws on malformed input fails a whole buffer ahead of the record, and one that
+substitutes U+FFFD loses data silently. The reader substitutes a lone surrogate, which becomes an
+invalid byte, so the error arises at the field and names its line and column.
+
+## Messy files
+
+The header is the row, among the first 20 under each delimiter, that names the most columns of the
+table. That finds delimiter and title rows at once, with no statistics. Numbers and dates are tried
+under both conventions, and refused if both fit.
+
+Of 75 generated variants of one sample (dialects, encodings, spellings), 44 loaded with the expected
+result, 6 more loaded as their content demands, and 20 were refused with their cause. None
+was misread. Five ordinary forms were refused. Four are fixed: a line of spaces, `9.999E+01` taken for
+grouped digits, and a quoted or a space-only blank in a timestamp column. An extra column still needs
+`--skip-unknown-columns`, because a misspelled header would otherwise load NULLs.
+
+One guess remains: `1.234` in a fractional column of a file without semicolons is read as a fraction.
+Refusing it would refuse most clean files.
