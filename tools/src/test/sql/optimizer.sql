@@ -36,6 +36,11 @@ SELECT f.id, f.item_id, s.name FROM purchases f LEFT JOIN shops s USING (shop_id
 --> 1557|NULL|shop with a long name 99
 --> 3727|NULL|shop with a long name 89
 --> 7|NULL|shop with a long name 49
+SELECT f.id, i.name, s.name FROM purchases f JOIN articles i USING (item_id) LEFT JOIN shops s ON s.shop_id = i.kind + 388
+ORDER BY f.id DESC, i.name LIMIT 3;
+--> 4000|item with a long name 280|shop with a long name 389
+--> 3999|item with a long name 279|shop with a long name 388
+--> 3998|item with a long name 278|NULL
 WITH totals AS (SELECT shop_id % 5 AS g, item_id % 2 AS parity, sum(amount) AS total FROM purchases GROUP BY 1, 2)
 SELECT a.g, a.total, b.total FROM totals a JOIN totals b USING (g) WHERE a.parity = 0 AND b.parity = 1 AND a.g < 2;
 --> 0|49520.75|50948.50

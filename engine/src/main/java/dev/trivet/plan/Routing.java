@@ -13,8 +13,18 @@ public sealed interface Routing {
    * To every worker, once. Valid only as the right input of a join.
    *
    * @param estimatedBytes the total size, which decides between few messages and few bytes per link
+   * @param maxRowCount with more rows, the fragment fails so that the query can be planned again
    */
-  record Broadcast(long estimatedBytes) implements Routing {}
+  record Broadcast(long estimatedBytes, long maxRowCount) implements Routing {
+    public Broadcast(long estimatedBytes) {
+      this(estimatedBytes, Long.MAX_VALUE);
+    }
+
+    /** Returns the message of the error with which {@code maxRowCount} ends the fragment. */
+    public static String describeExcess(int joinId) {
+      return "the replicated build side of join " + joinId + " has far more rows than estimated";
+    }
+  }
 
   /**
    * To the lane that owns the bucket of the keys' hash.

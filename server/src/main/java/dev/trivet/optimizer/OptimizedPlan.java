@@ -1,5 +1,7 @@
 package dev.trivet.optimizer;
 
+import dev.trivet.columnar.TrivetException;
+
 import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.plan.QueryPlan;
 import java.util.Map;
@@ -10,13 +12,17 @@ import org.jspecify.annotations.Nullable;
  * A distributed plan, with what the cost model expects of it.
  *
  * @param alternatives searches again under each other strategy. Only EXPLAIN pays for that.
- * @param fallback the plan to run if this one raises a cardinality violation, because it assumes
- *     that some keys are unique; null if it assumes nothing
- */
+ * */
 public record OptimizedPlan(
     QueryPlan plan,
     Prediction prediction,
     PlannerSettings settings,
     double planningSeconds,
     Supplier<Map<Strategy, Prediction>> alternatives,
-    @Nullable OptimizedPlan fallback) {}
+    Replanner replanner) {
+  /** Revises a plan whose run has disproved one of its assumptions. */
+  public interface Replanner {
+    /** Returns the plan to start again with, or null if {@code error} is the query's own. */
+    @Nullable OptimizedPlan replan(TrivetException error);
+  }
+}

@@ -1,5 +1,10 @@
 package dev.trivet.optimizer;
 
+import dev.trivet.plan.Routing;
+import dev.trivet.optimizer.estimate.RowCountCorrection;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.optimizer.PlannerSettings.NodeShares;
@@ -41,30 +46,29 @@ public final class Optimizer {
   private final List<Column> resultColumns;
   private final ColumnAllocator allocator;
   private final ClusterResources resources;
+  private final PlannerSettings settings;
   private final Estimator estimator;
   private final List<List<String>> replicas;
 
+  /** The form of a top-N join that fetches wide columns last; null if there is none or it failed. */
+  private @Nullable PlanNode lateRoot;
+
+  private int correctionCount;
+
   private Optimizer(
-      PlanNode logicalRoot,
-      List<Column> resultColumns,
-      ColumnAllocator allocator,
-      CatalogSnapshot snapshot,
-      ClusterResources resources) {
+      PlanNode logicalRoot, List<Column> resultColumns, ColumnAllocator allocator, CatalogSnapshot snapshot, ClusterResources resources, PlannerSettings settings) {
     this.resultColumns = resultColumns;
     this.allocator = allocator;
     this.resources = resources;
-    root =
-        Rewriter.rewrite(
-            logicalRoot,
-            resultColumns,
-            allocator,
-            scan -> snapshot.getTable(scan.tableId()).getRowCount());
+    this.settings = settings;
+    root = Rewriter.rewrite(logicalRoot, resultColumns, allocator, scan -> snapshot.getTable(scan.tableId()).getRowCount());
     estimator = new Estimator(snapshot);
     replicas =
-        !Plans.findNodes(logicalRoot, Scan.class).isEmpty()
-            ? snapshot.getPlacement().replicas()
-            : Collections.nCopies(
-                resources.workers().stream().mapToInt(Worker::laneCount).sum(), List.of());
+        Plans.findNodes(logicalRoot, Scan.class).isEmpty()
+            ? Collections.nCopies(resources.workers().stream().mapToInt(Worker::laneCount).sum(), List.of())
+            : snapshot.getPlacement().replicas();
+    PlanNode proposal = settings.strategy() == Strategy.BALANCED ? LateMaterialization.propose(root, estimator, allocator) : null;
+    lateRoot = proposal == null ? null : ColumnPruner.prune(proposal, resultColumns);
   }
 
   /**
@@ -72,64 +76,51 @@ public final class Optimizer {
    * without exchanges, unless a common table expression has several uses.
    */
   public static OptimizedPlan optimize(
-      PlanNode root,
-      List<Column> resultColumns,
-      ColumnAllocator allocator,
-      CatalogSnapshot snapshot,
-      ClusterResources resources,
-      PlannerSettings settings) {
+      PlanNode root, List<Column> resultColumns, ColumnAllocator allocator, CatalogSnapshot snapshot, ClusterResources resources, PlannerSettings settings) {
     long startNanos = System.nanoTime();
-    Optimizer optimizer = new Optimizer(root, resultColumns, allocator, snapshot, resources);
-    PlanSearch.Result result = optimizer.search(optimizer.root, settings);
-    PlanSearch.Result late = optimizer.searchWithLateColumns(settings);
-    OptimizedPlan plain = optimizer.finish(result, settings, startNanos, null);
-    boolean isLateFaster =
-        late != null
-            && late.prediction().seconds() < MAX_LATE_TIME_FRACTION * result.prediction().seconds();
-    return late != null && isLateFaster
-        ? optimizer.finish(late, settings, startNanos, plain)
-        : plain;
+    return new Optimizer(root, resultColumns, allocator, snapshot, resources, settings).choosePlan(startNanos);
   }
 
-  private OptimizedPlan finish(
-      PlanSearch.Result result,
-      PlannerSettings settings,
-      long startNanos,
-      @Nullable OptimizedPlan fallback) {
-    QueryPlan plan = fitLayout(result, settings);
+  private OptimizedPlan choosePlan(long startNanos) {
+    PlanSearch.Result plain = search(root, settings);
+    PlanSearch.Result late = lateRoot == null ? plain : search(lateRoot, settings);
+    boolean isLate = late.prediction().seconds() < MAX_LATE_TIME_FRACTION * plain.prediction().seconds();
+    PlanSearch.Result result = isLate ? late : plain;
+    QueryPlan plan = fitLayout(result);
     double planningSeconds = (System.nanoTime() - startNanos) / 1e9;
-    return new OptimizedPlan(
-        plan,
-        result.prediction(),
-        settings,
-        planningSeconds,
-        () -> predictAlternatives(settings),
-        fallback);
+    return new OptimizedPlan(plan, result.prediction(), settings, planningSeconds, this::predictAlternatives, error -> replan(result, isLate, error));
   }
 
-  private PlanSearch.@Nullable Result searchWithLateColumns(PlannerSettings settings) {
-    PlanNode proposal =
-        settings.strategy() == Strategy.BALANCED
-            ? LateMaterialization.propose(root, estimator, allocator)
-            : null;
-    return proposal == null ? null : search(ColumnPruner.prune(proposal, resultColumns), settings);
+  private @Nullable OptimizedPlan replan(PlanSearch.Result failed, boolean isLate, TrivetException error) {
+    if (isLate && error.getSqlState() == SqlState.CARDINALITY_VIOLATION) {
+      lateRoot = null;
+      return choosePlan(System.nanoTime());
+    }
+    for (Map.Entry<Integer, RowCountCorrection> entry : failed.corrections().entrySet()) {
+      if (error.getMessage().equals(Routing.Broadcast.describeExcess(entry.getKey()))) {
+        estimator.addCorrection(entry.getValue());
+        correctionCount++;
+        return choosePlan(System.nanoTime());
+      }
+    }
+    return null;
   }
 
-  private PlanSearch.Result search(PlanNode plan, PlannerSettings settings) {
-    CostModel model = new CostModel(resources, assignLanes(settings, TYPICAL_DEMAND));
-    return new PlanSearch(new SearchContext(estimator, model, settings, allocator))
-        .search(plan, resultColumns);
+  private PlanSearch.Result search(PlanNode plan, PlannerSettings restrictions) {
+    CostModel model = new CostModel(resources, assignLanes(TYPICAL_DEMAND));
+    
+    return new PlanSearch(new SearchContext(estimator, model, restrictions, allocator, correctionCount)).search(plan, resultColumns);
   }
 
   /** Fragments name no lane, so the node shares can follow the chosen plan's own mix of work. */
-  private QueryPlan fitLayout(PlanSearch.Result result, PlannerSettings settings) {
+  private QueryPlan fitLayout(PlanSearch.Result result) {
     QueryPlan plan = result.plan();
     Work demand =
         new CostModel(resources, plan.layout())
             .getMedianWorkerDemand(result.prediction().getTotalWork());
     return new QueryPlan(
         plan.fragments(),
-        assignLanes(settings, demand),
+        assignLanes(demand),
         plan.resultColumns(),
         plan.resultOrder(),
         plan.offset(),
@@ -137,7 +128,7 @@ public final class Optimizer {
         plan.memoryBytes());
   }
 
-  private LaneLayout assignLanes(PlannerSettings settings, Work demand) {
+  private LaneLayout assignLanes( Work demand) {
     NodeWeights weights =
         settings.nodeShares() == NodeShares.UNIFORM
             ? NodeWeights.createUniform(resources)
@@ -145,7 +136,7 @@ public final class Optimizer {
     return LaneAssigner.assignLanes(resources, weights, replicas);
   }
 
-  private Map<Strategy, Prediction> predictAlternatives(PlannerSettings settings) {
+  private Map<Strategy, Prediction> predictAlternatives() {
     Map<Strategy, Prediction> predictions = new TreeMap<>();
     for (Strategy strategy : Strategy.values()) {
       if (strategy != settings.strategy()) {

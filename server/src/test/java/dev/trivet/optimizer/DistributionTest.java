@@ -1,5 +1,8 @@
 package dev.trivet.optimizer;
 
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+
 import static dev.trivet.optimizer.TestPlanner.findNodes;
 import static dev.trivet.optimizer.TestPlanner.findScan;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -158,7 +161,20 @@ class DistributionTest {
         .flatExtracting(Scan::outputs)
         .extracting(Column::name)
         .doesNotContain("receipt_code", "batch_code", "product_name");
-    assertThat(findNodes(plan.fallback(), TopFilter.class)).isEmpty();
+    OptimizedPlan plain = plan.replanner().replan(new TrivetException(SqlState.CARDINALITY_VIOLATION, "two rows"));
+    assertThat(findNodes(plain, TopFilter.class)).isEmpty();
+    assertThat(plain.replanner().replan(new TrivetException(SqlState.CARDINALITY_VIOLATION, "two rows"))).isNull();
+  }
+
+  @Test
+  void stopsReplicatingABuildSideThatExceededItsEstimate() {
+    OptimizedPlan plan = RANDOM.plan("SELECT sum(quantity * unit_cost) FROM sales JOIN lots USING (lot_id) WHERE is_recalled");
+    Join join = findNodes(plan, Join.class).getFirst();
+    assertThat(join.isReplicated()).isTrue();
+    assertThat(plan.replanner().replan(new TrivetException(SqlState.DIVISION_BY_ZERO, "division by zero"))).isNull();
+    OptimizedPlan revised =
+        plan.replanner().replan(new TrivetException(SqlState.CONFIGURATION_LIMIT_EXCEEDED, Routing.Broadcast.describeExcess(join.id())));
+    assertThat(findNodes(revised, Join.class)).singleElement().matches(other -> !other.isReplicated());
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.trivet.execution.pipeline;
 
+import dev.trivet.plan.Routing;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.execution.join.BuildSide;
@@ -60,10 +63,26 @@ final class JoinPipelines {
           () -> {
             BatchSink builder = createBuilder(join, laneScope, build, executor.getLocalLaneCount());
             executor.receive(
-                broadcast.id(), laneScope.lane, executor.count(broadcast.id(), builder));
+                broadcast.id(), laneScope.lane, executor.count(broadcast.id(), limitRows(join, builder)));
           });
     }
     return build;
+  }
+
+  private static BatchSink limitRows(Join join, BatchSink sink) {
+    long maxRowCount = ((Routing.Broadcast) ((Exchange) join.right()).routing()).maxRowCount();
+    return new ForwardingSink(sink) {
+      private long rowCount;
+
+      @Override
+      public void accept(Batch batch) {
+        rowCount += batch.rowCount();
+        if (rowCount > maxRowCount) {
+          throw new TrivetException(SqlState.CONFIGURATION_LIMIT_EXCEEDED, Routing.Broadcast.describeExcess(join.id()));
+        }
+        downstream.accept(batch);
+      }
+    };
   }
 
   private BatchSink createBuilder(

@@ -94,10 +94,10 @@ final class DistributedQuery {
       } catch (RuntimeException e) {
         spool.close();
         Futures.checkInterrupted();
-        OptimizedPlan fallback = optimized.fallback();
-        if (fallback != null
-            && TrivetException.from(e).getSqlState() == SqlState.CARDINALITY_VIOLATION) {
-          restartWith(fallback);
+        OptimizedPlan revised = optimized.replanner().replan(TrivetException.from(e));
+        if (revised != null) {
+          LOG.info("query {} is planned again after: {}", queryId, e.getMessage());
+          restartWith(revised);
           continue;
         }
         if (!(e instanceof NodeFailure failure) || failureCount >= MAX_FAILURE_COUNT) {

@@ -1,5 +1,7 @@
 package dev.trivet.optimizer.estimate;
 
+import java.util.ArrayList;
+
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Batch;
@@ -34,6 +36,7 @@ public final class Estimator {
 
   private final CatalogSnapshot snapshot;
   private final Domains domains = new Domains();
+  private final List<RowCountCorrection> corrections = new ArrayList<>();
   private final Map<Long, Batch> samples = new HashMap<>();
   private final IdentityHashMap<PlanNode, Estimate> estimates = new IdentityHashMap<>();
   private final IdentityHashMap<Scan, ScanEstimator> scans = new IdentityHashMap<>();
@@ -41,6 +44,11 @@ public final class Estimator {
 
   public Estimator(CatalogSnapshot snapshot) {
     this.snapshot = snapshot;
+  }
+
+  /** Scales the row count of every later estimate of a join that includes the correction's inputs. */
+  public void addCorrection(RowCountCorrection correction) {
+    corrections.add(correction);
   }
 
   public Estimate estimate(PlanNode node) {
@@ -74,7 +82,7 @@ public final class Estimator {
       JoinGraph graph = new JoinGraphBuilder().build(root);
       estimator =
           new JoinEstimator(
-              graph, graph.inputs().stream().map(input -> estimate(input.node())).toList());
+              graph, graph.inputs().stream().map(input -> estimate(input.node())).toList(), corrections);
       joins.put(root, estimator);
     }
     return estimator;

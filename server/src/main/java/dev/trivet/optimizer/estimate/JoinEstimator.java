@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
  * input, key class and condition, so it does not depend on the join order.
  */
 public final class JoinEstimator {
+  private static final double PESSIMISTIC_FACTOR = 8;
   private static final double MIN_ANTI_JOIN_FRACTION = 0.1;
 
   /** Distinct counts are sketches; a key space is larger than another only beyond this ratio. */
@@ -24,7 +25,8 @@ public final class JoinEstimator {
 
   private final JoinGraph graph;
   private final List<Estimate> inputs;
-  private final Estimate allColumns;
+  private final List<RowCountCorrection> corrections;
+ private final Estimate allColumns;
   private final Selectivity selectivity;
   private final double[] inputFactors;
   private final double[] conditionFactors;
@@ -35,7 +37,8 @@ public final class JoinEstimator {
    */
   private final double[][] compositeKeyFactors;
 
-  JoinEstimator(JoinGraph graph, List<Estimate> inputs) {
+  JoinEstimator(JoinGraph graph, List<Estimate> inputs, List<RowCountCorrection> corrections) {
+ this.corrections = corrections;
     this.graph = graph;
     this.inputs = inputs;
     Map<Column, ColumnEstimate> columns = new HashMap<>();
@@ -83,6 +86,26 @@ public final class JoinEstimator {
   }
 
   public double estimateRowCount(long mask) {
+    double rowCount = multiplyFactors(mask);
+    for (RowCountCorrection correction : corrections) {
+      rowCount *= graph.getNodes(mask).containsAll(correction.inputs()) ? correction.factor() : 1;
+    }
+    return rowCount;
+  }
+
+  /**
+   * Returns the rows of a join that is estimated at {@code rowCount}, if the filters on its inputs turn
+   * out to be correlated. Joins by key do not exceed their largest input, which bounds the error.
+   */
+  public double estimatePessimisticRowCount(long mask, double rowCount) {
+    double largestInput = 0;
+    for (long rest = mask; rest != 0; rest &= rest - 1) {
+      largestInput = Math.max(largestInput, inputs.get(Long.numberOfTrailingZeros(rest)).rowCount());
+    }
+    return Math.max(rowCount, Math.min(largestInput, PESSIMISTIC_FACTOR * rowCount));
+  }
+
+  private double multiplyFactors(long mask) {
     if (Long.bitCount(mask) == 1) {
       return inputs.get(Long.numberOfTrailingZeros(mask)).rowCount();
     }

@@ -1,5 +1,7 @@
 package dev.trivet.optimizer.estimate;
 
+import java.util.stream.IntStream;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.optimizer.rewrite.PlanNodes;
@@ -82,6 +84,10 @@ public record JoinGraph(
   /** Returns the set that holds only the input which defines {@code column}. */
   public long getMask(Column column) {
     return 1L << requireNonNull(inputIndexes.get(column), () -> "no join input defines " + column);
+  }
+
+  public List<PlanNode> getNodes(long mask) {
+    return IntStream.range(0, inputs.size()).filter(index -> contains(mask, 1L << index)).mapToObj(index -> inputs.get(index).node()).toList();
   }
 
   /** Returns the set of the inputs that define {@code columns}. */

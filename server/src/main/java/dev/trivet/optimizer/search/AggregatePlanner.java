@@ -103,8 +103,11 @@ final class AggregatePlanner {
     double laneRowCount = candidate.size().rowCount() / laneCount;
     double laneGroupCount =
         Estimate.countDistinctDraws(input.countKeyCombinations(aggregate.keys()), laneRowCount);
-    if (!aggregate.keys().isEmpty()
-        && laneGroupCount > MAX_PARTIAL_OUTPUT_FRACTION * laneRowCount) {
+    if (hasComputedKey()) {
+      // Its distinct count is only an upper bound, and a partial step that does not reduce bypasses itself.
+      laneGroupCount = Math.min(laneGroupCount, MAX_PARTIAL_OUTPUT_FRACTION * laneRowCount);
+    }
+    if (!aggregate.keys().isEmpty() && laneGroupCount > MAX_PARTIAL_OUTPUT_FRACTION * laneRowCount) {
       return null;
     }
     List<AggregateCall> calls = split.partialCalls();
@@ -130,6 +133,10 @@ final class AggregatePlanner {
         Distribution.ofLanes(candidate.getLanes()),
         candidate.cost().addStage(work, workerBytes * residentFraction),
         new BitSet());
+  }
+
+  private boolean hasComputedKey() {
+    return aggregate.keys().stream().anyMatch(key -> input.getColumn(key).origin() == null);
   }
 
   private Candidate addFinalStep(Candidate candidate, List<AggregateCall> calls) {

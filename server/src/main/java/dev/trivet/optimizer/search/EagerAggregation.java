@@ -57,8 +57,8 @@ final class EagerAggregation {
 
   /** Returns up to two equivalent plans, for the cost model to compare with {@code aggregate}. */
   static List<Proposal> propose(SearchContext context, Aggregate aggregate) {
-    if (!JoinGraph.isRoot(aggregate.input())
-        || context.settings().strategy() != Strategy.BALANCED) {
+    // Corrections apply to row counts, so the group counts beside them remain too low.
+ if (!JoinGraph.isRoot(aggregate.input()) || context.correctionCount() > 0 || context.settings().strategy() != Strategy.BALANCED) {
       return List.of();
     }
     SplitAggregates split = SplitAggregates.split(aggregate.calls(), context.allocator());

@@ -24,12 +24,16 @@ final class JoinExchanges {
     this.model = model;
   }
 
-  Candidate broadcast(Candidate build) {
+  /**
+   * Sends {@code build} to every worker. An underestimate costs a broadcast far more than any other
+   * step, so its time is priced at {@code pessimisticRowCount}.
+   */
+  Candidate broadcast(Candidate build, double pessimisticRowCount) {
     return new Candidate(
         new Step.Transfer(build, new Routing.Broadcast((long) build.size().getEncodedBytes())),
         build.size(),
         Distribution.ofLanes(model.getEveryWorker()),
-        build.cost().addStage(model.getBroadcastWork(build.size()), 0),
+        build.cost().addStage(model.getBroadcastWork(build.size().withRowCount(pessimisticRowCount)), 0),
         build.sourceIds());
   }
 

@@ -153,8 +153,7 @@ final class JoinPair {
         residual,
         outputs,
         dependentJoin == null ? null : dependentJoin.mark(),
-        outputSize,
-        matchFraction);
+        outputSize, matchFraction, estimator, (swapped ? left : right).mask());
   }
 
   private void addClassKeys(JoinGraph graph) {

@@ -1,5 +1,7 @@
 package dev.trivet.optimizer.search;
 
+import java.util.LinkedHashSet;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.optimizer.estimate.Estimate;
@@ -94,48 +96,63 @@ public final class LateMaterialization {
 
   private @Nullable PlanNode propose() {
     int limit = (int) (sort.offset() + sort.limit());
-    List<Lookup> lookups =
-        graph.inputs().stream().map(this::findLookup).filter(Objects::nonNull).toList();
-    if (lookups.isEmpty()
-        || joins.estimateRowCount(graph.getFullMask()) < MIN_ROWS_PER_CANDIDATE * limit) {
+    long early = findEarlyInputs();
+    Set<Column> lateColumns = PlanNodes.findColumns(PlanNodes.concat(graph.outputExpressions(), graph.findSharedColumns(early)));
+    lateColumns.removeAll(PlanNodes.findColumns(List.of(Expressions.substitute(firstKey, definitions))));
+    List<Lookup> lookups = graph.getNodes(early).stream().map(node -> findLookup(node, lateColumns)).filter(Objects::nonNull).toList();
+    if ((lookups.isEmpty() && early == graph.getFullMask()) || joins.estimateRowCount(early) < MIN_ROWS_PER_CANDIDATE * limit) {
       return null;
     }
     Map<Column, Expression> lateDefinitions = new HashMap<>(definitions);
     lateDefinitions.remove(firstKey);
-    Set<Column> carried =
-        PlanNodes.findColumns(
-            sort.input().outputs().stream()
-                .map(column -> Expressions.substitute(column, lateDefinitions))
-                .toList());
+    Set<Column> needed = PlanNodes.findColumns(sort.input().outputs().stream().map(column -> Expressions.substitute(column, lateDefinitions)).toList());
+    needed.removeIf(column -> !column.equals(firstKey) && !JoinGraph.contains(early, graph.getMask(column)));
+    needed.addAll(graph.findSharedColumns(early));
+    PlanNode rows = fetchColumns(early, List.copyOf(needed), lookups, limit);
+    PlanNode joined = JoinTrees.joinInputs(graph, rows, early, graph.getFullMask() & ~early);
+    return PlanNodes.replaceInput(sort, PlanNodes.defineColumns(joined, sort.input().outputs(), lateDefinitions));
+  }
+
+  /** Leaves out the LEFT joins that nothing but the result reads: they drop no row, so they can come last. */
+  private long findEarlyInputs() {
+    long early = graph.getFullMask();
+    long firstKeyMask = graph.getMask(Expressions.findColumns(Expressions.substitute(firstKey, definitions)));
+    long readMask = graph.conditions().stream().mapToLong(JoinGraph.Condition::mask).reduce(firstKeyMask, (first, second) -> first | second);
+    for (int index = graph.inputs().size() - 1; index >= 0; index--) {
+      JoinGraph.DependentJoin join = graph.findDependentJoin(1L << index);
+      if (join != null && join.type() == JoinType.LEFT && !JoinGraph.contains(readMask, 1L << index)) {
+        early &= ~(1L << index);
+      } else if (join != null) {
+        readMask |= join.requiredMask();
+      }
+    }
+    return early;
+  }
+
+  /** Returns {@code columns} of those rows of the {@code early} inputs' join that can be among the first. */
+  private PlanNode fetchColumns(long early, List<Column> columns, List<Lookup> lookups, int limit) {
+    Set<Column> carried = new LinkedHashSet<>(columns);
     for (Lookup lookup : lookups) {
       lookup.columns().forEach(carried::remove);
       carried.add(lookup.key());
     }
-    PlanNode joined =
-        PlanNodes.defineColumns(
-            JoinTrees.joinInputs(graph, null, 0, graph.getFullMask()),
-            List.copyOf(carried),
-            definitions);
+    PlanNode joined = PlanNodes.defineColumns(JoinTrees.joinInputs(graph, null, 0, early), List.copyOf(carried), definitions);
     PlanNode candidates = new TopFilter(joined, sort.keys().getFirst(), limit);
-    PlanNode plan = new Shared(CANDIDATES_ID, candidates);
+    PlanNode plan = lookups.isEmpty() ? candidates : new Shared(CANDIDATES_ID, candidates);
     Map<Column, Column> fetched = new HashMap<>();
     for (Lookup lookup : lookups) {
       plan = addLookup(plan, candidates, lookup, fetched);
     }
-    lateDefinitions.replaceAll((_, expression) -> Expressions.substitute(expression, fetched));
-    return PlanNodes.replaceInput(
-        sort, PlanNodes.defineColumns(plan, sort.input().outputs(), lateDefinitions));
+    return PlanNodes.defineColumns(plan, columns, fetched);
   }
 
   /**
    * Returns the lookup of an input that has a unique key and wider result columns, or else null.
    */
-  private @Nullable Lookup findLookup(JoinGraph.Input input) {
-    if (!(input.node() instanceof Scan scan)) {
+  private @Nullable Lookup findLookup(PlanNode input, Set<Column> lateColumns) {
+    if (!(input instanceof Scan scan)) {
       return null;
     }
-    Set<Column> resultColumns = PlanNodes.findColumns(graph.outputExpressions());
-    resultColumns.removeAll(Expressions.findColumns(Expressions.substitute(firstKey, definitions)));
     Estimate estimate = estimator.estimate(scan);
     for (ScanColumn candidate : scan.columns()) {
       Column key = candidate.column();
@@ -146,7 +163,7 @@ public final class LateMaterialization {
           && key.type().isOrderedLong()) {
         List<Column> columns =
             scan.outputs().stream()
-                .filter(column -> resultColumns.contains(column) && !column.equals(key))
+                .filter(column -> lateColumns.contains(column) && !column.equals(key))
                 .toList();
         RowSize size = estimate.getSize(columns);
         double savedBits =

@@ -1,5 +1,8 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.plan.Routing;
+import dev.trivet.optimizer.estimate.RowCountCorrection;
+
 import dev.trivet.columnar.Field;
 import dev.trivet.optimizer.Prediction;
 import dev.trivet.optimizer.Prediction.Boundary;
@@ -31,7 +34,14 @@ final class PlanBuilder {
 
   private static final double MIN_MIRRORED_SECONDS = 5;
 
+  /** A broadcast is abandoned once it takes this part of the planned time, or exceeds memory. */
+  private static final double MAX_BROADCAST_TIME_FRACTION = 0.25;
+
+  private static final double MIN_BROADCAST_EXCESS = 8;
+  private static final double MIN_BROADCAST_LIMIT = 2000;
+
   private final SearchContext context;
+  private final Map<Integer, RowCountCorrection> corrections = new HashMap<>();
   private final List<Fragment> fragments = new ArrayList<>();
   private final List<Segment> segments = new ArrayList<>();
   private final Map<Integer, Double> rowCounts = new HashMap<>();
@@ -82,6 +92,10 @@ final class PlanBuilder {
         sharedSeconds + result.cost().getSeconds() + deliverySeconds,
         List.copyOf(segments),
         Map.copyOf(rowCounts));
+  }
+
+  Map<Integer, RowCountCorrection> getCorrections() {
+    return corrections;
   }
 
   double getPeakBytes(Candidate result) {
@@ -196,6 +210,10 @@ final class PlanBuilder {
       position.segment().nestedWork =
           position.segment().nestedWork.add(step.build().cost().getFragmentWork());
     }
+    if (context.limitsBroadcasts() && !task.keys().isEmpty() && build instanceof Exchange exchange && exchange.routing() instanceof Routing.Broadcast broadcast) {
+      Routing limited = new Routing.Broadcast(broadcast.estimatedBytes(), limitBroadcast(id, step, candidate.cost().getSeconds()));
+      build = new Exchange(exchange.id(), exchange.input(), limited);
+    }
     List<JoinKey> keys =
         task.keys().stream()
             .map(key -> new JoinKey(key.probe().column(), key.build().column(), key.nullSafe()))
@@ -210,6 +228,20 @@ final class PlanBuilder {
         task.outputs(),
         task.mark(),
         List.of());
+  }
+
+  /** Returns the row count at which planning again costs less than replicating the rest. */
+  private long limitBroadcast(int joinId, Step.HashJoin step, double plannedSeconds) {
+    RowSize size = step.build().size();
+    // A restart loses whatever finished before the first row was sent.
+    double maxSeconds = MAX_BROADCAST_TIME_FRACTION * plannedSeconds + sharedSeconds + step.build().cost().past().getSeconds();
+    double timeRatio = maxSeconds / context.model().getBroadcastWork(size).getElapsedSeconds();
+    double memoryRatio = context.model().getMemoryLimitBytes() / size.getTableBytes();
+    double maxRowCount = Math.max(MIN_BROADCAST_LIMIT, size.rowCount() * Math.max(MIN_BROADCAST_EXCESS, Math.min(timeRatio, memoryRatio)));
+    // The run shows only a lower bound of the row count.
+    double factor = MIN_BROADCAST_EXCESS * maxRowCount / size.rowCount();
+    corrections.put(joinId, new RowCountCorrection(step.task().estimator().getGraph().getNodes(step.task().buildMask()), factor));
+    return (long) maxRowCount;
   }
 
   private int allocateNodeId(Candidate candidate, Position position) {

@@ -1,5 +1,8 @@
 package dev.trivet.optimizer.search;
 
+import java.util.Map;
+import dev.trivet.optimizer.estimate.RowCountCorrection;
+
 import dev.trivet.optimizer.Prediction;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
@@ -19,8 +22,12 @@ public final class PlanSearch {
   private final PlanBuilder builder;
   private final RelationPlanner planner;
 
-  /** The chosen plan and its prediction. */
-  public record Result(QueryPlan plan, Prediction prediction) {}
+  /**
+   * The chosen plan and its prediction.
+   *
+   * @param corrections for each replicated join, what to assume if its build side exceeds its limit
+   */
+  public record Result(QueryPlan plan, Prediction prediction, Map<Integer, RowCountCorrection> corrections) {}
 
   public PlanSearch(SearchContext context) {
     this.context = context;
@@ -65,7 +72,7 @@ public final class PlanSearch {
             sort != null && isLimited ? sort.limit() : Sort.NO_LIMIT,
             (long) builder.getPeakBytes(result));
     return new Result(
-        plan, builder.createPrediction(result, model.getDeliverySeconds(result.size())));
+        plan, builder.createPrediction(result, model.getDeliverySeconds(result.size())), builder.getCorrections());
   }
 
   private static @Nullable Sort findResultSort(PlanNode node) {
