@@ -1,7 +1,6 @@
 package dev.trivet.optimizer;
 
 import dev.trivet.columnar.TrivetException;
-
 import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.plan.QueryPlan;
 import java.util.Map;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A distributed plan, with what the cost model expects of it.
  *
  * @param alternatives searches again under each other strategy. Only EXPLAIN pays for that.
- * */
+ */
 public record OptimizedPlan(
     QueryPlan plan,
     Prediction prediction,

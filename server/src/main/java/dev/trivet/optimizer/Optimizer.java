@@ -1,11 +1,8 @@
 package dev.trivet.optimizer;
 
-import dev.trivet.plan.Routing;
-import dev.trivet.optimizer.estimate.RowCountCorrection;
+import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-
-import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.optimizer.PlannerSettings.NodeShares;
 import dev.trivet.optimizer.PlannerSettings.Strategy;
@@ -14,6 +11,7 @@ import dev.trivet.optimizer.cost.LaneAssigner;
 import dev.trivet.optimizer.cost.NodeWeights;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.Estimator;
+import dev.trivet.optimizer.estimate.RowCountCorrection;
 import dev.trivet.optimizer.rewrite.ColumnPruner;
 import dev.trivet.optimizer.rewrite.Rewriter;
 import dev.trivet.optimizer.search.LateMaterialization;
@@ -26,6 +24,7 @@ import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
+import dev.trivet.plan.Routing;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -50,24 +49,40 @@ public final class Optimizer {
   private final Estimator estimator;
   private final List<List<String>> replicas;
 
-  /** The form of a top-N join that fetches wide columns last; null if there is none or it failed. */
+  /**
+   * The form of a top-N join that fetches wide columns last; null if there is none or it failed.
+   */
   private @Nullable PlanNode lateRoot;
 
   private int correctionCount;
 
   private Optimizer(
-      PlanNode logicalRoot, List<Column> resultColumns, ColumnAllocator allocator, CatalogSnapshot snapshot, ClusterResources resources, PlannerSettings settings) {
+      PlanNode logicalRoot,
+      List<Column> resultColumns,
+      ColumnAllocator allocator,
+      CatalogSnapshot snapshot,
+      ClusterResources resources,
+      PlannerSettings settings) {
     this.resultColumns = resultColumns;
     this.allocator = allocator;
     this.resources = resources;
     this.settings = settings;
-    root = Rewriter.rewrite(logicalRoot, resultColumns, allocator, scan -> snapshot.getTable(scan.tableId()).getRowCount());
+    root =
+        Rewriter.rewrite(
+            logicalRoot,
+            resultColumns,
+            allocator,
+            scan -> snapshot.getTable(scan.tableId()).getRowCount());
     estimator = new Estimator(snapshot);
     replicas =
         Plans.findNodes(logicalRoot, Scan.class).isEmpty()
-            ? Collections.nCopies(resources.workers().stream().mapToInt(Worker::laneCount).sum(), List.of())
+            ? Collections.nCopies(
+                resources.workers().stream().mapToInt(Worker::laneCount).sum(), List.of())
             : snapshot.getPlacement().replicas();
-    PlanNode proposal = settings.strategy() == Strategy.BALANCED ? LateMaterialization.propose(root, estimator, allocator) : null;
+    PlanNode proposal =
+        settings.strategy() == Strategy.BALANCED
+            ? LateMaterialization.propose(root, estimator, allocator)
+            : null;
     lateRoot = proposal == null ? null : ColumnPruner.prune(proposal, resultColumns);
   }
 
@@ -76,22 +91,36 @@ public final class Optimizer {
    * without exchanges, unless a common table expression has several uses.
    */
   public static OptimizedPlan optimize(
-      PlanNode root, List<Column> resultColumns, ColumnAllocator allocator, CatalogSnapshot snapshot, ClusterResources resources, PlannerSettings settings) {
+      PlanNode root,
+      List<Column> resultColumns,
+      ColumnAllocator allocator,
+      CatalogSnapshot snapshot,
+      ClusterResources resources,
+      PlannerSettings settings) {
     long startNanos = System.nanoTime();
-    return new Optimizer(root, resultColumns, allocator, snapshot, resources, settings).choosePlan(startNanos);
+    return new Optimizer(root, resultColumns, allocator, snapshot, resources, settings)
+        .choosePlan(startNanos);
   }
 
   private OptimizedPlan choosePlan(long startNanos) {
     PlanSearch.Result plain = search(root, settings);
     PlanSearch.Result late = lateRoot == null ? plain : search(lateRoot, settings);
-    boolean isLate = late.prediction().seconds() < MAX_LATE_TIME_FRACTION * plain.prediction().seconds();
+    boolean isLate =
+        late.prediction().seconds() < MAX_LATE_TIME_FRACTION * plain.prediction().seconds();
     PlanSearch.Result result = isLate ? late : plain;
     QueryPlan plan = fitLayout(result);
     double planningSeconds = (System.nanoTime() - startNanos) / 1e9;
-    return new OptimizedPlan(plan, result.prediction(), settings, planningSeconds, this::predictAlternatives, error -> replan(result, isLate, error));
+    return new OptimizedPlan(
+        plan,
+        result.prediction(),
+        settings,
+        planningSeconds,
+        this::predictAlternatives,
+        error -> replan(result, isLate, error));
   }
 
-  private @Nullable OptimizedPlan replan(PlanSearch.Result failed, boolean isLate, TrivetException error) {
+  private @Nullable OptimizedPlan replan(
+      PlanSearch.Result failed, boolean isLate, TrivetException error) {
     if (isLate && error.getSqlState() == SqlState.CARDINALITY_VIOLATION) {
       lateRoot = null;
       return choosePlan(System.nanoTime());
@@ -108,8 +137,10 @@ public final class Optimizer {
 
   private PlanSearch.Result search(PlanNode plan, PlannerSettings restrictions) {
     CostModel model = new CostModel(resources, assignLanes(TYPICAL_DEMAND));
-    
-    return new PlanSearch(new SearchContext(estimator, model, restrictions, allocator, correctionCount)).search(plan, resultColumns);
+
+    return new PlanSearch(
+            new SearchContext(estimator, model, restrictions, allocator, correctionCount))
+        .search(plan, resultColumns);
   }
 
   /** Fragments name no lane, so the node shares can follow the chosen plan's own mix of work. */
@@ -128,7 +159,7 @@ public final class Optimizer {
         plan.memoryBytes());
   }
 
-  private LaneLayout assignLanes( Work demand) {
+  private LaneLayout assignLanes(Work demand) {
     NodeWeights weights =
         settings.nodeShares() == NodeShares.UNIFORM
             ? NodeWeights.createUniform(resources)

@@ -42,7 +42,12 @@ record QueryDetail(
   private static JsonNode explainPlan(OptimizedPlan plan, @Nullable QueryStatistics statistics) {
     OptimizedPlan chosen =
         new OptimizedPlan(
-            plan.plan(), plan.prediction(), plan.settings(), plan.planningSeconds(), Map::of, plan.replanner());
+            plan.plan(),
+            plan.prediction(),
+            plan.settings(),
+            plan.planningSeconds(),
+            Map::of,
+            plan.replanner());
     return JsonMapper.shared().readTree(Explain.toJson(chosen, statistics));
   }
 

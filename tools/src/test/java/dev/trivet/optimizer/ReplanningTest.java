@@ -1,18 +1,18 @@
 package dev.trivet.optimizer;
 
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.benchmark.Jdbc;
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs plans whose assumptions are wrong, and expects the right answer from a second attempt. */
@@ -50,7 +50,8 @@ class ReplanningTest {
           SELECT owner_id FROM owners GROUP BY 1 HAVING min(owner_id) = max(owner_id)) every USING (owner_id)""";
     Jdbc.execute(connection, "SET trivet.query_memory_bytes = 200000");
     assertThat(queryValue(sql)).isEqualTo("400000");
-    assertThat(queryValue("EXPLAIN (ANALYZE, FORMAT JSON) " + sql)).contains("\"attempt_count\" : 2");
+    assertThat(queryValue("EXPLAIN (ANALYZE, FORMAT JSON) " + sql))
+        .contains("\"attempt_count\" : 2");
     Jdbc.execute(connection, "RESET trivet.query_memory_bytes");
   }
 

@@ -1,10 +1,9 @@
 package dev.trivet.execution.pipeline;
 
-import dev.trivet.plan.Routing;
-import dev.trivet.columnar.TrivetException;
-import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.join.BuildSide;
 import dev.trivet.execution.join.JoinBuilder;
 import dev.trivet.execution.join.JoinOperator;
@@ -13,6 +12,7 @@ import dev.trivet.execution.pipeline.Scope.Level;
 import dev.trivet.io.Futures;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.Routing;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +63,9 @@ final class JoinPipelines {
           () -> {
             BatchSink builder = createBuilder(join, laneScope, build, executor.getLocalLaneCount());
             executor.receive(
-                broadcast.id(), laneScope.lane, executor.count(broadcast.id(), limitRows(join, builder)));
+                broadcast.id(),
+                laneScope.lane,
+                executor.count(broadcast.id(), limitRows(join, builder)));
           });
     }
     return build;
@@ -78,7 +80,8 @@ final class JoinPipelines {
       public void accept(Batch batch) {
         rowCount += batch.rowCount();
         if (rowCount > maxRowCount) {
-          throw new TrivetException(SqlState.CONFIGURATION_LIMIT_EXCEEDED, Routing.Broadcast.describeExcess(join.id()));
+          throw new TrivetException(
+              SqlState.CONFIGURATION_LIMIT_EXCEEDED, Routing.Broadcast.describeExcess(join.id()));
         }
         downstream.accept(batch);
       }

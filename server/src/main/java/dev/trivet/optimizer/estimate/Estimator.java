@@ -1,7 +1,5 @@
 package dev.trivet.optimizer.estimate;
 
-import java.util.ArrayList;
-
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Batch;
@@ -22,6 +20,7 @@ import dev.trivet.plan.PlanNode.TopFilter;
 import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -46,7 +45,9 @@ public final class Estimator {
     this.snapshot = snapshot;
   }
 
-  /** Scales the row count of every later estimate of a join that includes the correction's inputs. */
+  /**
+   * Scales the row count of every later estimate of a join that includes the correction's inputs.
+   */
   public void addCorrection(RowCountCorrection correction) {
     corrections.add(correction);
   }
@@ -82,7 +83,9 @@ public final class Estimator {
       JoinGraph graph = new JoinGraphBuilder().build(root);
       estimator =
           new JoinEstimator(
-              graph, graph.inputs().stream().map(input -> estimate(input.node())).toList(), corrections);
+              graph,
+              graph.inputs().stream().map(input -> estimate(input.node())).toList(),
+              corrections);
       joins.put(root, estimator);
     }
     return estimator;

@@ -26,7 +26,7 @@ public final class JoinEstimator {
   private final JoinGraph graph;
   private final List<Estimate> inputs;
   private final List<RowCountCorrection> corrections;
- private final Estimate allColumns;
+  private final Estimate allColumns;
   private final Selectivity selectivity;
   private final double[] inputFactors;
   private final double[] conditionFactors;
@@ -38,7 +38,7 @@ public final class JoinEstimator {
   private final double[][] compositeKeyFactors;
 
   JoinEstimator(JoinGraph graph, List<Estimate> inputs, List<RowCountCorrection> corrections) {
- this.corrections = corrections;
+    this.corrections = corrections;
     this.graph = graph;
     this.inputs = inputs;
     Map<Column, ColumnEstimate> columns = new HashMap<>();
@@ -94,13 +94,15 @@ public final class JoinEstimator {
   }
 
   /**
-   * Returns the rows of a join that is estimated at {@code rowCount}, if the filters on its inputs turn
-   * out to be correlated. Joins by key do not exceed their largest input, which bounds the error.
+   * Returns the rows of a join that is estimated at {@code rowCount}, if the filters on its inputs
+   * turn out to be correlated. Joins by key do not exceed their largest input, which bounds the
+   * error.
    */
   public double estimatePessimisticRowCount(long mask, double rowCount) {
     double largestInput = 0;
     for (long rest = mask; rest != 0; rest &= rest - 1) {
-      largestInput = Math.max(largestInput, inputs.get(Long.numberOfTrailingZeros(rest)).rowCount());
+      largestInput =
+          Math.max(largestInput, inputs.get(Long.numberOfTrailingZeros(rest)).rowCount());
     }
     return Math.max(rowCount, Math.min(largestInput, PESSIMISTIC_FACTOR * rowCount));
   }

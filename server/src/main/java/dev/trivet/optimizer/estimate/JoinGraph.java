@@ -1,7 +1,5 @@
 package dev.trivet.optimizer.estimate;
 
-import java.util.stream.IntStream;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.optimizer.rewrite.PlanNodes;
@@ -15,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +86,10 @@ public record JoinGraph(
   }
 
   public List<PlanNode> getNodes(long mask) {
-    return IntStream.range(0, inputs.size()).filter(index -> contains(mask, 1L << index)).mapToObj(index -> inputs.get(index).node()).toList();
+    return IntStream.range(0, inputs.size())
+        .filter(index -> contains(mask, 1L << index))
+        .mapToObj(index -> inputs.get(index).node())
+        .toList();
   }
 
   /** Returns the set of the inputs that define {@code columns}. */

@@ -1,7 +1,7 @@
 package dev.trivet.optimizer.estimate;
 
-import java.util.List;
 import dev.trivet.plan.PlanNode;
+import java.util.List;
 
 /** What a run has shown: the join of {@code inputs} has {@code factor} times the estimated rows. */
 public record RowCountCorrection(List<PlanNode> inputs, double factor) {}

@@ -104,10 +104,12 @@ final class AggregatePlanner {
     double laneGroupCount =
         Estimate.countDistinctDraws(input.countKeyCombinations(aggregate.keys()), laneRowCount);
     if (hasComputedKey()) {
-      // Its distinct count is only an upper bound, and a partial step that does not reduce bypasses itself.
+      // Its distinct count is only an upper bound, and a partial step that does not reduce bypasses
+      // itself.
       laneGroupCount = Math.min(laneGroupCount, MAX_PARTIAL_OUTPUT_FRACTION * laneRowCount);
     }
-    if (!aggregate.keys().isEmpty() && laneGroupCount > MAX_PARTIAL_OUTPUT_FRACTION * laneRowCount) {
+    if (!aggregate.keys().isEmpty()
+        && laneGroupCount > MAX_PARTIAL_OUTPUT_FRACTION * laneRowCount) {
       return null;
     }
     List<AggregateCall> calls = split.partialCalls();

@@ -58,7 +58,9 @@ final class EagerAggregation {
   /** Returns up to two equivalent plans, for the cost model to compare with {@code aggregate}. */
   static List<Proposal> propose(SearchContext context, Aggregate aggregate) {
     // Corrections apply to row counts, so the group counts beside them remain too low.
- if (!JoinGraph.isRoot(aggregate.input()) || context.correctionCount() > 0 || context.settings().strategy() != Strategy.BALANCED) {
+    if (!JoinGraph.isRoot(aggregate.input())
+        || context.correctionCount() > 0
+        || context.settings().strategy() != Strategy.BALANCED) {
       return List.of();
     }
     SplitAggregates split = SplitAggregates.split(aggregate.calls(), context.allocator());

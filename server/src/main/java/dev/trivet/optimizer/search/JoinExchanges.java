@@ -33,7 +33,9 @@ final class JoinExchanges {
         new Step.Transfer(build, new Routing.Broadcast((long) build.size().getEncodedBytes())),
         build.size(),
         Distribution.ofLanes(model.getEveryWorker()),
-        build.cost().addStage(model.getBroadcastWork(build.size().withRowCount(pessimisticRowCount)), 0),
+        build
+            .cost()
+            .addStage(model.getBroadcastWork(build.size().withRowCount(pessimisticRowCount)), 0),
         build.sourceIds());
   }
 

@@ -59,7 +59,11 @@ final class JoinMethods {
       return;
     }
     for (Candidate source : builds.getExchangeSources()) {
-      Candidate build = exchanges.broadcast(source, task.estimator().estimatePessimisticRowCount(task.buildMask(), source.size().rowCount()));
+      Candidate build =
+          exchanges.broadcast(
+              source,
+              task.estimator()
+                  .estimatePessimisticRowCount(task.buildMask(), source.size().rowCount()));
       for (Candidate probe : probes.getCandidates()) {
         offer(probe, build, JoinCosts.Locality.REPLICATED);
       }

@@ -153,7 +153,10 @@ final class JoinPair {
         residual,
         outputs,
         dependentJoin == null ? null : dependentJoin.mark(),
-        outputSize, matchFraction, estimator, (swapped ? left : right).mask());
+        outputSize,
+        matchFraction,
+        estimator,
+        (swapped ? left : right).mask());
   }
 
   private void addClassKeys(JoinGraph graph) {

@@ -1,10 +1,7 @@
 package dev.trivet.optimizer.search;
 
-import dev.trivet.optimizer.estimate.JoinEstimator;
-
-import dev.trivet.optimizer.estimate.JoinGraph;
-
 import dev.trivet.optimizer.estimate.ColumnEstimate;
+import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -25,7 +22,10 @@ record JoinTask(
     List<Expression> residual,
     List<Column> outputs,
     @Nullable Column mark,
-    RowSize outputSize, double matchFraction, JoinEstimator estimator, long buildMask) {
+    RowSize outputSize,
+    double matchFraction,
+    JoinEstimator estimator,
+    long buildMask) {
   /** One equality between the sides. */
   record Key(Operand probe, Operand build, boolean nullSafe, double matchFraction) {
     Operand getOperand(Side side) {

@@ -1,7 +1,5 @@
 package dev.trivet.optimizer.search;
 
-import java.util.LinkedHashSet;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.optimizer.estimate.Estimate;
@@ -26,6 +24,7 @@ import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -97,30 +96,53 @@ public final class LateMaterialization {
   private @Nullable PlanNode propose() {
     int limit = (int) (sort.offset() + sort.limit());
     long early = findEarlyInputs();
-    Set<Column> lateColumns = PlanNodes.findColumns(PlanNodes.concat(graph.outputExpressions(), graph.findSharedColumns(early)));
-    lateColumns.removeAll(PlanNodes.findColumns(List.of(Expressions.substitute(firstKey, definitions))));
-    List<Lookup> lookups = graph.getNodes(early).stream().map(node -> findLookup(node, lateColumns)).filter(Objects::nonNull).toList();
-    if ((lookups.isEmpty() && early == graph.getFullMask()) || joins.estimateRowCount(early) < MIN_ROWS_PER_CANDIDATE * limit) {
+    Set<Column> lateColumns =
+        PlanNodes.findColumns(
+            PlanNodes.concat(graph.outputExpressions(), graph.findSharedColumns(early)));
+    lateColumns.removeAll(
+        PlanNodes.findColumns(List.of(Expressions.substitute(firstKey, definitions))));
+    List<Lookup> lookups =
+        graph.getNodes(early).stream()
+            .map(node -> findLookup(node, lateColumns))
+            .filter(Objects::nonNull)
+            .toList();
+    if ((lookups.isEmpty() && early == graph.getFullMask())
+        || joins.estimateRowCount(early) < MIN_ROWS_PER_CANDIDATE * limit) {
       return null;
     }
     Map<Column, Expression> lateDefinitions = new HashMap<>(definitions);
     lateDefinitions.remove(firstKey);
-    Set<Column> needed = PlanNodes.findColumns(sort.input().outputs().stream().map(column -> Expressions.substitute(column, lateDefinitions)).toList());
-    needed.removeIf(column -> !column.equals(firstKey) && !JoinGraph.contains(early, graph.getMask(column)));
+    Set<Column> needed =
+        PlanNodes.findColumns(
+            sort.input().outputs().stream()
+                .map(column -> Expressions.substitute(column, lateDefinitions))
+                .toList());
+    needed.removeIf(
+        column -> !column.equals(firstKey) && !JoinGraph.contains(early, graph.getMask(column)));
     needed.addAll(graph.findSharedColumns(early));
     PlanNode rows = fetchColumns(early, List.copyOf(needed), lookups, limit);
     PlanNode joined = JoinTrees.joinInputs(graph, rows, early, graph.getFullMask() & ~early);
-    return PlanNodes.replaceInput(sort, PlanNodes.defineColumns(joined, sort.input().outputs(), lateDefinitions));
+    return PlanNodes.replaceInput(
+        sort, PlanNodes.defineColumns(joined, sort.input().outputs(), lateDefinitions));
   }
 
-  /** Leaves out the LEFT joins that nothing but the result reads: they drop no row, so they can come last. */
+  /**
+   * Leaves out the LEFT joins that nothing but the result reads: they drop no row, so they can come
+   * last.
+   */
   private long findEarlyInputs() {
     long early = graph.getFullMask();
-    long firstKeyMask = graph.getMask(Expressions.findColumns(Expressions.substitute(firstKey, definitions)));
-    long readMask = graph.conditions().stream().mapToLong(JoinGraph.Condition::mask).reduce(firstKeyMask, (first, second) -> first | second);
+    long firstKeyMask =
+        graph.getMask(Expressions.findColumns(Expressions.substitute(firstKey, definitions)));
+    long readMask =
+        graph.conditions().stream()
+            .mapToLong(JoinGraph.Condition::mask)
+            .reduce(firstKeyMask, (first, second) -> first | second);
     for (int index = graph.inputs().size() - 1; index >= 0; index--) {
       JoinGraph.DependentJoin join = graph.findDependentJoin(1L << index);
-      if (join != null && join.type() == JoinType.LEFT && !JoinGraph.contains(readMask, 1L << index)) {
+      if (join != null
+          && join.type() == JoinType.LEFT
+          && !JoinGraph.contains(readMask, 1L << index)) {
         early &= ~(1L << index);
       } else if (join != null) {
         readMask |= join.requiredMask();
@@ -129,14 +151,19 @@ public final class LateMaterialization {
     return early;
   }
 
-  /** Returns {@code columns} of those rows of the {@code early} inputs' join that can be among the first. */
+  /**
+   * Returns {@code columns} of those rows of the {@code early} inputs' join that can be among the
+   * first.
+   */
   private PlanNode fetchColumns(long early, List<Column> columns, List<Lookup> lookups, int limit) {
     Set<Column> carried = new LinkedHashSet<>(columns);
     for (Lookup lookup : lookups) {
       lookup.columns().forEach(carried::remove);
       carried.add(lookup.key());
     }
-    PlanNode joined = PlanNodes.defineColumns(JoinTrees.joinInputs(graph, null, 0, early), List.copyOf(carried), definitions);
+    PlanNode joined =
+        PlanNodes.defineColumns(
+            JoinTrees.joinInputs(graph, null, 0, early), List.copyOf(carried), definitions);
     PlanNode candidates = new TopFilter(joined, sort.keys().getFirst(), limit);
     PlanNode plan = lookups.isEmpty() ? candidates : new Shared(CANDIDATES_ID, candidates);
     Map<Column, Column> fetched = new HashMap<>();

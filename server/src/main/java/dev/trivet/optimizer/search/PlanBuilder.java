@@ -1,14 +1,12 @@
 package dev.trivet.optimizer.search;
 
-import dev.trivet.plan.Routing;
-import dev.trivet.optimizer.estimate.RowCountCorrection;
-
 import dev.trivet.columnar.Field;
 import dev.trivet.optimizer.Prediction;
 import dev.trivet.optimizer.Prediction.Boundary;
 import dev.trivet.optimizer.Prediction.Segment;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.Work;
+import dev.trivet.optimizer.estimate.RowCountCorrection;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.plan.Domains;
 import dev.trivet.plan.Expressions;
@@ -20,6 +18,7 @@ import dev.trivet.plan.PlanNode.JoinKey;
 import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Union;
+import dev.trivet.plan.Routing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -210,8 +209,13 @@ final class PlanBuilder {
       position.segment().nestedWork =
           position.segment().nestedWork.add(step.build().cost().getFragmentWork());
     }
-    if (context.limitsBroadcasts() && !task.keys().isEmpty() && build instanceof Exchange exchange && exchange.routing() instanceof Routing.Broadcast broadcast) {
-      Routing limited = new Routing.Broadcast(broadcast.estimatedBytes(), limitBroadcast(id, step, candidate.cost().getSeconds()));
+    if (context.limitsBroadcasts()
+        && !task.keys().isEmpty()
+        && build instanceof Exchange exchange
+        && exchange.routing() instanceof Routing.Broadcast broadcast) {
+      Routing limited =
+          new Routing.Broadcast(
+              broadcast.estimatedBytes(), limitBroadcast(id, step, candidate.cost().getSeconds()));
       build = new Exchange(exchange.id(), exchange.input(), limited);
     }
     List<JoinKey> keys =
@@ -234,13 +238,22 @@ final class PlanBuilder {
   private long limitBroadcast(int joinId, Step.HashJoin step, double plannedSeconds) {
     RowSize size = step.build().size();
     // A restart loses whatever finished before the first row was sent.
-    double maxSeconds = MAX_BROADCAST_TIME_FRACTION * plannedSeconds + sharedSeconds + step.build().cost().past().getSeconds();
+    double maxSeconds =
+        MAX_BROADCAST_TIME_FRACTION * plannedSeconds
+            + sharedSeconds
+            + step.build().cost().past().getSeconds();
     double timeRatio = maxSeconds / context.model().getBroadcastWork(size).getElapsedSeconds();
     double memoryRatio = context.model().getMemoryLimitBytes() / size.getTableBytes();
-    double maxRowCount = Math.max(MIN_BROADCAST_LIMIT, size.rowCount() * Math.max(MIN_BROADCAST_EXCESS, Math.min(timeRatio, memoryRatio)));
+    double maxRowCount =
+        Math.max(
+            MIN_BROADCAST_LIMIT,
+            size.rowCount() * Math.max(MIN_BROADCAST_EXCESS, Math.min(timeRatio, memoryRatio)));
     // The run shows only a lower bound of the row count.
     double factor = MIN_BROADCAST_EXCESS * maxRowCount / size.rowCount();
-    corrections.put(joinId, new RowCountCorrection(step.task().estimator().getGraph().getNodes(step.task().buildMask()), factor));
+    corrections.put(
+        joinId,
+        new RowCountCorrection(
+            step.task().estimator().getGraph().getNodes(step.task().buildMask()), factor));
     return (long) maxRowCount;
   }
 

@@ -1,11 +1,9 @@
 package dev.trivet.optimizer.search;
 
-import java.util.Map;
-import dev.trivet.optimizer.estimate.RowCountCorrection;
-
 import dev.trivet.optimizer.Prediction;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
+import dev.trivet.optimizer.estimate.RowCountCorrection;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
@@ -14,6 +12,7 @@ import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.SortKey;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the fastest distributed plan for a rewritten logical plan. */
@@ -27,7 +26,8 @@ public final class PlanSearch {
    *
    * @param corrections for each replicated join, what to assume if its build side exceeds its limit
    */
-  public record Result(QueryPlan plan, Prediction prediction, Map<Integer, RowCountCorrection> corrections) {}
+  public record Result(
+      QueryPlan plan, Prediction prediction, Map<Integer, RowCountCorrection> corrections) {}
 
   public PlanSearch(SearchContext context) {
     this.context = context;
@@ -72,7 +72,9 @@ public final class PlanSearch {
             sort != null && isLimited ? sort.limit() : Sort.NO_LIMIT,
             (long) builder.getPeakBytes(result));
     return new Result(
-        plan, builder.createPrediction(result, model.getDeliverySeconds(result.size())), builder.getCorrections());
+        plan,
+        builder.createPrediction(result, model.getDeliverySeconds(result.size())),
+        builder.getCorrections());
   }
 
   private static @Nullable Sort findResultSort(PlanNode node) {

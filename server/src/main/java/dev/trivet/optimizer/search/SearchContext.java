@@ -6,13 +6,20 @@ import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.plan.ColumnAllocator;
 
-/** What all parts of one search share.
+/**
+ * What all parts of one search share.
  *
  * @param correctionCount how many of the query's runs ended because an estimate was wrong
  */
 public record SearchContext(
-    Estimator estimator, CostModel model, PlannerSettings settings, ColumnAllocator allocator, int correctionCount) {
-  /** After this many broadcasts that exceeded their estimates, a query runs to its end as planned. */
+    Estimator estimator,
+    CostModel model,
+    PlannerSettings settings,
+    ColumnAllocator allocator,
+    int correctionCount) {
+  /**
+   * After this many broadcasts that exceeded their estimates, a query runs to its end as planned.
+   */
   private static final int MAX_CORRECTION_COUNT = 3;
 
   boolean limitsBroadcasts() {
