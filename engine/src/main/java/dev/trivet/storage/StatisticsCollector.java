@@ -2,8 +2,12 @@ package dev.trivet.storage;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
+import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.Bytes;
+import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Vector;
+import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.columnar.encoding.BatchCodec;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -13,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the {@link TableStatistics} of one writer's rows. */
 final class StatisticsCollector {
+  private static final int MAX_SAMPLE_TEXT_BYTES = 512 << 10;
+
   private final List<DataType> types;
+  private final int maxSampleValueBytes;
   private final List<ColumnCollector> columns;
   private final HllSketch keySketch = DistinctCount.createSketch();
   private final SplittableRandom random = new SplittableRandom(0);
@@ -22,6 +29,10 @@ final class StatisticsCollector {
 
   StatisticsCollector(List<DataType> types) {
     this.types = types;
+    long textValueCount =
+        types.stream().filter(DataType::isString).count()
+            * TableStatistics.getSampleRowLimit(types);
+    maxSampleValueBytes = (int) (MAX_SAMPLE_TEXT_BYTES / Math.max(textValueCount, 1));
     columns = types.stream().map(ColumnCollector::new).toList();
     sample = new BatchBuilder(types).build();
   }
@@ -53,7 +64,7 @@ final class StatisticsCollector {
   /** Returns distinct rows in random order, by a partial Fisher-Yates shuffle. */
   private Batch drawSample(Batch batch) {
     int[] rows = IntStream.range(0, batch.rowCount()).toArray();
-    int sampleRowCount = Math.min(rows.length, TableStatistics.SAMPLE_ROW_COUNT);
+    int sampleRowCount = Math.min(rows.length, TableStatistics.getSampleRowLimit(types));
     for (int i = 0; i < sampleRowCount; i++) {
       int drawn = random.nextInt(i, rows.length);
       int row = rows[drawn];
@@ -61,7 +72,27 @@ final class StatisticsCollector {
       rows[i] = row;
     }
     BatchBuilder builder = new BatchBuilder(types);
-    builder.appendRows(batch, rows, 0, sampleRowCount);
+    for (int i = 0; i < sampleRowCount; i++) {
+      for (int column = 0; column < types.size(); column++) {
+        appendSampleValue(
+            types.get(column), batch.getColumn(column), rows[i], builder.getColumn(column));
+      }
+      builder.endRow();
+    }
     return builder.build();
+  }
+
+  private void appendSampleValue(DataType type, Vector source, int row, VectorBuilder target) {
+    if (!type.isString() || source.isNull(row)) {
+      target.appendRow(source, row);
+      return;
+    }
+    ByteStringVector text = (ByteStringVector) source;
+    int start = text.getStart(row);
+    int end = Math.min(text.getEnd(row), start + maxSampleValueBytes);
+    while (end > start && end < text.getEnd(row) && (text.data()[end] & 0xC0) == 0x80) {
+      end--; // Do not cut before a UTF-8 continuation byte.
+    }
+    ((BytesVectorBuilder) target).append(text.data(), start, end);
   }
 }

@@ -19,7 +19,8 @@ import java.util.stream.Stream;
  * @param distinctKeys the distinct distribution keys of a hash-distributed table, all key columns
  *     together; otherwise empty
  * @param sample up to {@link #SAMPLE_ROW_COUNT} uniformly drawn rows in random order, so that every
- *     prefix is a uniform sample too; all rows of a smaller table
+ *     prefix is a uniform sample too; all rows of a smaller table. Long text is truncated, so it
+ *     serves only for estimates.
  */
 public record TableStatistics(
     List<DataType> types,
@@ -28,6 +29,13 @@ public record TableStatistics(
     DistinctCount distinctKeys,
     Bytes sample) {
   public static final int SAMPLE_ROW_COUNT = 1200;
+
+  /** Statistics live in the catalog's log, so a very wide table gets fewer sample rows. */
+  private static final int MAX_SAMPLE_VALUE_COUNT = 1 << 16;
+
+  static int getSampleRowLimit(List<DataType> types) {
+    return Math.min(SAMPLE_ROW_COUNT, MAX_SAMPLE_VALUE_COUNT / Math.max(types.size(), 1));
+  }
 
   public static TableStatistics createEmpty(List<DataType> types) {
     return new TableStatistics(
@@ -101,7 +109,7 @@ public record TableStatistics(
     long totalRowCount = leftRowCount + rightRowCount;
     SplittableRandom random = new SplittableRandom(totalRowCount);
     BatchBuilder merged = new BatchBuilder(types);
-    for (int drawn = 0; drawn < Math.min(SAMPLE_ROW_COUNT, totalRowCount); drawn++) {
+    for (int drawn = 0; drawn < Math.min(getSampleRowLimit(types), totalRowCount); drawn++) {
       int side = random.nextLong(totalRowCount - drawn) < leftRowCount - drawnCounts[0] ? 0 : 1;
       int row = drawnCounts[side]++;
       if (row < samples[side].rowCount()) {

@@ -126,6 +126,16 @@ class LoadTest {
   }
 
   @Test
+  void theSampleTruncatesLongTextAtACharacter() {
+    String text = "€".repeat(100_000);
+    byte[] bytes = Bytes.of(text).data();
+    Batch rows = new Batch(1, new BytesVector(bytes, new int[] {0, bytes.length}, null));
+    LoadTarget target = cluster.createTarget(createSingleColumnLayout(DataType.TEXT));
+    Batch sample = cluster.writeRows(target, rows).statistics().decodeSample();
+    assertThat(toRows(sample).getFirst().getFirst().toString()).matches("€{100,200}");
+  }
+
+  @Test
   void aLoadOfOnlyNullsDoesNotWidenTheDomain() {
     LoadTarget target = cluster.createTarget(createSingleColumnLayout(DataType.BIGINT));
     Batch nulls = new Batch(1, new LongVector(new long[1], new boolean[] {true}));
