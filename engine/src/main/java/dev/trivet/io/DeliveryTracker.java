@@ -22,6 +22,7 @@ final class DeliveryTracker {
   private int probeAgeTicks;
   private int shortReplyCount;
   private boolean awaitingReply;
+  private boolean probeRequested;
   private int unprobedTicks;
 
   void countSentFrame() {
@@ -60,7 +61,12 @@ final class DeliveryTracker {
     if (shortReplyCount > 0) {
       return Integer.MAX_VALUE;
     }
-    return sentCount.get() > confirmedCount ? unprobedTicks++ : 0;
+    return probeRequested || sentCount.get() > confirmedCount ? unprobedTicks++ : 0;
+  }
+
+  /** Asks for a probe even if every frame is confirmed. */
+  synchronized void requestProbe() {
+    probeRequested = true;
   }
 
   synchronized void startProbe() {
@@ -68,6 +74,7 @@ final class DeliveryTracker {
       probedCount = sentCount.get();
     }
     awaitingReply = true;
+    probeRequested = false;
     unprobedTicks = 0;
   }
 

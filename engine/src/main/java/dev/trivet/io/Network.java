@@ -18,13 +18,16 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A transport's sockets and sessions: listens, dials on demand, and charges frames to the link. */
@@ -35,6 +38,8 @@ final class Network implements AutoCloseable {
 
   /** Bounds the cost of probing a large mesh. A lost node has many peers, so one notices soon. */
   private static final int MAX_PROBES_PER_TICK = 4;
+
+  private static final int AWAITED_NODE_CHECK_TICKS = 10;
 
   private final TransportConfig config;
   private final Link link;
@@ -47,6 +52,8 @@ final class Network implements AutoCloseable {
   private final FaultyWire wire;
   private final WakeupModerator moderator;
   private volatile Duration probeInterval = Duration.ofSeconds(1);
+  private volatile Supplier<Collection<String>> awaitedNodeSource = List::of;
+  private final AtomicLong tickCount = new AtomicLong();
   private volatile boolean closed;
 
   Network(TransportConfig config, Link link, BiConsumer<Peer, Frame> frameHandler) {
@@ -88,6 +95,10 @@ final class Network implements AutoCloseable {
 
   void setFault(NetworkFault fault) {
     wire.setFault(fault);
+  }
+
+  void setAwaitedNodeSource(Supplier<Collection<String>> source) {
+    awaitedNodeSource = source;
   }
 
   void setProbeInterval(Duration interval) {
@@ -223,6 +234,11 @@ final class Network implements AutoCloseable {
 
   private void probePeers() {
     scheduleProbes();
+    if (tickCount.incrementAndGet() % AWAITED_NODE_CHECK_TICKS == 0) {
+      awaitedNodeSource
+          .get()
+          .forEach(nodeId -> getOrDialPeer(nodeId).getDeliveries().requestProbe());
+    }
     List<Map.Entry<Integer, Peer>> candidates = new ArrayList<>();
     for (Peer peer : peers.values()) {
       // A handshake has its own, longer timeout: a cold mesh needs much CPU.

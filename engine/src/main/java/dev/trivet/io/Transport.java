@@ -38,6 +38,12 @@ public final class Transport implements AutoCloseable {
     IoAccount getAccount(long channelId);
 
     void onMessage(String sourceNodeId, long channelId, byte[] header, byte[] payload);
+
+    /**
+     * Called every few seconds. Returns the nodes whose messages have long been awaited, so that
+     * the transport checks that they are reachable: a sender that loses a message cannot report it.
+     */
+    Collection<String> pollAwaitedNodeIds();
   }
 
   private final TransportConfig config;
@@ -197,11 +203,12 @@ public final class Transport implements AutoCloseable {
 
   public void setMessageHandler(MessageHandler handler) {
     messageHandler = handler;
+    network.setAwaitedNodeSource(handler::pollAwaitedNodeIds);
   }
 
   /**
    * Sends a one-way message, which is charged if it has a payload. Messages are not ordered. One is
-   * lost only if both nodes' disconnect listeners are told, or will be, of a broken connection.
+   * lost only when its connection or dial fails, which the disconnect listeners learn.
    *
    * @param onSent runs once the message has left the link's queue
    */

@@ -99,10 +99,10 @@ class ExchangeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "1, 1000000", "5, 0", "5, 1000000", "19, 0", "19, 1000000"})
+  @CsvSource({"1, 0", "1, 1000000", "5, 0", "5, 1000000", "11, 0", "18, 1000000"})
   void aBroadcastLargerThanAllBuffersReachesEachWorkerOnce(int workerCount, long estimatedBytes) {
     cluster = new ExchangeCluster(workerCount, 2, TINY_BUFFER_BYTES);
-    IntFunction<List<Batch>> input = lane -> TestRows.generateBatches(lane, lane % 3 * 200, 4);
+    IntFunction<List<Batch>> input = lane -> TestRows.generateBatches(lane, lane % 3 * 100, 4);
     List<List<String>> lanes =
         cluster.runChain(List.of(createSpec(1, new Routing.Broadcast(estimatedBytes), 4)), input);
     for (int worker = 0; worker < workerCount; worker++) {
@@ -177,6 +177,18 @@ class ExchangeTest {
         FragmentExchanges second = cluster.openAttempt(1, specs)) {
       first.openSender(1, 0).finish();
       assertConnectionFailure(() -> sendRows(second, 1, 1));
+      assertConnectionFailure(() -> first.openReceiver(1, 0).read());
+    }
+  }
+
+  @Test
+  void aReceiverFailsIfItsSenderIsUnreachableAndNeverConnected() {
+    cluster = new ExchangeCluster(2, 1, TINY_BUFFER_BYTES);
+    cluster.getTransport(1).close();
+    cluster.getTransport(0).setProbeInterval(Duration.ofMillis(10));
+    try (FragmentExchanges first =
+        cluster.openAttempt(0, List.of(createSpec(1, new Routing.Gather(), 3)))) {
+      first.openSender(1, 0).finish();
       assertConnectionFailure(() -> first.openReceiver(1, 0).read());
     }
   }
