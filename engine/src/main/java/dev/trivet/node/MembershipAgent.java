@@ -68,14 +68,14 @@ public final class MembershipAgent implements AutoCloseable {
   }
 
   private void sendHeartbeats() {
-    RateTracker tracker = rateTracker;
-    NodeRates rates = tracker == null ? null : tracker.updateRates();
     sequence++;
     int quietCount = countQuietIntervals();
     boolean idle = quietCount >= QUIET_INTERVALS_UNTIL_IDLE;
     for (String coordinatorId : node.getConfig().getCoordinatorIds()) {
       HeartbeatReply lastReply = lastReplies.get(coordinatorId);
       if (!idle || lastReply == null || quietCount % Heartbeat.IDLE_INTERVAL_COUNT == 0) {
+        RateTracker tracker = rateTracker;
+        NodeRates rates = tracker == null ? null : tracker.updateRates();
         var _ =
             transport
                 .call(

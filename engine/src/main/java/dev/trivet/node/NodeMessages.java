@@ -32,7 +32,7 @@ public final class NodeMessages {
       @Nullable HeartbeatReply lastReply)
       implements Request<HeartbeatReply> {
     /** At the full rate, 240 idle workers use more than two cores for heartbeats. */
-    public static final int IDLE_INTERVAL_COUNT = 3;
+    public static final int IDLE_INTERVAL_COUNT = 5;
   }
 
   /** The time on one coordinator's failure detector. */

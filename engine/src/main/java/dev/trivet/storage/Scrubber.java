@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * finds damage, it also probes every file, idle or not, because a whole disk may have failed.
  */
 final class Scrubber {
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
   private static final double MIN_IDLE_SECONDS = 20;
   private static final double PASS_INTERVAL_SECONDS = 900;
 
