@@ -1,0 +1,67 @@
+# The catalog on Ratis
+
+The catalog needs linearizable reads on any coordinator, must survive a member that returns with an
+old or empty disk, and must be cut by injected partitions like all other traffic. Ratis 3.2.2 gives
+none of the three as it comes.
+
+## Transport
+
+| Option | Verdict |
+|---|---|
+| Ratis's Netty transport | Not built. It needs a second port with its own authentication, injected partitions would not reach it, and it has no hook to withhold a vote. |
+| Our own `RpcType` over the node transport | Chosen: one class. The cluster secret and the faults apply for free, and every message passes our code, which the fixes below all use. |
+
+The price is Ratis's default log appender, which has two of the faults below.
+
+## Reads
+
+Ratis's read index does not contact a quorum while the commit index equals the last one that was
+confirmed (`ReadIndexHeartbeats.addAppendEntriesListener`). A leader that is cut off would answer
+from an old state until it steps down. The leader therefore asks a majority for its term on every
+read. A read through the log would also be right, at the cost of an fsync for each statement.
+
+## Old disks
+
+The first design was a state machine: abstain, then either catch up from a confirmed leader or, if
+all three are present, compare logs. Both cases reduce to one rule. A starting member asks all
+others for their term and last entry, and from then on behaves as if it had that term and entry. It
+needs no second phase and no durable state. The cost is that a restart needs every other
+coordinator to answer once, hence `trivet declare-gone`.
+
+With that rule a vote from an empty log is safe. Ratis discards such votes, so one survivor could
+never have led two replacements; the reply is edited so that the vote counts.
+
+## Wrong guesses
+
+**Repeating an entry every two election timeouts** looked harmless, because repeats apply once. With
+600 concurrent commits the repeats grew the leader's backlog until commits timed out. An entry is
+now repeated only after a broken connection or a change of leader.
+
+**Restarting a follower's appender** seemed the way to make a leader forget what a restarted follower
+had acknowledged. It passed every directed test. But `LeaderStateImpl` caches its list of followers
+for each configuration, so it keeps counting the old appender's match index. The leader now steps
+down when a follower turns out to have lost entries, which costs one election, and only after a
+real loss.
+
+**A follower that stayed behind for 50 s** after a restart was first blamed on a load average of 400.
+It then appeared on an idle cluster. A loop of fresh three-member starts reproduced the symptom,
+and reading the code found a second cause:
+
+- A request without a previous entry lets the follower commit one entry more than it has matched
+  (`effectiveCommitIndex` uses 0 for -1). The reproduced member had led term 1, committed its own
+  entry 0 on the next leader's heartbeat, and then refused the real one for ever.
+- The default appender takes the `nextIndex` of a heartbeat's reply, the end of the follower's log,
+  as matched, although a tail from an earlier term has not been compared. That could count an entry
+  as replicated that is not. It was not reproduced.
+
+`FollowerProgress` corrects both messages. Check all of this again when Ratis is upgraded.
+
+## Measured
+
+`small-5`, three coordinator processes, single runs on a shared machine:
+
+| Case | Time |
+|---|---|
+| `kill -9` of the leader, until an `INSERT` on a follower is acknowledged (load average over 100) | 3.1 s |
+| `kill -9` of all coordinators, until SQL works, six runs | 3.5 to 5.8 s |
+| A coordinator that is cut off refuses a login | 8.4 s |

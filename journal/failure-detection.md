@@ -1,0 +1,34 @@
+# Failure detection
+
+A frozen or cut-off worker must be found in seconds, but 240 JVMs that saturate 32 cores must never
+lose a healthy one, and an idle cluster may use one core in all.
+
+- **Ticks, not time.** Silence is counted in ticks, and a tick passes only after a call through the
+  coordinator's own event loop. A coordinator that was stopped with `SIGSTOP` for 66 s declared no
+  worker silent afterwards. The workers had closed their connections; they reconnected, and it
+  answered a query 2 s after `SIGCONT`.
+- **Echoes.** A worker is alive as of the last reply that it echoes. Plain heartbeats would miss a
+  cut from the coordinator to the worker. The echo adds one interval of delay.
+- **Every coordinator decides alone.** Membership in the Raft log would give one view, but no status
+  without a quorum, and 240 entries at each start. Views may differ because nothing durable depends
+  on them: a commit names the replicas that confirmed it.
+- **Most workers missing means that the fault is local.** A coordinator that has just started or
+  been reconnected sees no workers. A statement then waits a few seconds for them.
+
+With `worker-1` of `small-5` stopped by `SIGSTOP`, an `INSERT` that touched it was acknowledged on
+substitutes after 5.6 s.
+
+## Idle cost
+
+The estimate was 720 heartbeats a second at 0.1 ms on each side: 0.15 cores. Measured on an empty
+`siltmark-240` in three 15 s windows after its start, at a load average of about 90, the workers used
+2.3, 2.3 and 1.8 cores and the coordinators 0.4, 0.2 and 0.2. The estimate took the cost of a warm
+message, but a heartbeat runs in the interpreter for its first minutes, with cold caches.
+
+| One worker of `small-5`, shortly after its start | CPU ms a second | Cores at 240 |
+|---|---|---|
+| Every heartbeat (load average 99) | 12.4 to 13.8 | 3.0 to 3.3 |
+| Idle workers send every fifth, with the changes in [jvm-options.md](jvm-options.md) (load average 231) | 4.6 | 1.1 |
+
+About 0.8 ms of the rest was in the threads that run the scrubber's poll, which has since gone from
+1 s to 5 s. The price is that a worker which freezes while idle is found up to 4 s later.

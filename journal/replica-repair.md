@@ -1,0 +1,43 @@
+# Repair and collection by reconciliation
+
+Workers die, return with old or empty disks, fill up and flip bytes, during loads and between them.
+Each case could have its own protocol and its own durable progress record.
+
+Instead the leader keeps no state. Each round it compares a snapshot with the workers' inventories
+and removes the difference. Storage leaves a corrupt section out of its inventory, so every fault
+looks like a missing section, and a new leader needs no handover.
+
+## Which files may be deleted
+
+| Option | Verdict |
+|---|---|
+| Random load ids, and delete what no coordinator claims | A commit with an unknown outcome can apply after the deletion. It needs a growing set of tombstones. |
+| Register each load in the log, with the entry's version as its id | Chosen. Commit and abort are ordered by the log, and "id at most V, and neither running nor in a table at V" is final. It costs a second entry for each load. |
+
+The ids also detect a catalog that has lost entries on every coordinator: a worker then stores a
+load whose id exceeds the catalog's version.
+
+Leases are not in the log. The leader asks each coordinator for its oldest open version, and holds
+one state as the horizon until all have passed it. Waiting for "no snapshot older than now" would
+never succeed under constant traffic.
+
+## What random schedules found
+
+The directed tests passed at their first run, apart from one overload of the log. Seeded schedules
+under load (`SeededLoadFaultTest`), on a machine with a load average of 100 to 260, found more:
+
+- A worker that was cut off between a load's rows and its seal kept the staged rows for ever. The
+  load had committed on substitutes, so it was live and nothing deleted them.
+- A worker stayed `catching_up` for a minute under a stream of small loads, once in 32 schedules.
+  It did not recur in 24 repeats, so the cause is inferred: each moved load cost one log entry, and
+  compaction waited for repair. A round's moves are now one entry, and compaction runs meanwhile.
+- The faults in Ratis that [catalog-raft.md](catalog-raft.md) describes.
+
+## Small loads
+
+Every `INSERT` is a load. Compaction merges 8 to 64 loads if none outweighs the rest, so a row's
+load at least doubles with each rewrite. After 1,201 inserts into one table on `small-5`, 554 data
+files were left 15 s after the last one, and 23 at the next look, five minutes later.
+
+A single-row `INSERT` takes 26 to 45 ms in a three-worker cluster in one JVM (load average 38), and
+200 to 360 ms on a cold `siltmark-240`. Loads should be large.
