@@ -50,6 +50,12 @@ public final class NodeMessages {
   /** Asks any coordinator to have all workers measure their rates again, at the same time. */
   public record MeasureRates() implements Request<Void> {}
 
+  /** Asks a worker what it holds for queries and loads. */
+  public record GetWorkerUsage() implements Request<WorkerUsage> {}
+
+  /** All zero on an idle worker. {@code reservedBytes} leaves out the buffer cache. */
+  public record WorkerUsage(int queryCount, long temporaryBytes, long reservedBytes) {}
+
   /** Asks a coordinator for its own view of the cluster. It answers without a quorum. */
   public record GetStatus() implements Request<ClusterStatus> {}
 

@@ -4,12 +4,15 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.exchange.ExchangeService;
 import dev.trivet.execution.MemoryPool;
+import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.RateCalibrator;
 import dev.trivet.io.Transport;
 import dev.trivet.node.MembershipAgent;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeConfig;
+import dev.trivet.node.NodeMessages.GetWorkerUsage;
+import dev.trivet.node.NodeMessages.WorkerUsage;
 import dev.trivet.node.NodeProcess;
 import dev.trivet.storage.BufferCache;
 import dev.trivet.storage.Storage;
@@ -29,7 +32,8 @@ public final class Worker implements AutoCloseable {
     RateCalibrator calibrator =
         new RateCalibrator(transport, node.getDisks(), node.getClock(), config.laneCount());
     memoryPool = new MemoryPool(config.memoryBytes());
-    BufferCache cache = new BufferCache(node.getClock(), memoryPool.createReservation()::tryResize);
+    MemoryReservation cacheMemory = memoryPool.createReservation();
+    BufferCache cache = new BufferCache(node.getClock(), cacheMemory::tryResize);
     memoryPool.setReclaimer(cache::evictBytes);
     storage =
         node.addService(
@@ -48,6 +52,13 @@ public final class Worker implements AutoCloseable {
                 storage,
                 new ExchangeService(transport),
                 memoryPool));
+    transport.register(
+        GetWorkerUsage.class,
+        _ ->
+            new WorkerUsage(
+                fragments.getQueryCount(),
+                fragments.getTemporaryBytes(),
+                memoryPool.getUsedBytes() - cacheMemory.getBytes()));
     // Last, because the first heartbeat invites requests to every other service.
     node.addService(
         new MembershipAgent(node, fixedRates == null ? calibrator::measureRates : _ -> fixedRates));

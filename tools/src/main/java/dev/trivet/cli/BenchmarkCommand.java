@@ -22,7 +22,12 @@ import picocli.CommandLine.Option;
 @Command(
     name = "benchmark",
     description = "Generate data, load it, time queries and verify their answers against DuckDB.",
-    subcommands = {ResourcesCommand.class, DifferentialCommand.class, SqlLogicTestCommand.class},
+    subcommands = {
+      ResourcesCommand.class,
+      DifferentialCommand.class,
+      SqlLogicTestCommand.class,
+      FaultsCommand.class
+    },
     footer = {"", "Example:", "  trivet benchmark queries --profile small-5 --scale-factor 0.1"})
 final class BenchmarkCommand {
   private static final String EXAMPLE = "%nExample:%n  trivet benchmark ";

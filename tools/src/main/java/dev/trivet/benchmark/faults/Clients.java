@@ -1,0 +1,139 @@
+package dev.trivet.benchmark.faults;
+
+import dev.trivet.benchmark.Jdbc;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
+import dev.trivet.io.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/** The concurrent clients of a run: one that loads and one that queries on each coordinator. */
+final class Clients {
+  private static final int CLIENT_COUNT = 6;
+  private static final int MAX_LOAD_PAUSE_MILLIS = 200;
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+
+  private final String url;
+  private final List<String> coordinatorIds;
+  private final History history;
+  private final Clock clock = Clock.getSystemClock();
+  private final String labelPrefix = UUID.randomUUID().toString();
+  private final AtomicInteger lastLoadId = new AtomicInteger();
+  private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
+
+  /** For each client, when its last finished request began. */
+  private final AtomicLongArray progressNanos = new AtomicLongArray(CLIENT_COUNT);
+
+  private volatile boolean isStopping;
+
+  Clients(String url, List<String> coordinatorIds, History history) {
+    this.url = url;
+    this.coordinatorIds = coordinatorIds;
+    this.history = history;
+  }
+
+  /** Creates and fills the tables, and starts the clients. */
+  void startClients(SplittableRandom random) {
+    try (ClientSession session = openSession("setup", 0)) {
+      if (!new LoadClient(session, labelPrefix).attemptLoad(LoadSpec.createInitial())) {
+        throw new TrivetException(
+            SqlState.SYSTEM_ERROR, "the initial load failed; its error is in the history");
+      }
+    }
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      int clientIndex = index;
+      RandomGenerator clientRandom = random.split();
+      tasks.add(
+          CompletableFuture.runAsync(
+              () -> runClient(clientIndex, clientRandom), Thread::startVirtualThread));
+    }
+  }
+
+  /** Waits until each client has finished a request that begins after this call. */
+  void awaitProgress() {
+    long startNanos = history.getNanos();
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      while (progressNanos.get(index) < startNanos && !tasks.get(index).isDone()) {
+        clock.sleep(RETRY_PAUSE);
+      }
+    }
+  }
+
+  void stopClients() {
+    isStopping = true;
+    Futures.awaitAll(tasks);
+  }
+
+  /** Reads every table through each coordinator of a healed cluster. */
+  void readAllTables() {
+    for (int index = 0; index < CLIENT_COUNT / 2; index++) {
+      try (ClientSession session = openSession("final", index)) {
+        if (!new QueryClient(session).attemptQuery(QuerySpec.createFullScan())) {
+          history.addEvent(new Event.Residue(Promise.DURABILITY, "the final read failed"));
+        }
+      }
+    }
+  }
+
+  void dropTables() {
+    try (ClientSession session = openSession("final", 0)) {
+      for (FaultTable table : FaultTable.values()) {
+        Event.Call call =
+            session.runRequest(connection -> Jdbc.execute(connection, table.formatDrop()));
+        if (call.error() != null) {
+          history.addEvent(new Event.Residue(Promise.AVAILABILITY, "DROP TABLE failed: " + call));
+        }
+      }
+    }
+  }
+
+  private void runClient(int index, RandomGenerator random) {
+    boolean isLoader = index < CLIENT_COUNT / 2;
+    try (ClientSession session = openSession((isLoader ? "loader-" : "reader-") + index, index)) {
+      while (!isStopping) {
+        if (isLoader) {
+          runLoad(index, new LoadClient(session, labelPrefix), random);
+        } else {
+          runAttempt(
+              index, () -> new QueryClient(session).attemptQuery(QuerySpec.generate(random)));
+        }
+      }
+    }
+  }
+
+  /** Only client 0 replaces a table, so replacements commit in the order of their numbers. */
+  private void runLoad(int index, LoadClient client, RandomGenerator random) {
+    LoadSpec load = LoadSpec.generate(lastLoadId.incrementAndGet(), index == 0, random);
+    // Some labels are repeated after a success too, as by a client that missed the reply.
+    int remainingCount = load.labeled() && random.nextInt(5) == 0 ? 2 : 1;
+    while (remainingCount > 0 && !isStopping) {
+      if (runAttempt(index, () -> client.attemptLoad(load)) || !load.labeled()) {
+        remainingCount--;
+      }
+    }
+    clock.sleep(Duration.ofMillis(random.nextInt(MAX_LOAD_PAUSE_MILLIS)));
+  }
+
+  private boolean runAttempt(int index, BooleanSupplier attempt) {
+    long startNanos = history.getNanos();
+    boolean succeeded = attempt.getAsBoolean();
+    progressNanos.set(index, startNanos);
+    if (!succeeded) {
+      clock.sleep(RETRY_PAUSE);
+    }
+    return succeeded;
+  }
+
+  private ClientSession openSession(String clientId, int index) {
+    return new ClientSession(clientId, index, url, coordinatorIds, history);
+  }
+}

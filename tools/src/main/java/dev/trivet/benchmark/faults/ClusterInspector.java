@@ -1,0 +1,111 @@
+package dev.trivet.benchmark.faults;
+
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
+import dev.trivet.node.NodeMessages;
+import dev.trivet.node.NodeMessages.ClusterStatus;
+import dev.trivet.node.NodeMessages.WorkerUsage;
+import dev.trivet.node.NodeState;
+import dev.trivet.storage.StorageMessages;
+import dev.trivet.storage.StorageMessages.Inventory;
+import dev.trivet.storage.StorageMessages.LoadInventory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Waits for a target to restore and release things by itself, and records what it does not. */
+record ClusterInspector(FaultTarget target, History history) {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_RECORDED_COUNT = 5;
+
+  /** Returns whether every coordinator came to see every node as ready. */
+  boolean awaitReadyNodes() {
+    return awaitNone(Promise.RECOVERY, this::findUnreadyNodes);
+  }
+
+  /** To be called once the clients have stopped. */
+  void awaitTwoCopies() {
+    awaitNone(Promise.RECOVERY, this::findWrongCopyCounts);
+  }
+
+  /** To be called once all tables are dropped. */
+  void awaitRelease() {
+    awaitNone(Promise.NO_LEAK, this::findLeakedState);
+    awaitNone(Promise.NO_LEAK, target::findLeakedHandles);
+  }
+
+  private List<String> findUnreadyNodes() {
+    List<String> problems = new ArrayList<>();
+    for (String coordinatorId : target.getCoordinatorIds()) {
+      ClusterStatus status = target.call(coordinatorId, new NodeMessages.GetStatus());
+      if (status.state() != NodeState.READY) {
+        problems.add(coordinatorId + " is " + status.state());
+      }
+      target.getWorkerIds().stream()
+          .filter(id -> status.workers().get(id) != NodeState.READY)
+          .forEach(
+              id -> problems.add(coordinatorId + " sees " + id + " " + status.workers().get(id)));
+    }
+    return problems;
+  }
+
+  private List<String> findWrongCopyCounts() {
+    Map<String, List<String>> holders = new HashMap<>();
+    for (String workerId : target.getWorkerIds()) {
+      Inventory inventory = target.call(workerId, new StorageMessages.ListInventory());
+      for (LoadInventory load : inventory.loads()) {
+        load.buckets().stream()
+            .mapToObj(bucket -> "bucket " + bucket + " of load " + load.loadId())
+            .forEach(
+                section -> holders.computeIfAbsent(section, _ -> new ArrayList<>()).add(workerId));
+      }
+    }
+    return holders.entrySet().stream()
+        .filter(entry -> entry.getValue().size() != 2)
+        .map(entry -> entry.getKey() + " is on " + entry.getValue())
+        .toList();
+  }
+
+  private List<String> findLeakedState() {
+    List<String> leaks = new ArrayList<>();
+    for (String workerId : target.getWorkerIds()) {
+      WorkerUsage usage = target.call(workerId, new NodeMessages.GetWorkerUsage());
+      if (usage.queryCount() != 0 || usage.temporaryBytes() != 0 || usage.reservedBytes() != 0) {
+        leaks.add(workerId + " holds " + usage);
+      }
+    }
+    for (String nodeId : target.getNodeIds()) {
+      NodeFiles files = new NodeFiles(target.getDataDirectories(nodeId));
+      for (String subdirectory : List.of("loads", "staging", "temporary")) {
+        files.listFiles(subdirectory).forEach(file -> leaks.add(file + " remains"));
+      }
+    }
+    return leaks;
+  }
+
+  private boolean awaitNone(Promise promise, Supplier<List<String>> finder) {
+    long deadlineNanos = history.getNanos() + TIMEOUT.toNanos();
+    while (true) {
+      List<String> problems;
+      try {
+        problems = finder.get();
+      } catch (TrivetException e) {
+        problems = List.of(String.valueOf(e.getMessage()));
+      }
+      if (problems.isEmpty()) {
+        return true;
+      }
+      if (history.getNanos() > deadlineNanos) {
+        problems.stream()
+            .limit(MAX_RECORDED_COUNT)
+            .forEach(problem -> history.addEvent(new Event.Residue(promise, problem)));
+        return false;
+      }
+      Clock.getSystemClock().sleep(POLL_INTERVAL);
+    }
+  }
+}

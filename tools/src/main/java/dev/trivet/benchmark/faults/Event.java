@@ -1,0 +1,76 @@
+package dev.trivet.benchmark.faults;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.trivet.benchmark.faults.QuerySpec.Group;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One line of a history. Times are nanoseconds since the start of the run, on one clock. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+sealed interface Event {
+  /**
+   * The first event.
+   *
+   * @param recordsFaults false if faults come from outside, so that no error can be judged
+   */
+  record Start(long seed, boolean recordsFaults) implements Event {}
+
+  /**
+   * One attempt of a load.
+   *
+   * @param commitNanos when the client asked for the commit, or null if it did not
+   */
+  record Load(LoadSpec spec, Call call, @Nullable Long commitNanos) implements Event {
+    boolean isAcknowledged() {
+      return commitNanos != null && call.error == null;
+    }
+
+    boolean mayHaveCommitted() {
+      return commitNanos != null && (call.error == null || call.error.isConnectionError());
+    }
+  }
+
+  /** A query and its answer. */
+  record Query(QuerySpec spec, Call call, List<Group> groups) implements Event {}
+
+  /**
+   * A fault, which is in full effect from {@code injectedNanos} to {@code healingNanos}.
+   *
+   * @param recoveredNanos when every node was ready again
+   */
+  record Fault(
+      FaultKind kind,
+      List<String> nodeIds,
+      long startNanos,
+      long injectedNanos,
+      long healingNanos,
+      long recoveredNanos)
+      implements Event {}
+
+  /** Something that the cluster failed to restore or release within the time allowed. */
+  record Residue(Promise promise, String description) implements Event {}
+
+  /**
+   * A client's request.
+   *
+   * @param coordinatorId null if no coordinator accepted a connection
+   */
+  record Call(
+      String clientId,
+      @Nullable String coordinatorId,
+      long startNanos,
+      long endNanos,
+      @Nullable Failure error) {}
+
+  /** An error that a client got. */
+  record Failure(String sqlState, String message) {
+    /** Class 08 includes 08007, the unknown outcome of a commit. */
+    boolean isConnectionError() {
+      return sqlState.startsWith("08");
+    }
+
+    boolean isTimeout() {
+      return sqlState.equals("57014");
+    }
+  }
+}

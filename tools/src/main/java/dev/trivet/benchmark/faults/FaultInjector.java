@@ -1,0 +1,130 @@
+package dev.trivet.benchmark.faults;
+
+import dev.trivet.io.Clock;
+import dev.trivet.io.DiskFault;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoControl;
+import dev.trivet.io.NetworkFault;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Injects faults into a target. */
+record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGenerator random) {
+  private static final int MAX_DELAY_MILLIS = 150;
+  private static final Duration BACKUP_AGE = Duration.ofSeconds(2);
+
+  /** Ends a fault, and returns without waiting for the recovery. */
+  interface Remedy {
+    void heal() throws IOException;
+  }
+
+  Remedy injectFault(FaultKind kind, List<String> nodeIds) throws IOException {
+    String nodeId = nodeIds.getFirst();
+    Set<String> peerIds = new HashSet<>(target.getNodeIds());
+    peerIds.remove(nodeId);
+    NodeFiles files = new NodeFiles(target.getDataDirectories(nodeId));
+    return switch (kind) {
+      case KILL_WORKER, KILL_COORDINATOR, KILL_TWO_WORKERS, KILL_TWO_COORDINATORS ->
+          killNodes(nodeIds);
+      case FREEZE_WORKER, FREEZE_COORDINATOR -> {
+        target.setFrozen(nodeId, true);
+        yield () -> target.setFrozen(nodeId, false);
+      }
+      case PARTITION_WORKER, PARTITION_COORDINATOR ->
+          setNetworkFault(nodeId, NetworkFault.ofPartition(peerIds));
+      case CUT_WORKER_OUTGOING, CUT_COORDINATOR_OUTGOING ->
+          setNetworkFault(nodeId, new NetworkFault(peerIds, Set.of(), false, 0));
+      case CUT_WORKER_INCOMING, CUT_COORDINATOR_INCOMING ->
+          setNetworkFault(nodeId, new NetworkFault(Set.of(), peerIds, false, 0));
+      case CUT_WORKER_DATA_PATH -> {
+        int direction = random.nextInt(3);
+        Set<String> cutTo = direction == 0 ? Set.of() : peerIds;
+        Set<String> cutFrom = direction == 1 ? Set.of() : peerIds;
+        yield setNetworkFault(nodeId, new NetworkFault(cutTo, cutFrom, true, 0));
+      }
+      case DELAY_WORKER, DELAY_COORDINATOR ->
+          setNetworkFault(
+              nodeId,
+              new NetworkFault(Set.of(), Set.of(), false, random.nextInt(1, MAX_DELAY_MILLIS)));
+      case WORKER_POWER_LOSS, POWER_LOSS -> cutPower(nodeIds);
+      case POWER_LOSS_AND_EMPTY_DISK -> {
+        Remedy restart = cutPower(nodeIds);
+        files.eraseFiles();
+        yield restart;
+      }
+      case EMPTY_WORKER_DISK, EMPTY_COORDINATOR_DISK -> {
+        Remedy restart = killNodes(nodeIds);
+        files.eraseFiles();
+        yield restart;
+      }
+      case OLD_WORKER_DISK, OLD_COORDINATOR_DISK -> restoreOldDisk(nodeId, files);
+      case FULL_DISK -> {
+        setDiskFaults(nodeId, DiskFault.FULL);
+        yield () -> setDiskFaults(nodeId, DiskFault.NONE);
+      }
+      case FAILED_DISK -> failDisk(nodeId, random.nextInt(files.directories().size()));
+      case FLIPPED_BYTE -> {
+        files.flipBytes(random);
+        yield () -> {};
+      }
+    };
+  }
+
+  private Remedy killNodes(List<String> nodeIds) {
+    runOnAll(nodeIds, target::killNode);
+    return () -> nodeIds.forEach(target::startNode);
+  }
+
+  private Remedy cutPower(List<String> nodeIds) {
+    runOnAll(nodeIds, nodeId -> target.call(nodeId, new IoControl.CutPower()));
+    return killNodes(nodeIds);
+  }
+
+  private Remedy setNetworkFault(String nodeId, NetworkFault fault) {
+    target.call(nodeId, new IoControl.SetNetworkFault(fault));
+    return () -> target.call(nodeId, new IoControl.SetNetworkFault(NetworkFault.NONE));
+  }
+
+  private void setDiskFaults(String nodeId, DiskFault fault) {
+    for (int index = 0; index < target.getDataDirectories(nodeId).size(); index++) {
+      target.call(nodeId, new IoControl.SetDiskFault(index, fault));
+    }
+  }
+
+  private Remedy failDisk(String nodeId, int diskIndex) {
+    target.call(nodeId, new IoControl.SetDiskFault(diskIndex, DiskFault.FAILED));
+    return () -> {
+      target.killNode(nodeId);
+      new NodeFiles(List.of(target.getDataDirectories(nodeId).get(diskIndex))).eraseFiles();
+      target.startNode(nodeId);
+    };
+  }
+
+  /** Takes a backup, lets the node take part in newer loads, and then rolls it back. */
+  private Remedy restoreOldDisk(String nodeId, NodeFiles files) throws IOException {
+    target.killNode(nodeId);
+    files.saveBackup();
+    target.startNode(nodeId);
+    inspector.awaitReadyNodes();
+    Clock.getSystemClock().sleep(BACKUP_AGE);
+    Remedy restart = killNodes(List.of(nodeId));
+    files.restoreBackup();
+    return restart;
+  }
+
+  private static void runOnAll(List<String> nodeIds, Consumer<String> action) {
+    List<CompletableFuture<Void>> calls =
+        nodeIds.stream()
+            .map(
+                id ->
+                    CompletableFuture.runAsync(() -> action.accept(id), Thread::startVirtualThread))
+            .toList();
+    Futures.awaitAll(calls);
+  }
+}

@@ -1,0 +1,62 @@
+package dev.trivet.benchmark.faults;
+
+/** The faults of a schedule. Each is healed, and the cluster recovers, before the next begins. */
+public enum FaultKind {
+  KILL_WORKER(Scope.WORKER),
+  FREEZE_WORKER(Scope.WORKER),
+  PARTITION_WORKER(Scope.WORKER),
+  CUT_WORKER_OUTGOING(Scope.WORKER),
+  CUT_WORKER_INCOMING(Scope.WORKER),
+  CUT_WORKER_DATA_PATH(Scope.WORKER),
+  DELAY_WORKER(Scope.WORKER),
+  WORKER_POWER_LOSS(Scope.WORKER),
+  EMPTY_WORKER_DISK(Scope.WORKER),
+  OLD_WORKER_DISK(Scope.WORKER),
+  FULL_DISK(Scope.WORKER),
+  /** One disk fails, and is then replaced by an empty one. */
+  FAILED_DISK(Scope.WORKER),
+  /** Always a schedule's last fault, since a section has one good copy until it is read. */
+  FLIPPED_BYTE(Scope.WORKER),
+  KILL_COORDINATOR(Scope.COORDINATOR),
+  FREEZE_COORDINATOR(Scope.COORDINATOR),
+  PARTITION_COORDINATOR(Scope.COORDINATOR),
+  CUT_COORDINATOR_OUTGOING(Scope.COORDINATOR),
+  CUT_COORDINATOR_INCOMING(Scope.COORDINATOR),
+  DELAY_COORDINATOR(Scope.COORDINATOR),
+  EMPTY_COORDINATOR_DISK(Scope.COORDINATOR),
+  OLD_COORDINATOR_DISK(Scope.COORDINATOR),
+  KILL_TWO_WORKERS(Scope.TWO_WORKERS),
+  KILL_TWO_COORDINATORS(Scope.TWO_COORDINATORS),
+  POWER_LOSS(Scope.ALL_NODES),
+  /** Loses exactly the loads that were acknowledged with only one synced copy. */
+  POWER_LOSS_AND_EMPTY_DISK(Scope.ALL_NODES);
+
+  /** The nodes that a fault strikes. */
+  enum Scope {
+    WORKER,
+    COORDINATOR,
+    TWO_WORKERS,
+    TWO_COORDINATORS,
+    ALL_NODES;
+
+    /** Returns whether any statement may fail. */
+    boolean isOutage() {
+      return this != WORKER && this != COORDINATOR;
+    }
+  }
+
+  private final Scope scope;
+
+  FaultKind(Scope scope) {
+    this.scope = scope;
+  }
+
+  Scope getScope() {
+    return scope;
+  }
+
+  /** Returns whether the fault separates one coordinator from the others. */
+  boolean cutsQuorum() {
+    return scope == Scope.COORDINATOR && this != DELAY_COORDINATOR;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.trivet.benchmark.faults;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tests a history against each {@link Promise}. It reads nothing but the history. */
+public final class HistoryChecker {
+  /** What a history covers, and what it violates. */
+  public record Report(
+      int faultCount,
+      long acknowledgedLoadCount,
+      long unknownLoadCount,
+      long answerCount,
+      long queryErrorCount,
+      List<Violation> violations) {
+    @Override
+    public String toString() {
+      return "%d faults, %d acknowledged loads, %d unknown outcomes, %d answers, %d query errors, %d violations"
+          .formatted(
+              faultCount,
+              acknowledgedLoadCount,
+              unknownLoadCount,
+              answerCount,
+              queryErrorCount,
+              violations.size());
+    }
+  }
+
+  private HistoryChecker() {}
+
+  public static Report checkFile(Path file) throws IOException {
+    return checkEvents(History.readEvents(file));
+  }
+
+  static Report checkEvents(List<Event> events) {
+    List<Event.Load> loads = History.selectEvents(events, Event.Load.class);
+    List<Event.Query> queries = History.selectEvents(events, Event.Query.class);
+    List<Event.Query> answers =
+        queries.stream().filter(query -> query.call().error() == null).toList();
+    List<Violation> violations = new ArrayList<>(AnswerChecker.checkAnswers(loads, answers));
+    violations.addAll(ServiceChecker.checkCalls(events));
+    History.selectEvents(events, Event.Residue.class)
+        .forEach(
+            residue -> violations.add(new Violation(residue.promise(), residue.description())));
+    return new Report(
+        History.selectEvents(events, Event.Fault.class).size(),
+        loads.stream().filter(Event.Load::isAcknowledged).count(),
+        loads.stream().filter(load -> load.mayHaveCommitted() && !load.isAcknowledged()).count(),
+        answers.size(),
+        queries.size() - answers.size(),
+        violations);
+  }
+}

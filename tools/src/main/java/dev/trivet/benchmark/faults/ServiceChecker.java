@@ -1,0 +1,124 @@
+package dev.trivet.benchmark.faults;
+
+import dev.trivet.benchmark.faults.Event.Call;
+import dev.trivet.benchmark.faults.Event.Failure;
+import dev.trivet.benchmark.faults.Event.Fault;
+import dev.trivet.benchmark.faults.FaultKind.Scope;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The promises that depend on the faults: when a request must succeed, end or be refused. */
+final class ServiceChecker {
+  private static final Duration TIMEOUT_GRACE = Duration.ofSeconds(2);
+
+  private final boolean recordsFaults;
+  private final List<Fault> faults;
+  private final List<Violation> violations = new ArrayList<>();
+
+  private ServiceChecker(List<Event> events) {
+    recordsFaults =
+        History.selectEvents(events, Event.Start.class).stream()
+            .allMatch(Event.Start::recordsFaults);
+    faults = History.selectEvents(events, Fault.class);
+  }
+
+  static List<Violation> checkCalls(List<Event> events) {
+    ServiceChecker checker = new ServiceChecker(events);
+    History.selectEvents(events, Event.Query.class).forEach(checker::checkQuery);
+    History.selectEvents(events, Event.Load.class).forEach(checker::checkLoad);
+    return checker.violations;
+  }
+
+  private void checkQuery(Event.Query query) {
+    Call call = query.call();
+    Failure error = call.error();
+    Duration timeout = Duration.ofMillis(query.spec().timeoutMillis());
+    long overrunNanos = call.endNanos() - call.startNanos() - timeout.toNanos();
+    if (overrunNanos > TIMEOUT_GRACE.toNanos() && !mayHaveStalled(call)) {
+      report(
+          Promise.TIMEOUT, call, "outlived " + timeout + " by " + Duration.ofNanos(overrunNanos));
+    }
+    if (error == null) {
+      checkQuorum(call);
+    } else if (!error.isTimeout()
+        || overrunNanos < 0
+        || timeout.toMillis() == QuerySpec.FULL_TIMEOUT_MILLIS) {
+      checkAvailability(call, query.spec());
+      checkErrorMessage(call, error);
+    }
+  }
+
+  private void checkLoad(Event.Load load) {
+    if (load.isAcknowledged()) {
+      checkQuorum(load.call());
+    } else if (load.call().error() != null) {
+      checkAvailability(load.call(), load.spec());
+    }
+  }
+
+  private void checkQuorum(Call call) {
+    for (Fault fault : faults) {
+      if (fault.injectedNanos() < call.startNanos()
+          && call.endNanos() < fault.healingNanos()
+          && (fault.kind().getScope() == Scope.TWO_COORDINATORS
+              || (isOwnCoordinator(fault, call) && fault.kind().cutsQuorum()))) {
+        report(Promise.QUORUM, call, "succeeded without a quorum");
+      }
+    }
+  }
+
+  private void checkAvailability(Call call, Object request) {
+    boolean isExcused =
+        findFaults(call).stream()
+            .anyMatch(
+                fault ->
+                    fault.kind().getScope().isOutage()
+                        || (isOwnCoordinator(fault, call) && fault.kind().cutsQuorum()));
+    if (recordsFaults && !isExcused) {
+      report(Promise.AVAILABILITY, call, request + " failed");
+    }
+  }
+
+  private void checkErrorMessage(Call call, Failure error) {
+    for (Fault fault : findFaults(call)) {
+      if (fault.kind().getScope() == Scope.TWO_WORKERS
+          && !(error.message().contains("table \"fault_")
+              && fault.nodeIds().stream().anyMatch(error.message()::contains))) {
+        report(Promise.EXPLICIT_ERROR, call, "the error does not name the table and a lost node");
+      }
+    }
+  }
+
+  /** The timeout does not bind a coordinator that is itself stopped, or the wait to connect. */
+  private boolean mayHaveStalled(Call call) {
+    Failure error = call.error();
+    if (call.coordinatorId() == null || !recordsFaults) {
+      return error != null && (call.coordinatorId() == null || error.isConnectionError());
+    }
+    return findFaults(call).stream()
+        .anyMatch(
+            fault -> isOwnCoordinator(fault, call) && fault.kind() == FaultKind.FREEZE_COORDINATOR);
+  }
+
+  private List<Fault> findFaults(Call call) {
+    return faults.stream()
+        .filter(
+            fault ->
+                fault.startNanos() <= call.endNanos()
+                    && call.startNanos() <= fault.recoveredNanos())
+        .toList();
+  }
+
+  private static boolean isOwnCoordinator(Fault fault, Call call) {
+    return call.coordinatorId() != null && fault.nodeIds().contains(call.coordinatorId());
+  }
+
+  private void report(Promise promise, Call call, String description) {
+    List<String> context =
+        findFaults(call).stream()
+            .map(fault -> fault.kind() + " " + fault.nodeIds().getFirst())
+            .toList();
+    violations.add(new Violation(promise, "during " + context + ", " + call + ": " + description));
+  }
+}
