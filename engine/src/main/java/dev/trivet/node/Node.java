@@ -2,6 +2,7 @@ package dev.trivet.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.trivet.io.DiskFault;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
@@ -120,9 +121,10 @@ public final class Node implements AutoCloseable {
     close();
   }
 
-  /** Drops every connection first, so that peers see what a crash would show them. */
+  /** Drops every connection and stops all disk I/O first, as the end of the process would. */
   public void crash() {
     transport.close();
+    disks.forEach(disk -> disk.setFault(DiskFault.FAILED));
     close();
   }
 

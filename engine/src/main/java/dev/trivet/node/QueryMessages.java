@@ -51,7 +51,7 @@ public final class QueryMessages {
   public record Completed(FragmentStatistics statistics, Map<Integer, Integer> blockCounts)
       implements FragmentOutcome {}
 
-  /** An error, with the peers to which the worker lost its connection during the attempt. */
+  /** An error, with the peers that caused it or that the worker lost during the attempt. */
   public record Failed(SqlState sqlState, String message, List<String> lostNodeIds)
       implements FragmentOutcome {}
 

@@ -15,17 +15,18 @@ public record StoredOutputs(Transport transport, long queryId, IoAccount account
   /** Starts reading one lane's output, with up to {@code maxReadAhead} blocks in flight. */
   public BatchReader openReader(
       StoredOutput output, int lane, List<DataType> types, int maxReadAhead) {
+    String nodeId = output.nodeIds().get(lane);
     return new BlockDecoder(
         types,
         output.blockCounts()[lane],
         maxReadAhead,
         index ->
-            transport
+            PeerDiskFailure.attributeErrors(nodeId, transport
                 .call(
-                    output.nodeIds().get(lane),
+                    nodeId,
                     new ReadBlock(queryId, output.attemptId(), lane, index),
                     Reply.NO_PAYLOAD,
-                    account)
+                    account))
                 .thenApply(Reply::payload));
   }
 }

@@ -2,6 +2,7 @@ package dev.trivet.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.node.PeerDiskFailure;
 import com.sun.management.OperatingSystemMXBean;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
@@ -180,7 +181,8 @@ final class FragmentAttempt implements FragmentInputs {
         Futures.await(mirrorCall);
         MirrorBlock call =
             new MirrorBlock(request.queryId(), request.attemptId(), lane, query.coordinatorId);
-        mirrorCall = worker.transport.call(request.mirrorNodeIds().get(lane), call, block, account);
+        String mirrorId = request.mirrorNodeIds().get(lane);
+ mirrorCall = PeerDiskFailure.attributeErrors(mirrorId, worker.transport.call(mirrorId, call, block, account));
       }
       store.append(block, account);
     }

@@ -1,5 +1,6 @@
 package dev.trivet.worker;
 
+import dev.trivet.node.PeerDiskFailure;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.exchange.ExchangeService;
@@ -91,6 +92,9 @@ public final class FragmentService implements AutoCloseable {
       TrivetException error = TrivetException.from(e);
       if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
         LOG.error("fragment {} of query {} failed", request.fragment().id(), request.queryId(), e);
+      }
+      if (error instanceof PeerDiskFailure failure) {
+        return new Failed(error.getSqlState(), error.getMessage(), List.of(failure.getNodeId()));
       }
       List<String> lostNodeIds =
           disconnectNanos.entrySet().stream()
