@@ -1,5 +1,11 @@
 package dev.trivet.storage;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.storage.ReplicaReader.RemoteSection;
@@ -16,6 +22,11 @@ final class SectionCopier {
 
   /** Bounds the memory and the disk share of repair. */
   private static final int MAX_TRANSFER_COUNT = 2;
+
+  private static final int MAX_FETCH_COUNT = 32;
+
+  /** A section's index and slices, and its bytes if it is one small slice. */
+  private record FetchedSection(RemoteSection remote, List<Slice> slices, byte @Nullable [] data) {}
 
   private final SectionStore store;
   private final ReplicaReader replicas;
@@ -36,29 +47,60 @@ final class SectionCopier {
             .toList();
     if (!missing.isEmpty()) {
       store.writeFile(
-          loadId, account, file -> missing.forEach(source -> copySection(loadId, source, file)));
+          loadId, account, file -> writeSections(loadId, missing, file));
     }
     return store.summarizeSections(
         loadId, request.sections().stream().mapToInt(SectionSource::bucket));
   }
 
-  private void copySection(long loadId, SectionSource source, SectionFile file) {
-    RemoteSection section =
+  /** Fetches ahead, because each read of a small section mostly waits behind queries. */
+  private void writeSections(long loadId, List<SectionSource> sources, SectionFile file) {
+    Deque<CompletableFuture<FetchedSection>> pending = new ArrayDeque<>();
+    Iterator<SectionSource> unfetched = sources.iterator();
+    for (SectionSource source : sources) {
+      while (unfetched.hasNext() && pending.size() < MAX_FETCH_COUNT) {
+        SectionSource next = unfetched.next();
+        pending.add(Futures.supplyAsync(() -> fetchSection(loadId, next)));
+      }
+      FetchedSection section = Futures.await(pending.remove());
+      for (Slice slice : section.slices) {
+        if (section.data == null) {
+          copySlice(section.remote.location(), slice, file);
+        } else {
+          file.appendData(section.data, slice.getLength());
+        }
+      }
+      file.endSection(source.bucket(), section.remote.index());
+    }
+  }
+
+  private FetchedSection fetchSection(long loadId, SectionSource source) {
+    RemoteSection remote =
         replicas.readIndex(
             new SectionLocation("the data", loadId, source.bucket(), source.nodeIds()), account);
-    for (RowGroupIndex rowGroup : section.index().readRowGroups()) {
+    List<Slice> slices = planSlices(remote.index());
+    boolean isSmall =
+        slices.size() == 1 && slices.getFirst().getLength() <= TRANSFER_BYTES / MAX_FETCH_COUNT;
+    return new FetchedSection(
+        remote,
+        slices,
+        isSmall ? replicas.readSlice(remote.location(), slices.getFirst(), account) : null);
+  }
+
+  private static List<Slice> planSlices(SectionIndex index) {
+    List<Slice> slices = new ArrayList<>();
+    for (RowGroupIndex rowGroup : index.readRowGroups()) {
       int[] blocks = IntStream.rangeClosed(0, rowGroup.getPageCount()).toArray();
       int first = 0;
       for (int next = 1; next <= rowGroup.getColumnCount(); next++) {
         long length = rowGroup.getChunkOffset(next) - rowGroup.getChunkOffset(first);
         if (length >= TRANSFER_BYTES || next == rowGroup.getColumnCount()) {
-          Slice slice = new Slice(rowGroup, IntStream.range(first, next).toArray(), blocks);
-          copySlice(section.location(), slice, file);
+          slices.add(new Slice(rowGroup, IntStream.range(first, next).toArray(), blocks));
           first = next;
         }
       }
     }
-    file.endSection(source.bucket(), section.index());
+    return slices;
   }
 
   private void copySlice(SectionLocation location, Slice slice, SectionFile file) {
