@@ -6,7 +6,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * Detects that the frames of a session do not arrive although its socket is open: the peer is
  * frozen, the path is cut, or it passes small frames and drops data.
  *
- * <p>A PROBE asks the peer how many frames it has received. Time is counted in ticks, so that a
+ * <p>A PROBE asks the peer how many frames it has received. Data frames are also counted apart,
+ * because later control frames would make up for a dropped one. Time is counted in ticks, so that a
  * node which was itself frozen does not blame its peers.
  */
 final class DeliveryTracker {
@@ -17,20 +18,33 @@ final class DeliveryTracker {
 
   private final AtomicLong sentCount = new AtomicLong();
   private final AtomicLong receivedCount = new AtomicLong();
+  private final AtomicLong sentDataCount = new AtomicLong();
+  private final AtomicLong receivedDataCount = new AtomicLong();
   private long confirmedCount;
-  private long probedCount;
+  private long probedDataCount;
   private int probeAgeTicks;
   private int shortReplyCount;
   private boolean awaitingReply;
   private boolean probeRequested;
   private int unprobedTicks;
 
-  void countSentFrame() {
+  void countSentFrame(Frame frame) {
+    if (frame.hasPayload()) {
+      sentDataCount.incrementAndGet();
+    }
     sentCount.incrementAndGet();
   }
 
-  void countReceivedFrame() {
+  void countReceivedFrame(Frame frame) {
+    if (frame.hasPayload()) {
+      receivedDataCount.incrementAndGet();
+    }
     receivedCount.incrementAndGet();
+  }
+
+  Frame createProbeReply() {
+    return new Frame(
+        Frame.Type.PROBE_REPLY, receivedCount.get(), receivedDataCount.get(), 0, "", Reply.NO_PAYLOAD, Reply.NO_PAYLOAD);
   }
 
   long getReceivedCount() {
@@ -45,11 +59,11 @@ final class DeliveryTracker {
     }
   }
 
-  synchronized void onProbeReply(long peerReceivedCount) {
-    confirmFrames(peerReceivedCount);
+  synchronized void onProbeReply(Frame reply) {
+    confirmFrames(reply.id());
     awaitingReply = false;
     probeAgeTicks = 0;
-    shortReplyCount = confirmedCount < probedCount ? shortReplyCount + 1 : 0;
+    shortReplyCount = reply.context() < probedDataCount ? shortReplyCount + 1 : 0;
   }
 
   /** Advances time. Returns how urgently a probe is needed; 0 for not at all. */
@@ -71,7 +85,7 @@ final class DeliveryTracker {
 
   synchronized void startProbe() {
     if (shortReplyCount == 0) {
-      probedCount = sentCount.get();
+      probedDataCount = sentDataCount.get();
     }
     awaitingReply = true;
     probeRequested = false;

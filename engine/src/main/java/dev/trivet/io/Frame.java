@@ -29,7 +29,7 @@ record Frame(
     WELCOME,
     /** The sender writes nothing further on this connection, because the session has another. */
     RETIRE,
-    /** See {@link DeliveryTracker}. The reply has the number of frames received as its id. */
+    /** See {@link DeliveryTracker}. The reply counts all frames in its id, and data in context. */
     PROBE,
     PROBE_REPLY,
     REQUEST,

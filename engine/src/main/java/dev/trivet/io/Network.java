@@ -166,7 +166,7 @@ final class Network implements AutoCloseable {
         frame,
         account,
         () -> {
-          peer.getDeliveries().countSentFrame();
+          peer.getDeliveries().countSentFrame(frame);
           writeFrame(peer, frame);
           onSent.run();
         });
@@ -214,10 +214,10 @@ final class Network implements AutoCloseable {
     DeliveryTracker deliveries = peer.getDeliveries();
     switch (frame.type()) {
       case PROBE ->
-          writeFrame(peer, new Frame(Frame.Type.PROBE_REPLY, deliveries.getReceivedCount()));
-      case PROBE_REPLY -> deliveries.onProbeReply(frame.id());
+          writeFrame(peer, deliveries.createProbeReply());
+      case PROBE_REPLY -> deliveries.onProbeReply(frame);
       default -> {
-        deliveries.countReceivedFrame();
+        deliveries.countReceivedFrame(frame);
         if (frame.type() == Frame.Type.REPLY) {
           deliveries.confirmFrames(frame.context());
         }
