@@ -44,7 +44,13 @@ final class DeliveryTracker {
 
   Frame createProbeReply() {
     return new Frame(
-        Frame.Type.PROBE_REPLY, receivedCount.get(), receivedDataCount.get(), 0, "", Reply.NO_PAYLOAD, Reply.NO_PAYLOAD);
+        Frame.Type.PROBE_REPLY,
+        receivedCount.get(),
+        receivedDataCount.get(),
+        0,
+        "",
+        Reply.NO_PAYLOAD,
+        Reply.NO_PAYLOAD);
   }
 
   long getReceivedCount() {

@@ -213,8 +213,7 @@ final class Network implements AutoCloseable {
   private void dispatchFrame(Peer peer, Frame frame) {
     DeliveryTracker deliveries = peer.getDeliveries();
     switch (frame.type()) {
-      case PROBE ->
-          writeFrame(peer, deliveries.createProbeReply());
+      case PROBE -> writeFrame(peer, deliveries.createProbeReply());
       case PROBE_REPLY -> deliveries.onProbeReply(frame);
       default -> {
         deliveries.countReceivedFrame(frame);

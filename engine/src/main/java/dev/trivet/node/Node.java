@@ -2,12 +2,12 @@ package dev.trivet.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.trivet.io.DiskFault;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Credential;
 import dev.trivet.io.Disk;
+import dev.trivet.io.DiskFault;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.IoControl;
 import dev.trivet.io.Link;

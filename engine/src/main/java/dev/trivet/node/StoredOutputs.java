@@ -21,12 +21,13 @@ public record StoredOutputs(Transport transport, long queryId, IoAccount account
         output.blockCounts()[lane],
         maxReadAhead,
         index ->
-            PeerDiskFailure.attributeErrors(nodeId, transport
-                .call(
+            PeerDiskFailure.attributeErrors(
                     nodeId,
-                    new ReadBlock(queryId, output.attemptId(), lane, index),
-                    Reply.NO_PAYLOAD,
-                    account))
+                    transport.call(
+                        nodeId,
+                        new ReadBlock(queryId, output.attemptId(), lane, index),
+                        Reply.NO_PAYLOAD,
+                        account))
                 .thenApply(Reply::payload));
   }
 }

@@ -1,20 +1,20 @@
 package dev.trivet.storage;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.Iterator;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.storage.ReplicaReader.RemoteSection;
 import dev.trivet.storage.StorageMessages.CopySections;
 import dev.trivet.storage.StorageMessages.SealedSections;
 import dev.trivet.storage.StorageMessages.SectionSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Copies sections byte for byte from other workers, for substitution, catch-up and repair. */
 final class SectionCopier {
@@ -46,8 +46,7 @@ final class SectionCopier {
             .filter(source -> !store.isIntact(loadId, source.bucket()))
             .toList();
     if (!missing.isEmpty()) {
-      store.writeFile(
-          loadId, account, file -> writeSections(loadId, missing, file));
+      store.writeFile(loadId, account, file -> writeSections(loadId, missing, file));
     }
     return store.summarizeSections(
         loadId, request.sections().stream().mapToInt(SectionSource::bucket));

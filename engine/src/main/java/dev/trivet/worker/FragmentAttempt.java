@@ -2,7 +2,6 @@ package dev.trivet.worker;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.node.PeerDiskFailure;
 import com.sun.management.OperatingSystemMXBean;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
@@ -20,6 +19,7 @@ import dev.trivet.execution.pipeline.FragmentExecutor;
 import dev.trivet.execution.pipeline.FragmentInputs;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
+import dev.trivet.node.PeerDiskFailure;
 import dev.trivet.node.QueryMessages.Completed;
 import dev.trivet.node.QueryMessages.MirrorBlock;
 import dev.trivet.node.QueryMessages.RunFragment;
@@ -182,7 +182,9 @@ final class FragmentAttempt implements FragmentInputs {
         MirrorBlock call =
             new MirrorBlock(request.queryId(), request.attemptId(), lane, query.coordinatorId);
         String mirrorId = request.mirrorNodeIds().get(lane);
- mirrorCall = PeerDiskFailure.attributeErrors(mirrorId, worker.transport.call(mirrorId, call, block, account));
+        mirrorCall =
+            PeerDiskFailure.attributeErrors(
+                mirrorId, worker.transport.call(mirrorId, call, block, account));
       }
       store.append(block, account);
     }

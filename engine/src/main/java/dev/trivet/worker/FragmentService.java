@@ -1,6 +1,5 @@
 package dev.trivet.worker;
 
-import dev.trivet.node.PeerDiskFailure;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.exchange.ExchangeService;
@@ -13,6 +12,7 @@ import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Reply;
 import dev.trivet.io.Transport;
+import dev.trivet.node.PeerDiskFailure;
 import dev.trivet.node.QueryMessages.AbortAttempt;
 import dev.trivet.node.QueryMessages.EndQuery;
 import dev.trivet.node.QueryMessages.Failed;

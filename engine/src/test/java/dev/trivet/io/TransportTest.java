@@ -178,6 +178,17 @@ class TransportTest {
   }
 
   @Test
+  void laterControlCallsDoNotMakeUpForADroppedDataFrame() {
+    server.setFault(new NetworkFault(Set.of(), Set.of("client"), true, 0));
+    var dataCall = client.call("server", new Echo(), new byte[1], new IoAccount());
+    client.setProbeInterval(Duration.ofMillis(10));
+    while (!dataCall.isDone()) {
+      Futures.await(client.call("server", new Echo()).exceptionally(_ -> null));
+    }
+    assertFailsWith(SqlState.CONNECTION_FAILURE, () -> Futures.await(dataCall));
+  }
+
+  @Test
   void detectsAOneWayCutOfReplies() {
     server.setFault(new NetworkFault(Set.of("client"), Set.of(), false, 0));
     client.setProbeInterval(Duration.ofMillis(10));

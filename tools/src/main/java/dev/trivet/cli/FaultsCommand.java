@@ -2,8 +2,7 @@ package dev.trivet.cli;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
-import java.util.TreeMap;
-import dev.trivet.benchmark.faults.Violation;
+
 import dev.trivet.benchmark.FileCache;
 import dev.trivet.benchmark.WorkloadFiles;
 import dev.trivet.benchmark.faults.FaultKind;
@@ -12,6 +11,7 @@ import dev.trivet.benchmark.faults.FaultTarget;
 import dev.trivet.benchmark.faults.HistoryChecker;
 import dev.trivet.benchmark.faults.InProcessTarget;
 import dev.trivet.benchmark.faults.ProcessTarget;
+import dev.trivet.benchmark.faults.Violation;
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.cluster.Profile;
 import dev.trivet.columnar.SqlState;
@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;

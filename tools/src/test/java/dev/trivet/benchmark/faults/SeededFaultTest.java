@@ -1,0 +1,36 @@
+package dev.trivet.benchmark.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** One schedule of {@code trivet benchmark faults}. Isolated, as it counts the JVM's sockets. */
+@Isolated
+class SeededFaultTest {
+  private static final long SEED = 1;
+
+  @Test
+  @Timeout(600)
+  void historyKeepsEveryPromise(@TempDir Path directory) throws IOException {
+    List<FaultKind> kinds =
+        List.of(
+            FaultKind.PARTITION_WORKER,
+            FaultKind.KILL_COORDINATOR,
+            FaultKind.POWER_LOSS_AND_EMPTY_DISK);
+    FaultRun run = new FaultRun(SEED, directory.resolve("history.jsonl"));
+    try (FaultTarget target = new InProcessTarget(directory, SEED)) {
+      run.runSchedule(target, kinds, kinds.size());
+    }
+    HistoryChecker.Report report = HistoryChecker.checkFile(run.historyFile());
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.faultCount()).isEqualTo(kinds.size());
+    assertThat(report.acknowledgedLoadCount()).isGreaterThan(1);
+    assertThat(report.answerCount()).isGreaterThan(3);
+  }
+}
