@@ -25,6 +25,7 @@ public final class ExternalSorter implements AutoCloseable {
 
   private static final int MIN_FAN_IN = 4;
   private static final int MAX_RUN_COUNT = 128;
+  private static final int MIN_RUN_ROW_COUNT = 64;
 
   private final List<DataType> types;
   private final RowOrder order;
@@ -54,7 +55,11 @@ public final class ExternalSorter implements AutoCloseable {
     // The extra half covers most of the buffer's next doubling.
     long bytes =
         buffer.getRetainedBytes() * 3 / 2 + (long) buffer.getRowCount() * RowSorter.BYTES_PER_ROW;
-    if (bytes > MAX_BUFFER_BYTES || (bytes > memory.getBytes() && !memory.tryResize(bytes))) {
+    if (buffer.getRowCount() < MIN_RUN_ROW_COUNT && bytes <= SpillFile.BUFFER_BYTES) {
+      // A spill needs as much memory, and small batches would otherwise get a file each.
+      memory.resize(Math.max(bytes, memory.getBytes()));
+    } else if (bytes > MAX_BUFFER_BYTES
+        || (bytes > memory.getBytes() && !memory.tryResize(bytes))) {
       spillBuffer();
       mergeRunsDownTo(MAX_RUN_COUNT);
       memory.close();

@@ -74,6 +74,24 @@ class SortOperatorTest {
   }
 
   @Test
+  void doesNotSpillEachSmallBatchToItsOwnFile() {
+    Random random = new Random(1);
+    List<List<Object>> rows =
+        LongStream.range(0, 1000).mapToObj(row -> createRow(row, random)).toList();
+    TestOperatorContext context = new TestOperatorContext(1, 0);
+
+    assertThat(
+            sort(
+                rows,
+                List.of(new SortKey(ROW_NUMBER, false, false)),
+                0,
+                PlanNode.Sort.NO_LIMIT,
+                context))
+        .isEqualTo(rows);
+    assertThat(context.getSpillFileCount()).isBetween(2, 50);
+  }
+
+  @Test
   void limitWithoutKeysStopsItsInput() {
     List<Object> row = createRow(0, new Random(1));
     List<List<Object>> practicallyEndlessRows = Collections.nCopies(Integer.MAX_VALUE, row);
