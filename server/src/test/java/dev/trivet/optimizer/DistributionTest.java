@@ -202,6 +202,15 @@ class DistributionTest {
   }
 
   @Test
+  void skipsAPartialAggregateWhoseTableWouldNotFit() {
+    String sql = "SELECT lot_id, sum(quantity) FROM sales GROUP BY 1";
+    assertThat(findNodes(TestPlanner.create(4, 0, 1e8, 1e7, 1L << 40).plan(sql), Aggregate.class))
+        .anyMatch(Aggregate::partial);
+    assertThat(findNodes(TestPlanner.create(4, 0, 1e8, 1e7, 12_000_000).plan(sql), Aggregate.class))
+        .noneMatch(Aggregate::partial);
+  }
+
+  @Test
   void needsNoExchangeOnOneLane() {
     OptimizedPlan plan = TestPlanner.create(1, 0, 1e8, 1e9, 1L << 40).planQuery(8);
     assertThat(plan.plan().fragments()).hasSize(1);

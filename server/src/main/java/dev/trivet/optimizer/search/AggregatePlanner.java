@@ -66,7 +66,11 @@ final class AggregatePlanner {
       Candidate partial = addPartialStep(narrowed);
       if (partial != null && split != null) {
         addExchanged(partial, split.finalCalls(), colocatingKeys);
-      } else {
+      }
+      if (partial == null
+          || partial.size().rowCount()
+              > MAX_PARTIAL_OUTPUT_FRACTION * narrowed.size().rowCount()
+                  + narrowed.getLanes().laneCount()) {
         addExchanged(narrowed, aggregate.calls(), colocatingKeys);
       }
     }
