@@ -1,0 +1,38 @@
+# Estimates, and surviving wrong ones
+
+## Design
+
+Filters run on a 1,200-row sample. A join's row count is a product of one factor per input, key class and
+condition, so it is the same in every order. Each column keeps two distinct counts: what is left, for
+grouping, and its key space before filters on other columns, for joins.
+
+## Corrections that real plans forced
+
+| Case | Before | Change |
+|---|---|---|
+| q11's two inequalities between columns | A third each; they pass 99% and 94% | Integrate over both ranges. `on_hand_units > quantity` is now right. `scan_time < checkout_time` is estimated at a half, because the ranges cannot show the correlation. |
+| TPC-DS q72: one year of a 200-year calendar, against five years of sales | 9,600 rows estimated; the plan sent 266 MB | Restrict a key space to the range that the largest table references. It now sends 3.4 MB. |
+| `GROUP BY substr(receipt_code, 1, 3)` | 3 million groups estimated for 3,700, and no partial step | A computed key always gets the partial step, which bypasses itself if it does not reduce. |
+
+## Correlated filters on two tables
+
+The 30 joins of `workload/adhoc` were first run on `dense-40` in the random layout, at scale factor 30,
+once each on a busy host. The prediction was within 25% of the measured time for 22, and 6 ran much faster than predicted. Two were bad: a03 and
+a04 filter `baskets` and `sales` by conditions that nearly imply each other.
+
+| | Estimated rows | Actual rows | Predicted s | First plan s | With the risk priced, three runs |
+|---|---|---|---|---|---|
+| a03 | 211,000 | 4.4 million | 2.5 | 5.6 | 2.9, 2.5, 2.5 |
+| a04 | 65,000 | 4.1 million | 0.8 | 10.6 | 2.3, 1.7, 1.8 |
+
+Both plans replicated the underestimated join, which then spilled on every worker, for a predicted gain
+of 1 to 3% over the best right-deep plan. An underestimate costs a repartitioning in proportion, but it
+costs a broadcast that much on every link. So the search prices the broadcast of a join at 8 times its
+estimate, capped by the join's largest input. That fixed both queries without a restart; they are therefore no longer
+held out.
+
+For errors that this margin does not cover, a broadcast has a row limit, and exceeding it restarts the
+query with a corrected estimate. The limit includes the time that a restart would lose, since q11's
+candidates exceed their estimate 15 times after 15 s of work. The restart's gain has not been measured;
+`ReplanningTest` shows only that it happens once and gives the right answer. Its first version restarted
+three times, because each new plan aggregated early and replicated the same rows under another name.
