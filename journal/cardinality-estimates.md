@@ -26,7 +26,7 @@ a04 filter `baskets` and `sales` by conditions that nearly imply each other.
 | a04 | 65,000 | 4.1 million | 0.8 | 10.6 | 2.3, 1.7, 1.8 |
 
 Both plans replicated the underestimated join, which then spilled on every worker, for a predicted gain
-of 1 to 3% over the best right-deep plan. An underestimate costs a repartitioning in proportion, but it
+of under 4% over the best right-deep plan. An underestimate costs a repartitioning in proportion, but it
 costs a broadcast that much on every link. So the search prices the broadcast of a join at 8 times its
 estimate, capped by the join's largest input. That fixed both queries without a restart; they are therefore no longer
 held out.
