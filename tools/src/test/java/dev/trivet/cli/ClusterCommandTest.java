@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.benchmark.Jdbc;
 import dev.trivet.benchmark.ResourceAudit;
 import dev.trivet.cluster.ClusterNode;
+import dev.trivet.cluster.FreePorts;
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.io.Clock;
 import dev.trivet.loader.SqlUrl;
@@ -36,9 +37,6 @@ import tools.jackson.databind.json.JsonMapper;
 class ClusterCommandTest {
   private static final int ROW_COUNT = 200_000;
 
-  /** Below the ephemeral range, and different for builds that run at the same time. */
-  private static final int BASE_PORT = 23_000 + (int) (ProcessHandle.current().pid() % 2500);
-
   private static final String PROFILE =
       """
       coordinator_count = 1
@@ -59,7 +57,11 @@ class ClusterCommandTest {
   static void startAndLoadCluster() throws IOException, SQLException {
     Path profile = Files.writeString(directory.resolve("profile.toml"), PROFILE);
     runSuccessfully(
-        "up", "--profile", profile.toString(), "--base-port", Integer.toString(BASE_PORT));
+        "up",
+        "--profile",
+        profile.toString(),
+        "--base-port",
+        Integer.toString(FreePorts.findBasePort()));
     cluster = LocalCluster.open(directory);
     runSuccessfully("throttle", "off");
     try (Connection connection = connect()) {

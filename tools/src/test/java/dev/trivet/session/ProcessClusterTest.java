@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.cli.TrivetCommand;
 import dev.trivet.cluster.ClusterNode;
+import dev.trivet.cluster.FreePorts;
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.loader.FileLoader;
 import dev.trivet.loader.LoadRequest;
@@ -17,7 +18,6 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -33,8 +33,6 @@ class ProcessClusterTest {
 
   @BeforeEach
   void startCluster() throws Exception {
-    // Below the ephemeral range, and different for builds that run at the same time.
-    int basePort = ThreadLocalRandom.current().nextInt(10_000, 29_000);
     ProcessBuilder command =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -43,7 +41,7 @@ class ProcessClusterTest {
             "cluster",
             "up",
             "--directory=" + directory.resolve("cluster"),
-            "--base-port=" + basePort);
+            "--base-port=" + FreePorts.findBasePort());
     command.environment().put("TRIVET_COORDINATOR_OPTIONS", "-Xmx" + COORDINATOR_HEAP_BYTES);
     Programs.runProgram(command);
     cluster = LocalCluster.open(directory.resolve("cluster"));
