@@ -58,10 +58,6 @@ public final class MemoryPool {
     return new Reservation();
   }
 
-  public long getLimitBytes() {
-    return limitBytes;
-  }
-
   public long getUsedBytes() {
     synchronized (root) {
       return usedBytes;

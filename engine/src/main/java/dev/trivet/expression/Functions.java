@@ -17,7 +17,6 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,19 +25,6 @@ import org.jspecify.annotations.Nullable;
  * casts, result types and errors. A call whose arguments are all constants is folded.
  */
 public final class Functions {
-  private static final Set<String> SPECIAL_FORMS =
-      Set.of(
-          "coalesce",
-          "nullif",
-          "is_not_distinct_from",
-          "!=",
-          "!~~",
-          "!~~*",
-          "!~",
-          "!~*",
-          "~~",
-          "~~*");
-
   private Functions() {}
 
   /** Like the three-argument form in UTC, for planners, whose operands need no session zone. */
@@ -49,13 +35,6 @@ public final class Functions {
   /** Resolves a lower-case function name or an operator symbol in the session's time zone. */
   public static Expression resolve(String name, List<Expression> arguments, ZoneId zone) {
     return ConstantFolder.foldNode(resolveCall(name, arguments, zone));
-  }
-
-  /** Returns whether a scalar function or operator has this name. */
-  public static boolean isDefined(String name) {
-    return SPECIAL_FORMS.contains(name)
-        || Comparison.find(name) != null
-        || !FunctionRegistry.getOverloads(name).isEmpty();
   }
 
   /** Resolves {@code argument IN (values)}. */

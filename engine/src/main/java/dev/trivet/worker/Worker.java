@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class Worker implements AutoCloseable {
   private final Node node;
   private final Storage storage;
-  private final MemoryPool memoryPool;
   private final FragmentService fragments;
 
   private Worker(Node node, @Nullable NodeRates fixedRates) {
@@ -31,7 +30,7 @@ public final class Worker implements AutoCloseable {
     Transport transport = node.getTransport();
     RateCalibrator calibrator =
         new RateCalibrator(transport, node.getDisks(), node.getClock(), config.laneCount());
-    memoryPool = new MemoryPool(config.memoryBytes());
+    MemoryPool memoryPool = new MemoryPool(config.memoryBytes());
     MemoryReservation cacheMemory = memoryPool.createReservation();
     BufferCache cache = new BufferCache(node.getClock(), cacheMemory::tryResize);
     memoryPool.setReclaimer(cache::evictBytes);
@@ -86,10 +85,6 @@ public final class Worker implements AutoCloseable {
 
   public Node getNode() {
     return node;
-  }
-
-  public MemoryPool getMemoryPool() {
-    return memoryPool;
   }
 
   public FragmentService getFragments() {

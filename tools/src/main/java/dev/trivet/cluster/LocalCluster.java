@@ -68,10 +68,6 @@ public final class LocalCluster implements AutoCloseable {
     return new LocalCluster(ClusterDirectory.open(path));
   }
 
-  public Profile getProfile() {
-    return directory.readSettings().profile();
-  }
-
   /** Returns the superuser's URL, with every coordinator as a host. */
   public String getUrl() {
     return "postgresql://%s:%s@%s/trivet"
