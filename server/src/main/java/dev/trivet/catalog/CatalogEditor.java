@@ -30,6 +30,8 @@ final class CatalogEditor {
   private final List<LoadRecord> loadHistory;
   private Map<String, LabelCommit> labels;
   private @Nullable Placement placement;
+  private @Nullable String skippedLabel;
+  private boolean hasDeletedRows;
 
   CatalogEditor(CatalogState state) {
     version = state.version() + 1;
@@ -67,6 +69,7 @@ final class CatalogEditor {
       case Change.DropUser drop -> dropUser(drop.name());
       case Change.BeginLoad begin -> runningLoads.put(version, begin.load().withId(version));
       case Change.AbortLoads abort -> abort.loadIds().forEach(this::abortLoad);
+      case Change.SkipLoad skip -> skippedLabel = skip.label();
       case Change.CommitLoads commit -> commitLoads(commit);
       case Change.MoveReplicas move -> moveReplicas(move);
       case Change.CompactLoads compact -> compactLoads(compact);
@@ -74,6 +77,7 @@ final class CatalogEditor {
   }
 
   CatalogState buildState() {
+    checkSkippedLoad();
     Set<Long> usedMapIds =
         tables.values().stream()
             .flatMap(table -> table.loads().stream())
@@ -91,6 +95,16 @@ final class CatalogEditor {
         Map.copyOf(runningLoads),
         List.copyOf(loadHistory.subList(firstKept, loadHistory.size())),
         labels);
+  }
+
+  /** A repeated "TRUNCATE, then load" would delete the first attempt's rows and add none. */
+  private void checkSkippedLoad() {
+    if (skippedLabel != null && hasDeletedRows) {
+      throw new TrivetException(
+          SqlState.DUPLICATE_OBJECT,
+          "load label \"%s\" is already committed, so this transaction may not truncate or drop a table that has rows"
+              .formatted(skippedLabel));
+    }
   }
 
   private void initializeCatalog(Change.Initialize initialize) {
@@ -125,6 +139,7 @@ final class CatalogEditor {
   }
 
   private void truncateTable(Table table) {
+    hasDeletedRows |= !table.loads().isEmpty();
     putTable(Table.createEmpty(table.id(), table.name(), table.layout()));
   }
 
@@ -172,7 +187,8 @@ final class CatalogEditor {
         dropRelation(view.name(), true);
       }
     }
-    tables.remove(name);
+    Table dropped = tables.remove(name);
+    hasDeletedRows |= dropped != null && !dropped.loads().isEmpty();
     views.remove(name);
   }
 
@@ -229,6 +245,7 @@ final class CatalogEditor {
       LoadRecord record =
           commit.records().get(i).withOutcome(LoadRecord.State.COMMITTED, load.rowCount());
       if (!claimLabel(record)) {
+        skippedLabel = record.label();
         commit.loads().forEach(duplicate -> abortLoad(duplicate.loadId()));
         return;
       }

@@ -45,6 +45,9 @@ public sealed interface Change {
   /** Aborts those of the loads that still run. */
   record AbortLoads(List<Long> loadIds) implements Change {}
 
+  /** Stands for a load that was not written because an earlier entry has committed its label. */
+  record SkipLoad(String label) implements Change {}
+
   /**
    * Makes loads of one table and label visible, or aborts them if an earlier entry has committed
    * the label.

@@ -31,7 +31,7 @@ record LoadCommands(StatementContext context, QueryRecord record) {
   /** Begins a load, unless the session's load label is already committed. */
   static Optional<Load> beginLoad(StatementContext context, Transaction transaction, Table table) {
     String label = context.getSession().settings().getValue(SettingDefinitions.LOAD_LABEL);
-    if (!label.isEmpty() && context.getSnapshot().isLabelCommitted(label)) {
+    if (!label.isEmpty() && transaction.skipLoadIfCommitted(label, context.getSnapshot())) {
       context
           .getSession()
           .client()

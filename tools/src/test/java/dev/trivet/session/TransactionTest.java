@@ -79,4 +79,38 @@ class TransactionTest extends SqlClientTestBase {
     client.assertRows(
         "SELECT state, row_count FROM system.loads WHERE label = 'labeled-1'", "committed|1");
   }
+
+  @Test
+  void appliesEveryLoadOfOneTransactionThatSharesALabel() throws SQLException {
+    client.execute("CREATE TABLE batched (id int)");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      client.execute("BEGIN; SET LOCAL trivet.load_label = 'batched-1'");
+      client.execute("INSERT INTO batched VALUES (1); INSERT INTO batched VALUES (2); COMMIT");
+      client.assertRows("SELECT id FROM batched ORDER BY id", "1", "2");
+    }
+  }
+
+  @Test
+  void keepsRowsWhenALabeledReplacementIsRepeated() throws SQLException {
+    client.execute("CREATE TABLE replaced (id int); SET trivet.load_label = 'replaced-1'");
+    String replacement = "TRUNCATE replaced; INSERT INTO replaced VALUES (1)";
+    client.execute(replacement);
+    client.assertError(replacement, "42710");
+    client.assertError("DROP TABLE replaced; CREATE TABLE replaced AS SELECT 1 AS id", "42710");
+    client.assertRows("SELECT id FROM replaced", "1");
+  }
+
+  @Test
+  void keepsRowsWhenLabeledReplacementsOverlap() throws SQLException {
+    client.execute("CREATE TABLE overlapped (id int)");
+    String replacement =
+        "BEGIN; SET LOCAL trivet.load_label = 'overlapped-1'; TRUNCATE overlapped; INSERT INTO overlapped VALUES (1)";
+    try (SqlClient other = connectWith("")) {
+      client.execute(replacement);
+      other.execute(replacement);
+      client.execute("COMMIT");
+      other.assertError("COMMIT", "42710");
+    }
+    client.assertRows("SELECT id FROM overlapped", "1");
+  }
 }

@@ -101,8 +101,24 @@ public final class Transaction implements AutoCloseable {
   }
 
   /**
+   * Returns whether another transaction has committed {@code label}, and if so records that a load
+   * was skipped. The loads of one transaction may share a label.
+   *
+   * @param snapshot from {@link #openSnapshot}, so it also has this transaction's labels
+   */
+  public boolean skipLoadIfCommitted(String label, CatalogSnapshot snapshot) {
+    if (!snapshot.isLabelCommitted(label)
+        || loads.stream().anyMatch(load -> label.equals(load.getRecord().label()))) {
+      return false;
+    }
+    stageChange(new Change.SkipLoad(label));
+    return true;
+  }
+
+  /**
    * Starts a load. If {@code label} is already committed when this transaction commits, the load is
-   * left out without an error; {@link CatalogSnapshot#isLabelCommitted} saves writing it.
+   * left out; {@link #skipLoadIfCommitted} saves writing it. A transaction that both leaves out a
+   * load and deletes rows fails.
    */
   public Load beginLoad(long tableId, @Nullable String label) {
     try (CatalogSnapshot snapshot = openSnapshot()) {
