@@ -88,11 +88,13 @@ final class Reducers {
 
     @Override
     public int getSizeBytes(DelimitedText state) {
-      return OBJECT_BYTES + state.data().length;
+      // The state, its copy in the results, and that array's next doubling.
+ return OBJECT_BYTES + 3 * state.data().length;
     }
 
     private static byte[] concatenate(byte[] first, byte[] second) {
-      return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
+      SortedGroup.checkStringLength(first.length + second.length);
+ return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
     }
   }
 }

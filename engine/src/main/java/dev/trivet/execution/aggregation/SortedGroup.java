@@ -22,8 +22,16 @@ import java.util.List;
 
 /** The sorted rows of one non-empty group. A row's first columns are the call's arguments. */
 record SortedGroup(RowCursor cursor, long start, long count) {
-  /** A longer {@code string_agg} would not fit the buffers of an exchange. */
+  /** A quarter of the pool of exchange and I/O buffers that a result must pass through. */
   private static final int MAX_STRING_BYTES = 4 << 20;
+
+  static void checkStringLength(int length) {
+    if (length > MAX_STRING_BYTES) {
+      throw new TrivetException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "string_agg result exceeds the limit of " + MAX_STRING_BYTES + " bytes");
+    }
+  }
 
   void appendResult(AggregateCall call, VectorBuilder results) {
     DataType type = call.arguments().getLast().type();
@@ -49,11 +57,7 @@ record SortedGroup(RowCursor cursor, long start, long count) {
               strings.data(), strings.getStart(row), strings.getEnd(row) - strings.getStart(row));
         }
       }
-      if (text.size() > MAX_STRING_BYTES) {
-        throw new TrivetException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "string_agg result exceeds the limit of " + MAX_STRING_BYTES + " bytes");
-      }
+      checkStringLength(text.size());
     }
     return text.toByteArray();
   }

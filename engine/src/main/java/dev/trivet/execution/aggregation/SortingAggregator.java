@@ -1,5 +1,6 @@
 package dev.trivet.execution.aggregation;
 
+import dev.trivet.execution.MemoryReservation;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.DataType;
@@ -34,6 +35,7 @@ final class SortingAggregator implements Aggregator {
   private final BatchGatherer gatherer;
   private final ExternalSorter sorter;
   private final VectorBuilder results;
+ private final MemoryReservation resultMemory;
   private @Nullable RowCursor cursor;
   private long position;
 
@@ -58,6 +60,7 @@ final class SortingAggregator implements Aggregator {
             PlanNode.Sort.NO_LIMIT,
             context);
     results = VectorBuilder.create(call.output().type());
+ resultMemory = context.createReservation();
   }
 
   @Override
@@ -97,6 +100,9 @@ final class SortingAggregator implements Aggregator {
         new SortedGroup(cursor, position, count).appendResult(call, results);
       }
       position += count;
+      if (results.getRetainedBytes() > resultMemory.getBytes()) {
+        resultMemory.resize(results.getRetainedBytes());
+      }
     }
     return results.build();
   }
@@ -117,5 +123,6 @@ final class SortingAggregator implements Aggregator {
       cursor.close();
     }
     sorter.close();
+ resultMemory.close();
   }
 }

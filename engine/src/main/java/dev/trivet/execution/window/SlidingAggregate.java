@@ -1,5 +1,6 @@
 package dev.trivet.execution.window;
 
+import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.aggregation.Accumulator;
@@ -21,6 +22,7 @@ import java.util.List;
  * the back, and the block suffixes.
  */
 final class SlidingAggregate implements WindowFunction {
+  private final SortedInput input;
   private final Accumulator accumulator;
   private final FrameBound startBound;
   private final FrameBound endBound;
@@ -37,6 +39,7 @@ final class SlidingAggregate implements WindowFunction {
   private int loadedBlock;
 
   SlidingAggregate(WindowCall call, SortedInput input) {
+ this.input = input;
     accumulator =
         Accumulators.create(
             new AggregateCall(
@@ -71,14 +74,14 @@ final class SlidingAggregate implements WindowFunction {
       addRow(backGroup, backCursor, backEnd);
     }
     if (start < split) {
-      accumulator.merge(current.row, findSuffix(start));
+      merge(current.row, findSuffix(start));
     }
-    accumulator.merge(current.row, backGroup);
+    merge(current.row, backGroup);
   }
 
   @Override
   public Vector getResults(int rowCount) {
-    memory.resize(accumulator.getRetainedBytes());
+    
     return accumulator.emit(0, rowCount);
   }
 
@@ -118,11 +121,22 @@ final class SlidingAggregate implements WindowFunction {
 
   private void mergeSuffixes(int firstGroup, int groupEnd) {
     for (int group = groupEnd - 2; group >= firstGroup; group--) {
-      accumulator.merge(group, group + 1);
+      merge(group, group + 1);
+    }
+  }
+
+  /** A state can be as large as its frame, so each merge must stay within the memory limit. */
+  private void merge(int target, int source) {
+    accumulator.merge(target, source);
+    if (accumulator.getRetainedBytes() > memory.getBytes()) {
+      memory.resize(accumulator.getRetainedBytes());
     }
   }
 
   private void addRow(int group, RowCursor cursor, long position) {
+    if (position % Batch.DEFAULT_ROW_COUNT == 0) {
+      input.checkpoint();
+    }
     int row = cursor.seek(position);
     accumulator.addRow(group, cursor.getBatch(), row);
   }

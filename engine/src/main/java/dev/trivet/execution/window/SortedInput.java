@@ -54,7 +54,11 @@ final class SortedInput implements AutoCloseable {
     return (int) Math.clamp(rowCount, 1L, context.getBatchRowCount());
   }
 
-  RowCursor openCursor() {
+  void checkpoint() {
+ context.checkpoint();
+ }
+
+ RowCursor openCursor() {
     RowCursor cursor = cursorFactory.get();
     releaseActions.add(cursor::close);
     return cursor;
