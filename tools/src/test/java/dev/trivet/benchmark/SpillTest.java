@@ -1,7 +1,7 @@
 package dev.trivet.benchmark;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.benchmark.DatasetLoader.Layout;
 import dev.trivet.benchmark.Workload.Query;
@@ -40,9 +40,10 @@ class SpillTest {
               "percentile",
               "SELECT percentile_disc(0.25) WITHIN GROUP (ORDER BY payload) FROM x1"));
 
-  private static final List<String> OVERSIZED_RESULTS = List.of(
-      "SELECT max(s) FROM (SELECT string_agg(id::text, ',') OVER (ORDER BY id ROWS 999 PRECEDING) AS s FROM x1) w",
-      "SELECT max(s) FROM (SELECT string_agg(id::text, ',') AS s FROM x1 GROUP BY id % 100) g");
+  private static final List<String> OVERSIZED_RESULTS =
+      List.of(
+          "SELECT max(s) FROM (SELECT string_agg(id::text, ',') OVER (ORDER BY id ROWS 999 PRECEDING) AS s FROM x1) w",
+          "SELECT max(s) FROM (SELECT string_agg(id::text, ',') AS s FROM x1 GROUP BY id % 100) g");
 
   @Test
   void operatorsFinishWithinMemoryBytes(@TempDir Path directory) throws IOException, SQLException {
@@ -67,8 +68,14 @@ class SpillTest {
               new AnswerVerifier(query.sql(), dataset.getReferenceAnswer(query));
           assertThat(verifier.findDifference(Answer.fetch(connection, query.sql())))
               .as(query.name())
-              .isEmpty(); } }
-      for (String sql : OVERSIZED_RESULTS) {
-        assertThatThrownBy(() -> Answer.fetch(connection, sql)).as(sql).hasMessageContaining("out of memory");
+              .isEmpty();
+        }
       }
-    } } }
+      for (String sql : OVERSIZED_RESULTS) {
+        assertThatThrownBy(() -> Answer.fetch(connection, sql))
+            .as(sql)
+            .hasMessageContaining("out of memory");
+      }
+    }
+  }
+}

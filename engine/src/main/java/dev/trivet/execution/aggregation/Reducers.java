@@ -89,12 +89,12 @@ final class Reducers {
     @Override
     public int getSizeBytes(DelimitedText state) {
       // The state, its copy in the results, and that array's next doubling.
- return OBJECT_BYTES + 3 * state.data().length;
+      return OBJECT_BYTES + 3 * state.data().length;
     }
 
     private static byte[] concatenate(byte[] first, byte[] second) {
       SortedGroup.checkStringLength(first.length + second.length);
- return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
+      return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
     }
   }
 }

@@ -1,12 +1,12 @@
 package dev.trivet.execution.aggregation;
 
-import dev.trivet.execution.MemoryReservation;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
+import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.sort.ExternalSorter;
 import dev.trivet.execution.sort.RowCursor;
@@ -35,7 +35,7 @@ final class SortingAggregator implements Aggregator {
   private final BatchGatherer gatherer;
   private final ExternalSorter sorter;
   private final VectorBuilder results;
- private final MemoryReservation resultMemory;
+  private final MemoryReservation resultMemory;
   private @Nullable RowCursor cursor;
   private long position;
 
@@ -60,7 +60,7 @@ final class SortingAggregator implements Aggregator {
             PlanNode.Sort.NO_LIMIT,
             context);
     results = VectorBuilder.create(call.output().type());
- resultMemory = context.createReservation();
+    resultMemory = context.createReservation();
   }
 
   @Override
@@ -123,6 +123,6 @@ final class SortingAggregator implements Aggregator {
       cursor.close();
     }
     sorter.close();
- resultMemory.close();
+    resultMemory.close();
   }
 }

@@ -39,7 +39,7 @@ final class SlidingAggregate implements WindowFunction {
   private int loadedBlock;
 
   SlidingAggregate(WindowCall call, SortedInput input) {
- this.input = input;
+    this.input = input;
     accumulator =
         Accumulators.create(
             new AggregateCall(
@@ -81,7 +81,7 @@ final class SlidingAggregate implements WindowFunction {
 
   @Override
   public Vector getResults(int rowCount) {
-    
+
     return accumulator.emit(0, rowCount);
   }
 

@@ -55,10 +55,10 @@ final class SortedInput implements AutoCloseable {
   }
 
   void checkpoint() {
- context.checkpoint();
- }
+    context.checkpoint();
+  }
 
- RowCursor openCursor() {
+  RowCursor openCursor() {
     RowCursor cursor = cursorFactory.get();
     releaseActions.add(cursor::close);
     return cursor;
