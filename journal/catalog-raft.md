@@ -43,6 +43,11 @@ for each configuration, so it keeps counting the old appender's match index. The
 down when a follower turns out to have lost entries, which costs one election, and only after a
 real loss.
 
+**A heartbeat after every commit** spares a follower's read the wait for the next regular one. But
+Ratis sends a due heartbeat in place of entries, so a follower whose round trip outlasted the gap
+between commits got no entries at all, and refused reads. Random schedules with a delayed
+coordinator found it. The extra heartbeat now goes only to a follower that has every entry.
+
 **A follower that stayed behind for 50 s** after a restart was first blamed on a load average of 400.
 It then appeared on an idle cluster. A loop of fresh three-member starts reproduced the symptom,
 and reading the code found a second cause:

@@ -1,5 +1,8 @@
 package dev.trivet.cluster;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.Catalog;
@@ -157,7 +160,18 @@ class CoordinatorFailureTest extends ClusterFixture {
   }
 
   @Test
-  void twoEmptyReplacementsCopyTheSurvivorsLog() {
+  void slowFollowerKeepsUpWithConstantCommits() {
+    cluster.setNetworkFault(firstFollowerId, new NetworkFault(Set.of(), Set.of(), false, 100));
+    Catalog catalog = cluster.getCoordinator(leaderId).getCatalog();
+    CompletableFuture<List<String>> reads =
+        Futures.supplyAsync(() -> IntStream.range(0, 3).mapToObj(_ -> getTableNames(firstFollowerId)).toList().getLast());
+    while (!reads.isDone()) {
+      catalog.commitChanges(List.of());
+    }
+    assertThat(reads.join()).isEmpty();
+  }
+
+  @Test void twoEmptyReplacementsCopyTheSurvivorsLog() {
     createTable(firstFollowerId, "t");
     assertThat(getTableNames(firstFollowerId)).containsExactly("t");
     List<String> lostIds = List.of(leaderId, secondFollowerId);
