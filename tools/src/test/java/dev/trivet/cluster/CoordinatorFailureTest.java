@@ -1,8 +1,5 @@
 package dev.trivet.cluster;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.Catalog;
@@ -19,6 +16,8 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -164,14 +163,20 @@ class CoordinatorFailureTest extends ClusterFixture {
     cluster.setNetworkFault(firstFollowerId, new NetworkFault(Set.of(), Set.of(), false, 100));
     Catalog catalog = cluster.getCoordinator(leaderId).getCatalog();
     CompletableFuture<List<String>> reads =
-        Futures.supplyAsync(() -> IntStream.range(0, 3).mapToObj(_ -> getTableNames(firstFollowerId)).toList().getLast());
+        Futures.supplyAsync(
+            () ->
+                IntStream.range(0, 3)
+                    .mapToObj(_ -> getTableNames(firstFollowerId))
+                    .toList()
+                    .getLast());
     while (!reads.isDone()) {
       catalog.commitChanges(List.of());
     }
     assertThat(reads.join()).isEmpty();
   }
 
-  @Test void twoEmptyReplacementsCopyTheSurvivorsLog() {
+  @Test
+  void twoEmptyReplacementsCopyTheSurvivorsLog() {
     createTable(firstFollowerId, "t");
     assertThat(getTableNames(firstFollowerId)).containsExactly("t");
     List<String> lostIds = List.of(leaderId, secondFollowerId);

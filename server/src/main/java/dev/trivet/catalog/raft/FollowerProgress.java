@@ -24,26 +24,31 @@ final class FollowerProgress {
 
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
 
-  /** Known a moment earlier than in Ratis, so that no commit falls between a reply and its effect. */
+  /**
+   * Known a moment earlier than in Ratis, so that no commit falls between a reply and its effect.
+   */
   private final Map<String, Long> repliedNextIndexes = new ConcurrentHashMap<>();
 
   LogAppender createAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
     LogAppender appender = LogAppender.newLogAppenderDefault(division, leader, follower);
-    appenders.put(follower.getId().toString(), appender); repliedNextIndexes.remove(follower.getId().toString());
+    appenders.put(follower.getId().toString(), appender);
+    repliedNextIndexes.remove(follower.getId().toString());
     return appender;
   }
 
   /**
    * Sends the commit index now, because a follower's reads wait for it. A follower that lacks
-   * entries gets it with them: a heartbeat goes first, so constant ones would starve a slow follower.
+   * entries gets it with them: a heartbeat goes first, so constant ones would starve a slow
+   * follower.
    */
   void triggerHeartbeats() {
-    appenders.forEach((nodeId, appender) -> {
-      if (hasAllEntries(nodeId, appender)) {
-        appender.triggerHeartbeat();
-      }
-    });
+    appenders.forEach(
+        (nodeId, appender) -> {
+          if (hasAllEntries(nodeId, appender)) {
+            appender.triggerHeartbeat();
+          }
+        });
   }
 
   /**
@@ -79,10 +84,13 @@ final class FollowerProgress {
     if (hasLostEntries || request.getInitializing()) {
       stepDown(appender.getServer(), follower);
     }
-    if (reply.getResult() != AppendResult.SUCCESS) { return reply; }
- // A heartbeat's reply names the end of the follower's log, and Ratis would take all of that log
+    if (reply.getResult() != AppendResult.SUCCESS) {
+      return reply;
+    }
+    // A heartbeat's reply names the end of the follower's log, and Ratis would take all of that log
     // as matching, although a tail from an earlier term has not been compared.
-    long nextIndex = request.getEntriesCount() == 0 ? follower.getNextIndex() : reply.getNextIndex();
+    long nextIndex =
+        request.getEntriesCount() == 0 ? follower.getNextIndex() : reply.getNextIndex();
     recordSuccess(appender, nextIndex, request.getLeaderCommit());
     return reply.toBuilder().setNextIndex(nextIndex).build();
   }
@@ -90,13 +98,15 @@ final class FollowerProgress {
   private void recordSuccess(LogAppender appender, long nextIndex, long sentCommitIndex) {
     String nodeId = appender.getFollowerId().toString();
     repliedNextIndexes.put(nodeId, nextIndex);
-    if (hasAllEntries(nodeId, appender) && sentCommitIndex < appender.getRaftLog().getLastCommittedIndex()) {
+    if (hasAllEntries(nodeId, appender)
+        && sentCommitIndex < appender.getRaftLog().getLastCommittedIndex()) {
       appender.triggerHeartbeat();
     }
   }
 
   private boolean hasAllEntries(String nodeId, LogAppender appender) {
-    return appender.isRunning() && repliedNextIndexes.getOrDefault(nodeId, 0L) >= appender.getRaftLog().getNextIndex();
+    return appender.isRunning()
+        && repliedNextIndexes.getOrDefault(nodeId, 0L) >= appender.getRaftLog().getNextIndex();
   }
 
   private static void stepDown(RaftServer.Division leader, FollowerInfo follower)
