@@ -1,0 +1,59 @@
+# The differential tester
+
+## Problem
+
+One executor runs every plan shape, and the planner rewrites freely. Written test cases cover the
+combinations that their author thought of. A wrong answer from the others needs generated queries,
+a reference, and a way to reduce a ten-table query to something readable.
+
+## Decisions
+
+- **Generated queries cannot fail.** Two engines may evaluate a predicate on different rows, so
+  "an error here and rows there" would prove nothing. Divisors go through `nullif`, and integers stay
+  small. Errors are compared separately, on single rows, by `ScalarDifferentialTest`.
+- **No tolerance for inexact aggregates.** `avg` and `stddev` are scaled, shifted by 1/pi and floored
+  to integers, so that they can also be join and grouping keys of an outer query.
+- **The query is a tree of text** in which each node lists its simpler replacements. The shrinker
+  knows no SQL: the reference refuses the candidates that are not valid.
+- **The planner is told that disks and links are slow.** The cost model's fixed latencies dominate
+  on small tables, where byte-saving plans would otherwise have no reason to be chosen.
+
+## What it found
+
+| Finding | Outcome |
+|---|---|
+| `numeric - real` gave `real`, where PostgreSQL gives `double precision` | Fixed |
+| `regexp_replace` split a four-byte character after an empty match | Fixed |
+| Three small differences: two SQLSTATEs, and negative days in `to_char` | Fixed |
+| A timeout: an inner join's condition did not turn the outer joins below it into inner joins, which fixed a bad join order | Fixed in the rewriter |
+| Six timeouts with batches of 1 or 2 rows and a small memory grant: when other operators held the grant, the sorter wrote a file for every batch | Runs now have at least 64 rows. All six give the reference's answer; replayed, they took 0.4 to 10 s. |
+| Four different answers in 9,977 queries against DuckDB, all in correlated subqueries | PostgreSQL agreed with Trivet on each of the shrunk files |
+
+## The last run
+
+Against PostgreSQL 15, on a host that other work kept at a load average of 60 to 350:
+
+| First seed | Workers x lanes | Assumed bytes/s | Compared | Returned rows | Wrong answers | Timeouts |
+|---|---|---|---|---|---|---|
+| 1000000 | 3 x 2 | 1,000 | 17,787 | 13,550 | 0 | 1 |
+| 2000000 | 5 x 1 | 1,000 | 17,775 | 13,699 | 0 | 0 |
+| 3000000 | 2 x 4 | 10^9 | 13,806 | 10,464 | 0 | 4 |
+| 3014000 | 2 x 4 | 10^9 | 1,176 | 916 | 0 | 0 |
+| Total | | | 50,544 | 38,629 | 0 | 5 |
+
+The first three rows ran at commit 7e94f80, before the sorter's fix, and the last after it. The third
+was stopped early; its figures are from its last progress line, after which the sixth timeout came.
+So no single build has yet run 50,000 queries without a failure. About 1% of the queries were
+skipped, mostly because PostgreSQL was too slow or refused a FULL JOIN without an equality.
+
+## Wrong guesses
+
+- DuckDB was expected to be an exact reference. Besides the subqueries above, it rounds 8.25 to 8.3
+  in a UNION with a 38-digit sum of scale 1, so its templates cast sums to a narrower type.
+- The first generator returned rows for 46% of its queries, and tuning the predicates raised that
+  only to about 52%. Drawing a second query whenever the reference's answer is empty gives 76%.
+- The first generator assumed that a subquery's column has five distinct values. One that was
+  constant made a self-join of 1,063 equal keys, four times over, which timed out. PostgreSQL
+  answered it within a second, so a better join order existed, but Trivet's estimates cannot see
+  that a computed column is constant. The generator now assumes the worst and redraws a query whose
+  joins may exceed a million rows, so it does not test such plans.
