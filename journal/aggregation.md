@@ -36,7 +36,8 @@ nanoseconds each. A loop of nothing but independent random reads showed otherwis
 Huge pages did not help. So the cost of a large table is its cache lines per row. Two changes
 followed: misses are selected in a second loop, and a sum writes its "has a value" flag only when the
 sum is 0, which saves one line per sum. They were measured only together, alternating with the old
-code three times: 121, 128 and 100 ns before and 111, 84 and 92 ns after at 800,000 groups. At 100,000
+code three times: 121, 128 and 100 ns before and 111, 84 and 92 ns after at 800,000 groups. Two earlier
+pairs gave 97 and 98 before and 147 and 91 after, so the gain is likely but not proven. At 100,000
 groups and below, the difference was within the noise.
 
 Not built: partitioning rows into cache-sized tables before a large final aggregate. It is the
@@ -54,7 +55,7 @@ are usually partial results already, so they are about as small. Percentiles, `m
 | Query (scale factor 3, 8 workers) | Cause | Change | Effect |
 |---|---|---|---|
 | TPC-H q01 | A product of three `numeric(15,2)` exceeds 38 digits, so it ran as `BigDecimal` | The optimizer narrows such arithmetic to longs when the domains prove that it fits | From 3.5x DuckDB's time to 1.2x |
-| `stddev_samp` and `corr` on 30M rows | One state object allocated per row | States in primitive arrays | From 5.0x DuckDB's CPU time to 2.7x |
+| `stddev_samp` and `corr` on 30M rows | One state object allocated per row | States in primitive arrays | From 5.6 s of query CPU time to 3.8 s of process CPU time; DuckDB took 1.1 s and 1.4 s |
 
 The first attempt at narrowing changed nothing: it looked for casts to `numeric`, but the operands of
 such a product keep their own types.
