@@ -218,7 +218,14 @@ public final class Disk {
       checkDevice();
       T result = operation.run();
       // An operation that overlaps a power failure must not report success.
-      checkDevice();
+      try {
+        checkDevice();
+      } catch (IOException e) {
+        if (result instanceof DiskFile file) {
+          file.close();
+        }
+        throw e;
+      }
       return result;
     } catch (IOException e) {
       throw translateError(verb, name, e);
