@@ -47,6 +47,21 @@ class CoordinatorFailureTest extends ClusterFixture {
   }
 
   @Test
+  void deposedLeaderCatchesUpAfterItsPartOfTheLogIsPurged() {
+    createTable(leaderId, "t");
+    cluster.partitionNodes(Set.of(leaderId));
+    InProcessCluster.waitUntil(
+        "another coordinator leads", () -> !cluster.waitForLeader().equals(leaderId));
+    for (int i = 0; i < 600; i++) {
+      cluster.getCoordinator(firstFollowerId).getCatalog().commitChanges(List.of());
+    }
+    createTable(firstFollowerId, "u");
+    cluster.healNetwork();
+    cluster.waitUntilReady();
+    assertThat(getTableNames(leaderId)).containsExactlyInAnyOrder("t", "u");
+  }
+
+  @Test
   void transactionOnFollowerSurvivesTheLeadersDeath() {
     try (Transaction transaction = beginTransaction(firstFollowerId)) {
       transaction.createTable("t", LAYOUT);

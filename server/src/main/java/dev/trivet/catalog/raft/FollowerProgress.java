@@ -1,5 +1,7 @@
 package dev.trivet.catalog.raft;
 
+import java.io.UncheckedIOException;
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -66,6 +68,41 @@ final class FollowerProgress {
     return request.toBuilder()
         .setLeaderCommit(Math.min(request.getLeaderCommit(), matchedIndex))
         .build();
+  }
+
+  /**
+   * Ratis sends a snapshot only to a follower that needs an entry before the log's start. One that
+   * needs exactly the first entry needs a snapshot too, since the previous entry's term is purged.
+   */
+  AppendEntriesReplyProto avoidPurgedEntry(AppendEntriesReplyProto reply) {
+    LogAppender appender = appenders.get(reply.getServerReply().getReplyId().toStringUtf8());
+    long nextIndex = reply.getNextIndex();
+    boolean needsSnapshot =
+        appender != null
+            && reply.getResult() == AppendResult.INCONSISTENCY
+            && nextIndex > RaftLog.LEAST_VALID_LOG_INDEX
+            && nextIndex == appender.getRaftLog().getStartIndex();
+    return needsSnapshot ? reply.toBuilder().setNextIndex(nextIndex - 1).build() : reply;
+  }
+
+  /**
+   * Ratis never replaces an appender that has died, as one does when an entry that it needs is
+   * purged. Only a new term reaches that follower again, so this starts one once it is reachable.
+   */
+  void replaceDeadAppenders(Predicate<String> isReachable) {
+    for (Map.Entry<String, LogAppender> entry : appenders.entrySet()) {
+      LogAppender appender = entry.getValue();
+      RaftServer.Division leader = appender.getServer();
+      if (leader.getInfo().isLeaderReady()
+          && !appender.isRunning()
+          && isReachable.test(entry.getKey())) {
+        try {
+          stepDown(leader, appender.getFollower());
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
   }
 
   /** Returns the reply that Ratis should see. */

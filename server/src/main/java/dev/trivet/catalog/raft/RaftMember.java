@@ -57,6 +57,7 @@ final class RaftMember implements AutoCloseable {
   private final List<String> peerIds;
   private final Duration requestTimeout;
   private final RestartGuard guard;
+  private final FollowerProgress followers = new FollowerProgress();
   private final RaftRpc rpc;
   private final CatalogStateMachine stateMachine;
   private final RaftServer server;
@@ -71,7 +72,6 @@ final class RaftMember implements AutoCloseable {
     peerIds = memberIds.stream().filter(id -> !id.equals(transport.getNodeId())).toList();
     requestTimeout = electionTimeout.multipliedBy(2);
     guard = new RestartGuard(transport, disk, peerIds, electionTimeout);
-    FollowerProgress followers = new FollowerProgress();
     rpc = new RaftRpc(transport, guard, followers, requestTimeout);
     stateMachine = new CatalogStateMachine(followers::triggerHeartbeats);
     server = buildServer(disk, memberIds, electionTimeout);
@@ -83,7 +83,7 @@ final class RaftMember implements AutoCloseable {
       server.close();
       throw e;
     }
-    guardPolls = new PeriodicTask("restart-guard", electionTimeout.dividedBy(10), guard::pollPeers);
+    guardPolls = new PeriodicTask("restart-guard", electionTimeout.dividedBy(10), this::pollPeers);
     rpc.serveMessages(server);
     transport.register(GetLogPosition.class, this::getLogPosition);
     transport.register(SubmitEntry.class, this::submitEntry);
@@ -133,6 +133,22 @@ final class RaftMember implements AutoCloseable {
         .setParameters(parameters)
         .setOption(RaftStorage.StartupOption.RECOVER)
         .build();
+  }
+
+  private void pollPeers() {
+    guard.pollPeers();
+    followers.replaceDeadAppenders(this::confirmsTerm);
+  }
+
+  private boolean confirmsTerm(String peerId) {
+    try {
+      ConfirmLeader request = new ConfirmLeader(division.getInfo().getCurrentTerm());
+      Futures.await(transport.call(peerId, request), requestTimeout);
+      return true;
+    } catch (TrivetException _) {
+      Futures.checkInterrupted();
+      return false;
+    }
   }
 
   private void checkMembers(List<String> memberIds) {
