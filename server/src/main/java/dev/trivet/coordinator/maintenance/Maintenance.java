@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.maintenance;
 
+import java.time.Duration;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Placement;
@@ -37,6 +38,10 @@ public final class Maintenance implements AutoCloseable {
   private final int workerCount;
   private final Supplier<User> createAdmin;
   private final PeriodicTask rounds;
+
+  /** Runs only when a round triggers it, on its own thread so that repair never waits for it. */
+  private final PeriodicTask compactions;
+
   private @Nullable Leadership leadership;
 
   /** Starts maintenance. A new catalog gets {@code workerCount} workers and the given user. */
@@ -60,15 +65,26 @@ public final class Maintenance implements AutoCloseable {
                 new Activity(
                     catalog.getOldestLeasedVersion(),
                     transactions.findAbandonedLoads(request.runningLoadIds())));
+    compactions = new PeriodicTask("compaction", Duration.ofDays(1), this::compactTables);
     rounds =
         new PeriodicTask(
             "maintenance", node.getConfig().timing().maintenanceInterval(), this::runRound);
+    compactions.start();
     rounds.start();
   }
 
   @Override
   public void close() {
     rounds.close();
+    compactions.close();
+  }
+
+  private void compactTables() {
+    if (catalog.isLeader()) {
+      try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+        new Compactor(catalog, transactions, membership, node.getTransport()).compactTables(snapshot);
+      }
+    }
   }
 
   private void runRound() {
@@ -129,8 +145,6 @@ public final class Maintenance implements AutoCloseable {
         new Repairer(
             catalog, membership, node.getTransport(), node.getClock(), node.getConfig().timing());
     private final Collector collector = new Collector(node, catalog, membership);
-    private final Compactor compactor =
-        new Compactor(catalog, transactions, membership, node.getTransport());
     private @Nullable Inputs settledInputs;
     private int skippedRoundCount;
 
@@ -164,7 +178,7 @@ public final class Maintenance implements AutoCloseable {
         // Also during repair: a merge goes straight to the homes, and replaces many small copies.
         if (snapshot.getPlacement().replicas().stream()
             .allMatch(inventory.getNodeIds()::containsAll)) {
-          compactor.compactTables(snapshot);
+          compactions.trigger();
         }
         return isRepaired && isCollected && inventory.getNodeIds().size() == workers.size();
       }

@@ -1,5 +1,11 @@
 package dev.trivet.coordinator.maintenance;
 
+import dev.trivet.io.Futures;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Change;
@@ -35,6 +41,11 @@ final class Repairer {
   /** Bounds the size of a round's catalog entry. */
   private static final int MAX_MOVES_PER_ROUND = 256;
 
+  /** Small loads are copied together, because each mostly waits behind queries. */
+  private static final int MAX_BATCH_SIZE = 16;
+
+  private static final long MAX_BATCH_BYTES = 4 << 20;
+
   private record Repair(Table table, StoredLoad load, RepairPlan plan) {}
 
   private final Catalog catalog;
@@ -43,7 +54,7 @@ final class Repairer {
   private final Clock clock;
   private final NodeConfig.Timing timing;
   private final Map<String, Long> absentSinceNanos = new HashMap<>();
-  private final Map<String, Long> unwritableSinceNanos = new HashMap<>();
+  private final Map<String, Long> unwritableSinceNanos = new ConcurrentHashMap<>();
 
   Repairer(
       Catalog catalog,
@@ -120,21 +131,30 @@ final class Repairer {
   private void runRepairs(List<Repair> repairs) {
     long startNanos = clock.getNanoTime();
     List<Change> moves = new ArrayList<>();
-    for (Repair repair : repairs) {
-      if (moves.size() == MAX_MOVES_PER_ROUND || hasElapsed(startNanos, timing.failureTimeout())) {
-        break;
+    Deque<Repair> remaining = new ArrayDeque<>(repairs);
+    while (!remaining.isEmpty()
+        && moves.size() < MAX_MOVES_PER_ROUND
+        && !hasElapsed(startNanos, timing.failureTimeout())) {
+      List<CompletableFuture<Optional<Change>>> batch = new ArrayList<>();
+      long batchBytes = 0;
+      while (!remaining.isEmpty() && batch.size() < MAX_BATCH_SIZE && batchBytes < MAX_BATCH_BYTES) {
+        Repair repair = remaining.remove();
+        batchBytes += repair.load.storedBytes();
+        batch.add(Futures.supplyAsync(() -> runRepair(repair)));
       }
-      StoredLoad load = repair.load;
-      ReplicaMap repaired = repair.plan.getRepairedMap(copySections(repair));
-      if (repaired.id() != load.replicaMapId()) {
-        moves.add(
-            new Change.MoveReplicas(
-                repair.table.id(), load.loadId(), load.replicaMapId(), repaired));
-      }
+      Futures.awaitAll(batch).forEach(move -> move.ifPresent(moves::add));
     }
     if (!moves.isEmpty()) {
       catalog.commitChanges(moves);
     }
+  }
+
+  private Optional<Change> runRepair(Repair repair) {
+    StoredLoad load = repair.load;
+    ReplicaMap repaired = repair.plan.getRepairedMap(copySections(repair));
+    return repaired.id() == load.replicaMapId()
+        ? Optional.empty()
+        : Optional.of(new Change.MoveReplicas(repair.table.id(), load.loadId(), load.replicaMapId(), repaired));
   }
 
   private void reportProgress(
