@@ -62,7 +62,7 @@ final class RaftMember implements AutoCloseable {
   private final CatalogStateMachine stateMachine;
   private final RaftServer server;
   private final RaftServer.Division division;
-  private final PeriodicTask guardPolls;
+  private final PeriodicTask peerPolls;
   private final ClientId clientId = ClientId.randomId();
   private volatile @Nullable String refusal;
 
@@ -83,13 +83,13 @@ final class RaftMember implements AutoCloseable {
       server.close();
       throw e;
     }
-    guardPolls = new PeriodicTask("restart-guard", electionTimeout.dividedBy(10), this::pollPeers);
+    peerPolls = new PeriodicTask("restart-guard", electionTimeout.dividedBy(10), this::pollPeers);
     rpc.serveMessages(server);
     transport.register(GetLogPosition.class, this::getLogPosition);
     transport.register(SubmitEntry.class, this::submitEntry);
     transport.register(ReadVersion.class, _ -> readVersion());
     transport.registerAction(ConfirmLeader.class, this::confirmLeader);
-    guardPolls.start();
+    peerPolls.start();
   }
 
   CatalogStateMachine getStateMachine() {
@@ -114,7 +114,7 @@ final class RaftMember implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    guardPolls.close();
+    peerPolls.close();
     server.close();
   }
 

@@ -95,7 +95,8 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
             request.getServerRequest(),
             Operation.APPEND,
             FollowerProgress.limitCommitIndex(request));
-    return followers.avoidPurgedEntry(followers.reviewReply(request, AppendEntriesReplyProto.parseFrom(reply)));
+    return followers.avoidPurgedEntry(
+        followers.reviewReply(request, AppendEntriesReplyProto.parseFrom(reply)));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.trivet.coordinator.maintenance;
 
-import java.time.Duration;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Placement;
@@ -15,6 +14,7 @@ import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.node.Node;
 import dev.trivet.node.PeriodicTask;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +82,8 @@ public final class Maintenance implements AutoCloseable {
   private void compactTables() {
     if (catalog.isLeader()) {
       try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
-        new Compactor(catalog, transactions, membership, node.getTransport()).compactTables(snapshot);
+        new Compactor(catalog, transactions, membership, node.getTransport())
+            .compactTables(snapshot);
       }
     }
   }

@@ -1,11 +1,5 @@
 package dev.trivet.coordinator.maintenance;
 
-import dev.trivet.io.Futures;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Change;
@@ -16,6 +10,7 @@ import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Clock;
+import dev.trivet.io.Futures;
 import dev.trivet.io.Transport;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.SetCaughtUp;
@@ -24,13 +19,18 @@ import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StorageMessages.SealedSections;
 import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -137,7 +137,9 @@ final class Repairer {
         && !hasElapsed(startNanos, timing.failureTimeout())) {
       List<CompletableFuture<Optional<Change>>> batch = new ArrayList<>();
       long batchBytes = 0;
-      while (!remaining.isEmpty() && batch.size() < MAX_BATCH_SIZE && batchBytes < MAX_BATCH_BYTES) {
+      while (!remaining.isEmpty()
+          && batch.size() < MAX_BATCH_SIZE
+          && batchBytes < MAX_BATCH_BYTES) {
         Repair repair = remaining.remove();
         batchBytes += repair.load.storedBytes();
         batch.add(Futures.supplyAsync(() -> runRepair(repair)));
@@ -154,7 +156,9 @@ final class Repairer {
     ReplicaMap repaired = repair.plan.getRepairedMap(copySections(repair));
     return repaired.id() == load.replicaMapId()
         ? Optional.empty()
-        : Optional.of(new Change.MoveReplicas(repair.table.id(), load.loadId(), load.replicaMapId(), repaired));
+        : Optional.of(
+            new Change.MoveReplicas(
+                repair.table.id(), load.loadId(), load.replicaMapId(), repaired));
   }
 
   private void reportProgress(
