@@ -87,6 +87,21 @@ class DistributionTest {
   }
 
   @Test
+  void doesNotGroupEarlyByAKeyThatIsOftenNull() {
+    OptimizedPlan plan =
+        KEYED.plan(
+            """
+            SELECT pr.media, p.is_private_label, c.segment, count(DISTINCT c.customer_id)
+            FROM sales s JOIN baskets b USING (basket_id) JOIN customers c USING (customer_id)
+            JOIN promotions pr USING (promotion_id) JOIN products p USING (product_id)
+            WHERE s.sale_date >= DATE '2026-01-01' GROUP BY 1, 2, 3
+            """);
+    assertThat(findHashRoutings(plan))
+        .isNotEmpty()
+        .noneMatch(routing -> routing.keys().size() == 1 && !routing.nullKeysLocal());
+  }
+
+  @Test
   void keepsASmallExchangeOnFewLanes() {
     assertThat(findHashRoutings(KEYED.plan("SELECT store_id, count(*) FROM sales GROUP BY 1")))
         .singleElement()

@@ -6,6 +6,7 @@ import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
 import dev.trivet.optimizer.cost.Lanes;
 import dev.trivet.optimizer.cost.Work;
+import dev.trivet.optimizer.estimate.ColumnEstimate;
 import dev.trivet.optimizer.estimate.Estimate;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.optimizer.rewrite.PlanNodes;
@@ -65,36 +66,57 @@ final class AggregatePlanner {
               0);
       Candidate partial = addPartialStep(narrowed);
       if (partial != null && split != null) {
-        addExchanged(partial, split.finalCalls(), colocatingKeys);
+        addExchanged(partial, split.finalCalls(), colocatingKeys, /* isPartial= */ true);
       }
       if (partial == null
           || partial.size().rowCount()
               > MAX_PARTIAL_OUTPUT_FRACTION * narrowed.size().rowCount()
                   + narrowed.getLanes().laneCount()) {
-        addExchanged(narrowed, aggregate.calls(), colocatingKeys);
+        addExchanged(narrowed, aggregate.calls(), colocatingKeys, /* isPartial= */ false);
       }
     }
     return results.trim();
   }
 
   private void addExchanged(
-      Candidate candidate, List<AggregateCall> calls, List<List<Column>> colocatingKeys) {
+      Candidate candidate,
+      List<AggregateCall> calls,
+      List<List<Column>> colocatingKeys,
+      boolean isPartial) {
     List<Column> keys = aggregate.keys();
     RowSize rows = candidate.size();
     Lanes lanes =
         keys.isEmpty()
             ? model.getSingleLane()
             : model.chooseReceivers(rows.getEncodedBytes(), rows.rowCount());
-    results.add(addFinalStep(repartition(candidate, keys, lanes), calls));
+    results.add(addFinalStep(repartition(candidate, keys, lanes, isPartial), calls));
     for (List<Column> colocating : colocatingKeys) {
       if (keys.containsAll(colocating)) {
-        results.add(addFinalStep(repartition(candidate, colocating, model.getScanLanes()), calls));
+        results.add(
+            addFinalStep(
+                repartition(candidate, colocating, model.getScanLanes(), isPartial), calls));
       }
     }
   }
 
-  private Candidate repartition(Candidate candidate, List<Column> keys, Lanes lanes) {
-    double largestFraction = 1 / Math.min(outputSize.rowCount(), input.countKeyCombinations(keys));
+  /** All rows of one key value reach one lane, and NULL is a value like any other. */
+  private Candidate repartition(
+      Candidate candidate, List<Column> keys, Lanes lanes, boolean isPartial) {
+    double hotFraction = 1;
+    for (Column key : keys) {
+      ColumnEstimate column = input.getColumn(key);
+      hotFraction *= Math.max(column.nullFraction(), column.getLargestFraction());
+    }
+    if (isPartial) {
+      // Each lane sends one row for each of the value's groups.
+      List<Column> otherKeys =
+          aggregate.keys().stream().filter(key -> !keys.contains(key)).toList();
+      double rowCount = candidate.getLanes().laneCount() * input.countKeyCombinations(otherKeys);
+      hotFraction = Math.min(hotFraction, rowCount / candidate.size().rowCount());
+    }
+    double largestFraction =
+        Math.max(
+            hotFraction, 1 / Math.min(outputSize.rowCount(), input.countKeyCombinations(keys)));
     return candidate.repartition(keys, model.addSkew(lanes, largestFraction), model);
   }
 
