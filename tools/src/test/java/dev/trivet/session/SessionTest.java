@@ -9,6 +9,7 @@ import dev.trivet.pgwire.SqlClientTestBase;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 
@@ -38,6 +39,23 @@ class SessionTest extends SqlClientTestBase {
       other.assertRows("SELECT '2024-01-01 00:00Z'::timestamptz", "2024-01-01 09:00:00+09");
       assertThat(other.connection().unwrap(PGConnection.class).getParameterStatus("TimeZone"))
           .isEqualTo("Asia/Tokyo");
+    }
+  }
+
+  @Test
+  void refusesRangeFramesThatDependOnTheTimeZone() throws SQLException {
+    UnaryOperator<String> query =
+        offset ->
+            "SELECT count(*) OVER (ORDER BY t RANGE INTERVAL '"
+                + offset
+                + "' PRECEDING) FROM (VALUES"
+                + " ('2024-03-30 12:00'::timestamptz), ('2024-03-31 12:30')) AS v (t) ORDER BY t";
+    try (SqlClient other = connectWith("")) {
+      other.execute("SET TIME ZONE 'Europe/Berlin'");
+      other.assertError(query.apply("1 day"), "0A000", "outside time zone UTC");
+      other.assertRows(query.apply("24 hours"), "1", "2");
+      other.execute("SET TIME ZONE 'UTC'");
+      other.assertRows(query.apply("1 day"), "1", "1");
     }
   }
 

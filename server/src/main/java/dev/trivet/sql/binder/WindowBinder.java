@@ -1,9 +1,12 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Interval;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.ConstantFolder;
+import dev.trivet.expression.Constants;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.WindowCall.Bound;
@@ -20,6 +23,7 @@ import dev.trivet.sql.binder.BlockCalls.BoundWindowCall;
 import dev.trivet.sql.binder.BlockCalls.OrderKey;
 import dev.trivet.sql.binder.BlockCalls.WindowKeys;
 import dev.trivet.sql.planner.Plans;
+import java.time.ZoneOffset;
 import java.util.List;
 
 /** Binds an OVER clause. */
@@ -128,7 +132,24 @@ final class WindowBinder {
           "frame offset must not be negative",
           position);
     }
+    if (unit == FrameUnit.RANGE && !offset.isNull()) {
+      checkIndependentOfTimeZone(order.getFirst().expression().type(), offset, position);
+    }
     return new Bound(bound.kind(), offset);
+  }
+
+  /** Workers add an offset in UTC, but a day or a month begins in the session's time zone. */
+  private void checkIndependentOfTimeZone(DataType keyType, Constant offset, int position) {
+    if (keyType.kind() != DataType.Kind.TIMESTAMPTZ
+        || context.getSession().getTimeZone().normalized().equals(ZoneOffset.UTC)) {
+      return;
+    }
+    Interval interval = Interval.read((ByteStringVector) Constants.toVector(offset), 0);
+    if (interval.months() != 0 || interval.days() != 0) {
+      throw SqlException.unsupported(
+          "RANGE with an offset in days or months over timestamptz outside time zone UTC",
+          position);
+    }
   }
 
   private Expression castDistance(Expression distance, List<OrderKey> order, int position) {
