@@ -29,6 +29,10 @@ final class AdmissionQueue {
       this.dueSeconds = dueSeconds;
     }
 
+    boolean isAdmitted() {
+      return admission.isDone();
+    }
+
     void awaitAdmission() {
       Futures.await(admission);
     }

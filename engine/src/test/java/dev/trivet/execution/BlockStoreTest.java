@@ -1,0 +1,52 @@
+package dev.trivet.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Disk;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BlockStoreTest {
+  private final MemoryPool pool = new MemoryPool(1 << 20);
+  private final IoAccount account = new IoAccount();
+
+  @TempDir Path directory;
+
+  @Test
+  void hybridStoreKeepsItsFractionInMemoryAndReturnsAllBlocksInOrder() {
+    List<Disk> disks = List.of(new Disk(directory.resolve("a")), new Disk(directory.resolve("b")));
+    TemporarySpace space = new TemporarySpace(disks);
+    try (BlockStore store = new BlockStore(space, pool.createReservation(), 0.25)) {
+      for (byte i = 0; i < 40; i++) {
+        store.append(new byte[] {i, i}, account);
+      }
+      assertThat(pool.getUsedBytes()).isEqualTo(20);
+      assertThat(space.getUsedBytes()).isEqualTo(60);
+      for (byte i = 0; i < 40; i++) {
+        assertThat(Futures.await(store.readAsync(i, account))).containsExactly(i, i);
+      }
+    }
+    assertThat(pool.getUsedBytes() + space.getUsedBytes()).isZero();
+    assertThat(disks).allSatisfy(disk -> assertThat(disk.list("temporary")).isEmpty());
+  }
+
+  @Test
+  void writePastTheSpillLimitIsRefusedAndItsSpaceIsReleased() {
+    TemporarySpace space = new TemporarySpace(List.of(new Disk(directory)), 1000);
+    try (BlockStore store = new BlockStore(space, pool.createReservation(), 0)) {
+      store.append(new byte[1000], account);
+      assertThatThrownBy(() -> store.append(new byte[1], account))
+          .hasMessageContaining("limit of 1000 bytes")
+          .extracting(error -> ((TrivetException) error).getSqlState())
+          .isEqualTo(SqlState.CONFIGURATION_LIMIT_EXCEEDED);
+    }
+    assertThat(space.getUsedBytes()).isZero();
+  }
+}
