@@ -80,13 +80,14 @@ final class ServiceChecker {
     }
   }
 
+  /** A call that lasts into the next fault may fail because of that one. */
   private void checkErrorMessage(Call call, Failure error) {
-    for (Fault fault : findFaults(call)) {
-      if (fault.kind().getScope() == Scope.TWO_WORKERS
-          && !(error.message().contains("table \"fault_")
-              && fault.nodeIds().stream().anyMatch(error.message()::contains))) {
-        report(Promise.EXPLICIT_ERROR, call, "the error does not name the table and a lost node");
-      }
+    List<Fault> overlapping = findFaults(call);
+    if (!overlapping.isEmpty()
+        && overlapping.getLast().kind().getScope() == Scope.TWO_WORKERS
+        && !(error.message().contains("table \"fault_")
+            && overlapping.getLast().nodeIds().stream().anyMatch(error.message()::contains))) {
+      report(Promise.EXPLICIT_ERROR, call, "the error does not name the table and a lost node");
     }
   }
 
