@@ -2,6 +2,7 @@ package dev.trivet.coordinator.query;
 
 import static java.util.stream.Collectors.toMap;
 
+import org.jspecify.annotations.Nullable;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
@@ -100,11 +101,18 @@ final class DistributedQuery {
           restartWith(revised);
           continue;
         }
+        // The intact copy of a corrupt section may be on a worker that this query avoids.
+        if (TrivetException.from(e).getSqlState() == SqlState.DATA_CORRUPTED
+            && selector.forgetFailures()) {
+          recover(null);
+          continue;
+        }
         if (!(e instanceof NodeFailure failure) || failureCount >= MAX_FAILURE_COUNT) {
           throw e;
         }
         LOG.warn("query {} restarts after a failure of {}", queryId, failure.getMessage());
-        recover(failure);
+        selector.recordFailure(failure);
+        recover(failure.nodeId);
       }
     }
   }
@@ -170,9 +178,8 @@ final class DistributedQuery {
     publishStatistics(0);
   }
 
-  private void recover(NodeFailure failure) {
-    selector.recordFailure(failure);
-    abortReleasedAttempts(failure.nodeId);
+  private void recover(@Nullable String failedNodeId) {
+    abortReleasedAttempts(failedNodeId);
     List<WorkerStatus> survivors = selectWorkers();
     Predicate<String> intact = findIntactWorkers(survivors);
     workers = survivors;
@@ -194,7 +201,7 @@ final class DistributedQuery {
   }
 
   /** Waits briefly for the workers to free their memory; a frozen one never answers. */
-  private void abortReleasedAttempts(String failedNodeId) {
+  private void abortReleasedAttempts(@Nullable String failedNodeId) {
     List<CompletableFuture<Void>> calls = new ArrayList<>();
     for (long attemptId : releasedAttemptIds) {
       runner
