@@ -77,6 +77,8 @@ public final class PgServer implements AutoCloseable {
   /** Closes every connection, which cancels its statement and rolls its transaction back. */
   @Override
   public void close() {
+    // First, so that no connection is accepted into an event loop that is shutting down.
+    listener.close().awaitUninterruptibly();
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
