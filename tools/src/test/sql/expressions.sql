@@ -96,3 +96,10 @@ SELECT coalesce(d, 1) FROM m;
 INSERT INTO s (v) VALUES ('too long');
 --> ERROR 22001: value too long for type character varying(5)
 DROP TABLE n, s, m;
+
+-- A dictionary of wide decimals has an unused empty entry for NULL, which is not a number.
+CREATE TABLE wide (id int, amount decimal(24, 0));
+INSERT INTO wide SELECT i, 9223372036854775807 - i % 4 FROM generate_series(1, 4000) i;
+SELECT sum(-amount) FROM (SELECT NULL::int AS k, coalesce(amount, amount) AS amount FROM wide) w GROUP BY k;
+--> -36893488147419103222000
+DROP TABLE wide;

@@ -1,5 +1,6 @@
 package dev.trivet.expression;
 
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.BytesVectorBuilder;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DictionaryEvaluator implements CompiledExpression {
   private final int columnIndex;
+  private final DataType type;
   private final CompiledExpression function;
   private final ResultBuffer buffer = new ResultBuffer();
   private final VectorGatherer gatherer = new VectorGatherer();
@@ -30,8 +32,9 @@ final class DictionaryEvaluator implements CompiledExpression {
   private @Nullable Vector entryResults;
 
   /** {@code function} reads batches of one column. */
-  DictionaryEvaluator(int columnIndex, CompiledExpression function) {
+  DictionaryEvaluator(int columnIndex, DataType type, CompiledExpression function) {
     this.columnIndex = columnIndex;
+    this.type = type;
     this.function = function;
   }
 
@@ -70,7 +73,14 @@ final class DictionaryEvaluator implements CompiledExpression {
   private Vector evaluateEntries(Dictionary current) {
     int count = current.size() + 1;
     BytesVectorBuilder entries = new BytesVectorBuilder();
-    entries.appendRange(current.entries(), 0, current.size());
+    for (int index = 0; index < current.size(); index++) {
+      // An empty entry that stands in for NULL is used by no row, and is not a valid number.
+      if (type.isString() || current.entries().getEnd(index) > current.entries().getStart(index)) {
+        entries.appendRow(current.entries(), index);
+      } else {
+        entries.appendNull();
+      }
+    }
     entries.appendNull();
     Vector results = function.evaluate(new Batch(count, entries.build()));
     VectorBuilder copy =

@@ -53,6 +53,7 @@ public final class ExpressionCompiler {
           && !ExpressionProperties.isVolatile(expression)) {
         return new DictionaryEvaluator(
             columns.getFirst().findIndex(input),
+            columns.getFirst().type(),
             new ExpressionCompiler(columns, false).compileNode(expression));
       }
     }
