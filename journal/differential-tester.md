@@ -43,8 +43,19 @@ Against PostgreSQL 15, on a host that other work kept at a load average of 60 to
 
 The first three rows ran at commit 7e94f80, before the sorter's fix, and the last after it. The third
 was stopped early; its figures are from its last progress line, after which the sixth timeout came.
-So no single build has yet run 50,000 queries without a failure. About 1% of the queries were
+About 1% of the queries were
 skipped, mostly because PostgreSQL was too slow or refused a FULL JOIN without an equality.
+
+Two later runs against PostgreSQL each used one build, spread over several machines:
+
+| Seeds | Compared | Returned rows | Wrong | Other failures |
+|---|---|---|---|---|
+| 9,000 to 62,999 | 53,355 | 41,117 | 0 | 1 internal error |
+| 9,000 to 63,599, after its fix | 53,931 | 41,570 | 0 | 0 |
+
+The error (seed 34116) came from evaluating a wide decimal expression for every entry of a
+dictionary, including the unused empty one that stands in for NULL. The second run repeats the
+first one's seeds, so it confirms the fix and is not a new sample.
 
 ## Wrong guesses
 

@@ -1,9 +1,9 @@
 package dev.trivet.expression;
 
-import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.BytesVectorBuilder;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.LongVector;

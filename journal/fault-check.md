@@ -1,0 +1,84 @@
+# An independent check of the guarantees under faults
+
+The existing fault tests were written with the code that they test, strike at chosen steps, and
+mostly run one statement at a time. This check was written from the requirements and
+docs/guarantees.md: concurrent clients over JDBC, random faults, a recorded history, and a checker
+that reads only the history.
+
+## Design
+
+- **Answers identify their snapshot.** A load's rows follow from its number and join only with each
+  other. A query returns a row count and a checksum for each load and join chain, so the checker
+  needs no reference database and no search for a linearization.
+- **A fault outlasts the requests that it strikes.** With fixed durations, a query that hangs until
+  the fault heals would pass. Bug 1 below shows only because the fault stays for the whole timeout.
+- **Errors need an excuse.** Only an outage (two nodes, or power loss everywhere) or the client's own
+  coordinator excuses one. Most of the bugs below are failures to make progress, which a check for
+  "the right rows or an error" accepts.
+
+## Bugs found
+
+No run of an unmodified build returned a wrong row, lost a load or showed an uncommitted one. Of
+the first 184 schedules whose results were collected, 30 had a violation.
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | With only a worker's data path cut, loads and queries ran into their 60 s timeout (seeds 20, 148, 176). | Delivery probes compared totals of frames. Heartbeats that followed a dropped data frame made the totals match. The unit test sent nothing after the drop. | Data frames are counted apart. |
+| 2 | With one disk full, queries with mirrored outputs failed (seeds 217, 220). | The mirror's error was blamed on the healthy sender, so the query avoided one worker after another. | `PeerDiskFailure` names the peer. |
+| 3 | A follower with up to 150 ms of delay refused reads with `57P03` (seeds 41, 128, 131). | Each commit triggered a heartbeat, which Ratis sends in place of entries. | No heartbeat while entries are pending ([catalog-raft.md](catalog-raft.md)). |
+| 4 | After a one-way cut healed, a coordinator never found a leader again (seeds 76, 100; 14 of 120 schedules of only such cuts were still unfinished after a minute). | The leader purged its log up to the deposed leader's last entry. Ratis's appender then dies on the missing previous entry, and is never replaced. | That follower gets a snapshot, and a leader with a dead appender starts a new term. 0 of 60 afterwards. |
+| 5 | On `small-5` under load, a worker that was down for 4 s was still catching up after 2 minutes (seeds 5087, 5094). | Sections and loads were copied one at a time, each read waiting behind queries, and each round also waited for a compaction. | See below. |
+| 6 | A deleted file stayed open (seeds 92, 114, 187). | `Disk` dropped a file whose open overlapped an injected failure. | It closes the file. |
+| 7 | A query failed on a flipped byte (seed 123). | It avoided the healthy replica's worker after a lost connection. | On corruption it uses avoided workers again. No test of its own. |
+| 8 | One socket remained after all nodes had stopped (seed 716). | Probably a client accepted while the event loop shut down; not confirmed. | The listener closes first. Not rerun at scale. |
+| 9 | Two statements got `57P03` after a coordinator returned with an old disk (seed 332). | The leader stepped down to compare logs again, and no leader was elected within the 4 s that a request waits in this configuration. Why is not known. | **Open.** |
+
+For bug 5, fetching 32 small sections ahead was the first guess and was not enough: 7 of 13
+schedules still missed the 2 minutes. Copying 16 small loads at once and compacting on another
+thread were then added together, so their separate gains are not known. After that none of 40
+schedules of 4 faults did. Repair under load is still slow: one recovery from flipped bytes took 52 s.
+
+A wrong guess for bug 3 was Raft's snapshot at every 512th entry, since the first failures came at
+versions 541 and 1,020. Later ones at 271 and 419 ruled that out.
+
+## Mistakes in the check itself
+
+- A killed in-process worker kept deleting files while the schedule copied its disk. A crash now
+  stops the node's disk I/O first, as the end of a process does.
+- The checker required the error of a query that overlapped the loss of two workers to name a
+  table, even if the next fault, a power loss, had ended it (seed 6029 on `small-5`). It now judges an
+  error by the last fault that the query overlaps.
+
+## Planted bugs
+
+Each is a patch in `tools/src/test/planted-bugs`, run with seed 0 and at most 6 faults.
+
+| Bug | Faults | Reported |
+|---|---|---|
+| One worker acknowledges without an `fsync` | power loss, and another worker's disk emptied | 3 `DURABILITY`, after the first fault |
+| An output keeps an old attempt's rows | data path cut, full disk | 12 `EXACT_ROWS` |
+| A scan skips the loads that its worker lacks | old disk | 8,729 `EXACT_ROWS`, 1,734 `DURABILITY` |
+| A load is visible once staged | delay | 8,781 `NO_UNCOMMITTED_READ` |
+
+The second bug was **missed** by six kills and partitions. It needs an attempt that fails after it
+has stored output, and these short queries store theirs at the very end. A cut data path fails the
+fetch of the result, and so always strikes that phase.
+
+## Final runs
+
+The schedules ran three at a time on 8-core machines, and `small-5` two at a time.
+
+| Build | Run | Result |
+|---|---|---|
+| Before all fixes | `siltmark-240`, 20 faults, on an overloaded 32-core machine | 769 loads, 980 answers; 2 loads timed out under a cut data path, like bug 1. Not repeated. |
+| Fixes 1 to 6 | 1,080 schedules of 4 faults | Of the 1,078 whose results were collected, 2 had a violation: bugs 7 and 8. |
+| Fixes 1 to 6 | `small-5`, 20 schedules of 12 faults | No violation. |
+| Fixes 1 to 6 | 3 coordinators and 4 workers on 7 machines, clients on an eighth, 290 s | 1,811 loads, 2,054 answers, no violation. |
+| Fixes 1 to 7 | 1,029 schedules of 4 faults | 118,012 loads, 235,444 answers, 806 unknown outcomes; 1 with a violation: bug 9. |
+| Fixes 1 to 7 | `small-5`, 20 schedules of 12 faults | 11,252 loads, 12,319 answers, no violation. |
+
+The separate machines had five partitions (a worker, a coordinator, one of each, and two one-way),
+power loss on one worker, and power loss on all seven twice. Their power loss drops unsynced writes
+below the file system, so unlike the injected one it also reaches Ratis's log.
+
+Not shown: that a `siltmark-240` with every core saturated declares no node dead for 20 minutes.
