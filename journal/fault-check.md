@@ -71,7 +71,7 @@ The schedules ran three at a time on 8-core machines, and `small-5` two at a tim
 | Build | Run | Result |
 |---|---|---|
 | Before all fixes | `siltmark-240`, 20 faults, on an overloaded 32-core machine | 769 loads, 980 answers; 2 loads timed out under a cut data path, like bug 1. Not repeated. |
-| Fixes 1 to 6 | 1,080 schedules of 4 faults | Of the 1,078 whose results were collected, 2 had a violation: bugs 7 and 8. |
+| Fixes 1 to 6 | 1,080 schedules of 4 faults | Of the 1,079 whose results were collected, 2 had a violation: bugs 7 and 8. |
 | Fixes 1 to 6 | `small-5`, 20 schedules of 12 faults | No violation. |
 | Fixes 1 to 6 | 3 coordinators and 4 workers on 7 machines, clients on an eighth, 290 s | 1,811 loads, 2,054 answers, no violation. |
 | Fixes 1 to 7 | 1,029 schedules of 4 faults | 118,012 loads, 235,444 answers, 806 unknown outcomes; 1 with a violation: bug 9. |
