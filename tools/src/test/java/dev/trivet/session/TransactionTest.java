@@ -82,11 +82,12 @@ class TransactionTest extends SqlClientTestBase {
 
   @Test
   void appliesEveryLoadOfOneTransactionThatSharesALabel() throws SQLException {
-    client.execute("CREATE TABLE batched (id int)");
+    client.execute("CREATE TABLE labeled_pair (id int)");
     for (int attempt = 0; attempt < 2; attempt++) {
-      client.execute("BEGIN; SET LOCAL trivet.load_label = 'batched-1'");
-      client.execute("INSERT INTO batched VALUES (1); INSERT INTO batched VALUES (2); COMMIT");
-      client.assertRows("SELECT id FROM batched ORDER BY id", "1", "2");
+      client.execute("BEGIN; SET LOCAL trivet.load_label = 'labeled_pair-1'");
+      client.execute(
+          "INSERT INTO labeled_pair VALUES (1); INSERT INTO labeled_pair VALUES (2); COMMIT");
+      client.assertRows("SELECT id FROM labeled_pair ORDER BY id", "1", "2");
     }
   }
 
