@@ -56,3 +56,11 @@ Eager aggregation grouped q06 by `customer_id` before the join. A quarter of the
 customer, so 7.6M rows with a NULL key crossed one link. On five workers a quarter is about a fair
 share, which is why no small run showed it. The planner now prices the most frequent value of an
 aggregate's exchange key, NULL included, as it already did for joins.
+
+## The first run under load
+
+At 40 queries an hour the 95th percentile was 12.5 s, 4.6 times the median.
+The long waits were q07 and q11, up to 22 and 26 s against 6 and
+11 s alone. Disks and links serve the shortest query first, but the heavy queries are bound by CPU,
+which overlapping queries share evenly. The next steps are to order lanes' CPU time by remaining work,
+and to admit fewer CPU-bound queries at once. Neither has been tried.
