@@ -55,7 +55,10 @@ top-N joins, a local filter for q09, and eager aggregation.
 Eager aggregation grouped q06 by `customer_id` before the join. A quarter of the baskets have no
 customer, so 7.6M rows with a NULL key crossed one link. On five workers a quarter is about a fair
 share, which is why no small run showed it. The planner now prices the most frequent value of an
-aggregate's exchange key, NULL included, as it already did for joins.
+aggregate's exchange key, NULL included, as it already did for joins. In a second alternating
+comparison, commit `350f0fab390f` ran q06 in 1.33 s against the baseline's 1.19 s, and had a geometric mean
+of 2.61 s against 3.03 s. The baseline itself was 5% slower there than in the first comparison, on another
+machine of the same size.
 
 ## The first run under load
 
