@@ -65,6 +65,7 @@ record SystemTables(StatementContext context) implements CatalogSource {
               describeCoordinators(session.getServices()),
               session.getServices().membership().getWorkers().stream()
                   .map(SystemTables::describeWorker));
+      case "worker_usage" -> WorkerUsageTable.readRows(session.getServices());
       case "queries" ->
           session.manager().getQueryLog().getRecords().stream()
               .filter(query -> query.isVisibleTo(user))

@@ -5,6 +5,7 @@ import dev.trivet.io.Usage;
 import dev.trivet.session.QueryLog;
 import dev.trivet.session.QueryRecord.State;
 import dev.trivet.session.SessionManager;
+import dev.trivet.session.WorkerSample;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;

@@ -14,6 +14,7 @@ import dev.trivet.catalog.User;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.session.QueryRecord;
 import dev.trivet.session.SessionManager;
+import dev.trivet.session.WorkerSample;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;

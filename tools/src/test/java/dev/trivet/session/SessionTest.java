@@ -119,6 +119,8 @@ class SessionTest extends SqlClientTestBase {
         .asString()
         .contains("\"elapsed_seconds\"");
     client.assertRows("SELECT count(*) FROM system.nodes WHERE role = 'worker'", "3");
+    client.assertRows(
+        "SELECT count(reserved_memory_bytes) FROM system.worker_usage WHERE cpu_seconds > 0", "3");
   }
 
   @Test

@@ -1,9 +1,8 @@
-package dev.trivet.web;
+package dev.trivet.session;
 
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoControl;
-import dev.trivet.session.Services;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param coreCount the CPU seconds that the worker can obtain per second
  * @param counters null if the worker did not answer in time
  */
-record WorkerSample(
+public record WorkerSample(
     String nodeId,
     boolean up,
     double coreCount,
@@ -25,7 +24,7 @@ record WorkerSample(
   private static final long REPLY_TIMEOUT_MILLIS = 1000;
 
   /** Asks all workers at once. The order puts worker-2 before worker-10. */
-  static List<WorkerSample> sampleAll(Services services) {
+  public static List<WorkerSample> sampleAll(Services services) {
     return Futures.awaitAll(
         services.membership().getWorkers().stream()
             .sorted(Comparator.comparingInt(worker -> worker.getNodeId().length()))
