@@ -27,6 +27,22 @@ public record ClusterResources(List<Worker> workers) {
     workers = List.copyOf(workers);
   }
 
+  /** Returns these workers with every disk rate and every link rate multiplied by a factor. */
+  ClusterResources scaleRates(double diskFactor, double linkFactor) {
+    return new ClusterResources(
+        workers.stream()
+            .map(
+                worker ->
+                    new Worker(
+                        worker.nodeId,
+                        worker.laneCount,
+                        worker.diskBytesPerSecond * diskFactor,
+                        worker.linkBytesPerSecond * linkFactor,
+                        worker.cpuCores,
+                        worker.memoryBytes))
+            .toList());
+  }
+
   /** Returns one lane on {@code nodeId}, for plans that scan no table. */
   public static ClusterResources ofSingleLane(String nodeId, long memoryBytes) {
     return new ClusterResources(List.of(new Worker(nodeId, 1, 1e9, 1e9, 1, memoryBytes)));

@@ -5,6 +5,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.optimizer.PlannerSettings.NodeShares;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.LaneAssigner;
@@ -45,6 +46,10 @@ public final class Optimizer {
   private final List<Column> resultColumns;
   private final ColumnAllocator allocator;
   private final ClusterResources resources;
+
+  /** The rates that the search prices with. */
+  private final ClusterResources assumedResources;
+
   private final PlannerSettings settings;
   private final Estimator estimator;
   private final List<List<String>> replicas;
@@ -67,6 +72,7 @@ public final class Optimizer {
     this.allocator = allocator;
     this.resources = resources;
     this.settings = settings;
+    assumedResources = resources.scaleRates(settings.diskRateFactor(), settings.linkRateFactor());
     root =
         Rewriter.rewrite(
             logicalRoot,
@@ -80,7 +86,7 @@ public final class Optimizer {
                 resources.workers().stream().mapToInt(Worker::laneCount).sum(), List.of())
             : snapshot.getPlacement().replicas();
     PlanNode proposal =
-        settings.strategy() == Strategy.BALANCED
+        settings.strategy() == Strategy.BALANCED && settings.allows(Optimization.LATE_LOOKUPS)
             ? LateMaterialization.propose(root, estimator, allocator)
             : null;
     lateRoot = proposal == null ? null : ColumnPruner.prune(proposal, resultColumns);
@@ -136,8 +142,7 @@ public final class Optimizer {
   }
 
   private PlanSearch.Result search(PlanNode plan, PlannerSettings restrictions) {
-    CostModel model = new CostModel(resources, assignLanes(TYPICAL_DEMAND));
-
+    CostModel model = new CostModel(assumedResources, assignLanes(TYPICAL_DEMAND));
     return new PlanSearch(
             new SearchContext(estimator, model, restrictions, allocator, correctionCount))
         .search(plan, resultColumns);
@@ -147,8 +152,9 @@ public final class Optimizer {
   private QueryPlan fitLayout(PlanSearch.Result result) {
     QueryPlan plan = result.plan();
     Work demand =
-        new CostModel(resources, plan.layout())
-            .getMedianWorkerDemand(result.prediction().getTotalWork());
+        new CostModel(assumedResources, plan.layout())
+            .getMedianWorkerDemand(result.prediction().getTotalWork())
+            .scaleTransfers(settings.diskRateFactor(), settings.linkRateFactor());
     return new QueryPlan(
         plan.fragments(),
         assignLanes(demand),

@@ -5,23 +5,46 @@ import dev.trivet.columnar.TrivetException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 
-/** The {@code trivet.*} session settings that restrict the plan search. */
+/**
+ * The {@code trivet.*} session settings that restrict the plan search.
+ *
+ * @param diskRateFactor the search assumes this many times the measured disk rates, which shows the
+ *     plan for other hardware. Node shares still follow the measured rates.
+ * @param linkRateFactor the same for links
+ */
 public record PlannerSettings(
     Strategy strategy,
     JoinDistribution joinDistribution,
     NodeShares nodeShares,
     Switch runtimeFilters,
-    MirrorOutputs mirrorOutputs) {
+    MirrorOutputs mirrorOutputs,
+    Set<Optimization> disabledOptimizations,
+    double diskRateFactor,
+    double linkRateFactor) {
   private static final String STRATEGY = "trivet.strategy";
   private static final String JOIN_DISTRIBUTION = "trivet.join_distribution";
   private static final String NODE_SHARES = "trivet.node_shares";
   private static final String RUNTIME_FILTERS = "trivet.runtime_filters";
   private static final String MIRROR_OUTPUTS = "trivet.mirror_outputs";
+  private static final String DISABLED_OPTIMIZATIONS = "trivet.disabled_optimizations";
+  private static final String DISK_RATE_FACTOR = "trivet.disk_rate_factor";
+  private static final String LINK_RATE_FACTOR = "trivet.link_rate_factor";
+  private static final double MAX_RATE_FACTOR = 1000;
 
   /** The names that {@link #withValue} and {@link #getValue} accept. */
   public static final List<String> NAMES =
-      List.of(STRATEGY, JOIN_DISTRIBUTION, NODE_SHARES, RUNTIME_FILTERS, MIRROR_OUTPUTS);
+      List.of(
+          STRATEGY,
+          JOIN_DISTRIBUTION,
+          NODE_SHARES,
+          RUNTIME_FILTERS,
+          MIRROR_OUTPUTS,
+          DISABLED_OPTIMIZATIONS,
+          DISK_RATE_FACTOR,
+          LINK_RATE_FACTOR);
 
   public static final PlannerSettings DEFAULT =
       new PlannerSettings(
@@ -29,7 +52,10 @@ public record PlannerSettings(
           JoinDistribution.AUTO,
           NodeShares.MEASURED,
           Switch.ON,
-          MirrorOutputs.AUTO);
+          MirrorOutputs.AUTO,
+          Set.of(),
+          1,
+          1);
 
   /** Which shapes the search may choose. */
   public enum Strategy {
@@ -72,11 +98,30 @@ public record PlannerSettings(
     OFF
   }
 
+  /** The choices that the search can be denied one at a time, to measure what each gains. */
+  public enum Optimization {
+    /** Sending an equijoin's whole build side to every worker. */
+    REPLICATION,
+    /** Joining an input where it is, because it is already partitioned by the key. */
+    PARTITION_REUSE,
+    /** Building a hash table on the output of another join. */
+    BUSHY_JOINS,
+    /** Ending a fragment between two joins, to free the memory of its hash tables. */
+    STORED_BOUNDARIES,
+    EAGER_AGGREGATION,
+    LATE_LOOKUPS
+  }
+
+  /** Returns whether the search may use {@code optimization}. */
+  public boolean allows(Optimization optimization) {
+    return !disabledOptimizations.contains(optimization);
+  }
+
   /**
    * Returns these settings after {@code SET name = value}. {@code name} is one of {@link #NAMES}.
    */
   public PlannerSettings withValue(String name, String value) {
-    getSetting(name);
+    getValue(name);
     return new PlannerSettings(
         name.equals(STRATEGY) ? parseValue(name, value, Strategy.values()) : strategy,
         name.equals(JOIN_DISTRIBUTION)
@@ -86,30 +131,53 @@ public record PlannerSettings(
         name.equals(RUNTIME_FILTERS) ? parseValue(name, value, Switch.values()) : runtimeFilters,
         name.equals(MIRROR_OUTPUTS)
             ? parseValue(name, value, MirrorOutputs.values())
-            : mirrorOutputs);
+            : mirrorOutputs,
+        name.equals(DISABLED_OPTIMIZATIONS) ? parseOptimizations(value) : disabledOptimizations,
+        name.equals(DISK_RATE_FACTOR) ? parseRateFactor(name, value) : diskRateFactor,
+        name.equals(LINK_RATE_FACTOR) ? parseRateFactor(name, value) : linkRateFactor);
   }
 
   public PlannerSettings withStrategy(Strategy newStrategy) {
-    return new PlannerSettings(
-        newStrategy, joinDistribution, nodeShares, runtimeFilters, mirrorOutputs);
+    return withValue(STRATEGY, newStrategy.name());
   }
 
   /** Returns the text of {@code SHOW name}. */
   public String getValue(String name) {
-    return formatValue(getSetting(name));
-  }
-
-  private Enum<?> getSetting(String name) {
     return switch (name) {
-      case STRATEGY -> strategy;
-      case JOIN_DISTRIBUTION -> joinDistribution;
-      case NODE_SHARES -> nodeShares;
-      case RUNTIME_FILTERS -> runtimeFilters;
-      case MIRROR_OUTPUTS -> mirrorOutputs;
+      case STRATEGY -> formatValue(strategy);
+      case JOIN_DISTRIBUTION -> formatValue(joinDistribution);
+      case NODE_SHARES -> formatValue(nodeShares);
+      case RUNTIME_FILTERS -> formatValue(runtimeFilters);
+      case MIRROR_OUTPUTS -> formatValue(mirrorOutputs);
+      case DISABLED_OPTIMIZATIONS ->
+          disabledOptimizations.stream()
+              .sorted()
+              .map(PlannerSettings::formatValue)
+              .collect(Collectors.joining(", "));
+      case DISK_RATE_FACTOR -> Double.toString(diskRateFactor);
+      case LINK_RATE_FACTOR -> Double.toString(linkRateFactor);
       default ->
           throw new TrivetException(
               SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
     };
+  }
+
+  private static Set<Optimization> parseOptimizations(String value) {
+    return Arrays.stream(value.split(","))
+        .filter(item -> !item.isBlank())
+        .map(item -> parseValue(DISABLED_OPTIMIZATIONS, item.strip(), Optimization.values()))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private static double parseRateFactor(String name, String value) {
+    double factor = value.matches("\\d*\\.?\\d+") ? Double.parseDouble(value) : 0;
+    if (factor < 1 / MAX_RATE_FACTOR || factor > MAX_RATE_FACTOR) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value for parameter \"%s\": \"%s\" (expected a number from 0.001 to 1000)"
+              .formatted(name, value));
+    }
+    return factor;
   }
 
   private static <T extends Enum<T>> T parseValue(String name, String value, T[] choices) {

@@ -94,6 +94,35 @@ class StrategyTest {
             "invalid value for parameter \"trivet.node_shares\": \"even\" (available values: measured, uniform)");
   }
 
+  @Test
+  void leavesOutDisabledOptimizations() {
+    OptimizedPlan plan =
+        SCARCE_MEMORY
+            .withSetting(
+                "disabled_optimizations",
+                "replication, bushy_joins,stored_boundaries, eager_aggregation")
+            .planQuery(2);
+    assertThat(plan.prediction().segments()).hasSize(1);
+    assertThat(findNodes(plan, Join.class)).hasSize(8).noneMatch(Join::isReplicated);
+  }
+
+  @Test
+  void plansForScaledRatesAsForThatHardware() {
+    TestPlanner flash = TestPlanner.create(32, 8, 1e8, 6e6, 12_000_000);
+    TestPlanner scaled =
+        TestPlanner.create(32, 8, 1e7, 6e7, 12_000_000)
+            .withSetting("disk_rate_factor", "10")
+            .withSetting("link_rate_factor", "0.1");
+    assertThat(scaled.planQuery(7).prediction()).isEqualTo(flash.planQuery(7).prediction());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "-1", "NaN", "1001", "fast", ""})
+  void namesTheRangeOfAnInvalidRateFactor(String value) {
+    assertThatThrownBy(() -> PlannerSettings.DEFAULT.withValue("trivet.disk_rate_factor", value))
+        .hasMessageEndingWith("(expected a number from 0.001 to 1000)");
+  }
+
   private static List<Segment> planSegments(String strategy) {
     return SCARCE_MEMORY.withSetting("strategy", strategy).planQuery(2).prediction().segments();
   }

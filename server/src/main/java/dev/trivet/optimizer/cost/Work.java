@@ -35,6 +35,15 @@ public record Work(
         diskSeconds * factor, sendSeconds * factor, receiveSeconds * factor, cpuSeconds * factor);
   }
 
+  /** Multiplies the disk time by {@code diskFactor} and both link times by {@code linkFactor}. */
+  public Work scaleTransfers(double diskFactor, double linkFactor) {
+    return new Work(
+        diskSeconds * diskFactor,
+        sendSeconds * linkFactor,
+        receiveSeconds * linkFactor,
+        cpuSeconds);
+  }
+
   /** Returns the time of the busier direction; links are full duplex. */
   public double getNetworkSeconds() {
     return Math.max(sendSeconds, receiveSeconds);

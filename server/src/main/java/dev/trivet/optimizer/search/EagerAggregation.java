@@ -2,6 +2,7 @@ package dev.trivet.optimizer.search;
 
 import dev.trivet.execution.aggregation.SplitAggregates;
 import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
@@ -60,7 +61,8 @@ final class EagerAggregation {
     // Corrections apply to row counts, so the group counts beside them remain too low.
     if (!JoinGraph.isRoot(aggregate.input())
         || context.correctionCount() > 0
-        || context.settings().strategy() != Strategy.BALANCED) {
+        || context.settings().strategy() != Strategy.BALANCED
+        || !context.settings().allows(Optimization.EAGER_AGGREGATION)) {
       return List.of();
     }
     SplitAggregates split = SplitAggregates.split(aggregate.calls(), context.allocator());

@@ -1,6 +1,7 @@
 package dev.trivet.optimizer.search;
 
 import dev.trivet.optimizer.PlannerSettings.JoinDistribution;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.Lanes;
 import dev.trivet.optimizer.estimate.RowSize;
@@ -45,10 +46,16 @@ final class JoinMethods {
       offerRepartitioned(task.keys(), model.getHashLanes());
       return;
     }
-    offerReplicated();
-    offerInProbePartitioning();
+    if (!hasKeys || context.settings().allows(Optimization.REPLICATION)) {
+      offerReplicated();
+    }
+    if (context.settings().allows(Optimization.PARTITION_REUSE)) {
+      offerInProbePartitioning();
+      if (hasKeys) {
+        offerInBuildPartitioning();
+      }
+    }
     if (hasKeys) {
-      offerInBuildPartitioning();
       offerRepartitioningBoth();
     }
   }

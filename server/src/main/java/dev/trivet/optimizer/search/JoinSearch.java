@@ -2,6 +2,7 @@ package dev.trivet.optimizer.search;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
@@ -95,7 +96,11 @@ final class JoinSearch {
   }
 
   private boolean allowsBushyShapes() {
-    return strategy == Strategy.BALANCED || strategy == Strategy.MATERIALIZE_ALL;
+    return allowsBoundaries() && context.settings().allows(Optimization.BUSHY_JOINS);
+  }
+
+  private boolean allowsBoundaries() {
+    return strategy == Strategy.MATERIALIZE_ALL || strategy == Strategy.BALANCED;
   }
 
   private void joinPair(JoinSet left, JoinSet right, JoinSet result) {
@@ -112,6 +117,9 @@ final class JoinSearch {
   }
 
   private boolean permitsSides(JoinSet probe, JoinSet build) {
+    if (!build.isSingleInput() && !context.settings().allows(Optimization.BUSHY_JOINS)) {
+      return false;
+    }
     return switch (strategy) {
       case LEFT_DEEP -> probe.isSingleInput();
       case RIGHT_DEEP, SEGMENTED_BY_MEMORY -> build.isSingleInput();
@@ -123,11 +131,14 @@ final class JoinSearch {
   /** Adds the candidates that end a fragment after this set's last join. */
   private JoinSet addBoundaries(JoinSet set) {
     Frontier frontier = set.frontier().trim();
-    if (set.mask() == graph.getFullMask() || !allowsBushyShapes()) {
+    if (set.mask() == graph.getFullMask() || !allowsBoundaries()) {
       return set;
     }
     if (strategy == Strategy.MATERIALIZE_ALL) {
       return set.withFrontier(frontier.map(candidate -> candidate.materialize(0)));
+    }
+    if (!context.settings().allows(Optimization.STORED_BOUNDARIES)) {
+      return set;
     }
     List<Candidate> boundaries = new ArrayList<>();
     for (Candidate candidate : frontier.getCandidates()) {
