@@ -27,7 +27,7 @@ public final class Jdbc {
   }
 
   /** Returns the first column of each row. */
-  static List<String> queryStrings(Connection connection, String sql) throws SQLException {
+  public static List<String> queryStrings(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(sql)) {
       List<String> values = new ArrayList<>();

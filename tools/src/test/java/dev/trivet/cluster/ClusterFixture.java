@@ -87,10 +87,14 @@ abstract class ClusterFixture {
 
   /** Saves the files of a stopped node for {@link #restoreDisks}. */
   void saveDisks(String nodeId) throws IOException {
-    Path source = directory.resolve(nodeId);
+    copyDirectory(directory.resolve(nodeId), directory.resolve(nodeId + ".old"));
+  }
+
+  static void copyDirectory(Path source, Path target) throws IOException {
+    Files.createDirectories(target);
     try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, directory.resolve(nodeId + ".old").resolve(source.relativize(path)));
+      for (Path path : paths.skip(1).toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
       }
     }
   }

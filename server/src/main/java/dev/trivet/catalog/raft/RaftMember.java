@@ -79,6 +79,8 @@ final class RaftMember implements AutoCloseable {
       server.start();
       division = server.getDivision(GROUP_ID);
       checkMembers(memberIds);
+      StoredFormat.checkVersions(
+          division.getRaftLog(), division.getRaftLog().getSnapshotIndex() + 1);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;

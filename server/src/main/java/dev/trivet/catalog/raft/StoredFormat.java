@@ -3,9 +3,12 @@ package dev.trivet.catalog.raft;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Serialization;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.RaftLog;
 
 /** The bytes of log entries and snapshots: a format version, a checksum, and the Smile record. */
 final class StoredFormat {
@@ -33,13 +36,27 @@ final class StoredFormat {
           SqlState.DATA_CORRUPTED,
           "the checksum of a stored " + type.getSimpleName() + " is wrong");
     }
-    if (header.getInt(0) != VERSION) {
+    checkVersion(header.getInt(0));
+    return Serialization.fromBytes(body, type);
+  }
+
+  /** Throws unless this release reads the entries of {@code log} from {@code firstIndex} on. */
+  static void checkVersions(RaftLog log, long firstIndex) throws IOException {
+    for (long index = firstIndex; index < log.getNextIndex(); index++) {
+      LogEntryProto entry = log.get(index);
+      if (entry != null && entry.hasStateMachineLogEntry()) {
+        checkVersion(entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer().getInt());
+      }
+    }
+  }
+
+  private static void checkVersion(int version) {
+    if (version != VERSION) {
       throw new TrivetException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "the catalog has format version %d; this release reads version %d"
-              .formatted(header.getInt(0), VERSION));
+              .formatted(version, VERSION));
     }
-    return Serialization.fromBytes(body, type);
   }
 
   private static int computeChecksum(byte[] body) {

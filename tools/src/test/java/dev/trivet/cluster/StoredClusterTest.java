@@ -1,0 +1,126 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.trivet.benchmark.Jdbc;
+import dev.trivet.columnar.encoding.ByteInput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Opens copies of the data directories that earlier releases wrote. */
+class StoredClusterTest extends ClusterFixture {
+  private static final Path STORED_CLUSTERS = Path.of("src/test/stored-clusters");
+  private static final InProcessOptions OPTIONS =
+      InProcessOptions.ofWorkers(2).withDiskCounts(2, 1);
+  private static final Map<String, Integer> ROW_COUNTS =
+      Map.of("typed", 24, "encoded", 4200, "merged", 8, "replicated", 50, "scattered", 10);
+
+  private static final int NEWER_VERSION = 99;
+  private static final int LOG_HEADER_BYTES = 8;
+
+  @ParameterizedTest
+  @ValueSource(strings = "format-1")
+  void opensWithItsRowsViewsUsersAndLabels(String name) throws IOException, SQLException {
+    copyDirectory(STORED_CLUSTERS.resolve(name), directory);
+    startCluster(OPTIONS);
+    try (Connection connection = cluster.connect()) {
+      assertStoredRows(connection);
+
+      Jdbc.execute(connection, "SET trivet.load_label = 'second-load'");
+      Jdbc.execute(connection, "INSERT INTO typed (id) VALUES (1)");
+      Jdbc.execute(connection, "RESET trivet.load_label");
+      // Co-located joins match only if the keys still hash to the same buckets.
+      Jdbc.execute(connection, "CREATE TABLE new_ids AS SELECT id FROM typed_source");
+      Jdbc.execute(connection, "CREATE TABLE new_names AS SELECT name FROM merged_source");
+      assertThat(countRows(connection, "typed JOIN new_ids USING (id)")).isEqualTo(24);
+      assertThat(countRows(connection, "merged JOIN new_names USING (name)")).isEqualTo(8);
+    }
+    String analystUrl =
+        cluster.getJdbcUrl().replaceAll("\\?.*", "?user=analyst&password=analyst-password");
+    try (Connection connection = DriverManager.getConnection(analystUrl)) {
+      assertThat(countRows(connection, "typed")).isEqualTo(24);
+      assertThatThrownBy(() -> Jdbc.execute(connection, "TRUNCATE typed"))
+          .hasMessageContaining("read-only");
+    }
+  }
+
+  @Test
+  void refusesNewerNodeIdentity() throws IOException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-1"), directory);
+    Files.writeString(
+        directory.resolve("coordinator-0/disk-0/node.toml"), "format_version = " + NEWER_VERSION);
+    assertThatThrownBy(() -> startCluster(OPTIONS))
+        .hasMessageContainingAll("node.toml", "format_version = 99", "which this release reads");
+  }
+
+  @Test
+  void refusesNewerCatalogSnapshot() throws IOException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-1"), directory);
+    Path file = listFiles("coordinator-0", ".*/snapshot\\.[0-9_]+").getFirst();
+    Files.write(file, ByteBuffer.wrap(Files.readAllBytes(file)).putInt(0, NEWER_VERSION).array());
+    assertThatThrownBy(() -> startCluster(OPTIONS))
+        .hasMessageContaining("the catalog has format version 99");
+  }
+
+  @Test
+  void refusesNewerCatalogLogEntry() throws IOException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-1"), directory);
+    Path file = listFiles("coordinator-0", ".*/log_inprogress_0").getFirst();
+    Files.write(file, setLastEntryVersion(Files.readAllBytes(file)));
+    assertThatThrownBy(() -> startCluster(OPTIONS))
+        .hasMessageContaining("the catalog has format version 99");
+  }
+
+  private static void assertStoredRows(Connection connection) throws SQLException {
+    for (Map.Entry<String, Integer> table : ROW_COUNTS.entrySet()) {
+      String matchingRows = "(TABLE %1$s INTERSECT TABLE %1$s_source) m".formatted(table.getKey());
+      assertThat(
+              List.of(countRows(connection, table.getKey()), countRows(connection, matchingRows)))
+          .as(table.getKey())
+          .containsOnly(table.getValue());
+    }
+    assertThat(
+            Jdbc.queryStrings(
+                connection,
+                "SELECT concat_ws('|', long_decimal, varchar_value, timestamp_value,"
+                    + " interval_value) FROM typed WHERE date_value = '1999-12-03'"))
+        .containsExactly(
+            "-246913578024691357802469.1356|größe 2|2020-02-29 01:00:00.000001|2 mons 4 days 00:00:06");
+  }
+
+  private static int countRows(Connection connection, String source) throws SQLException {
+    return Integer.parseInt(
+        Jdbc.queryStrings(connection, "SELECT count(*) FROM " + source).getFirst());
+  }
+
+  /** A record of Ratis's log is a varint length, an entry, and a CRC32C of both. */
+  private static byte[] setLastEntryVersion(byte[] log) {
+    int start = 0;
+    int end = LOG_HEADER_BYTES - Integer.BYTES;
+    while (end + Integer.BYTES < log.length && log[end + Integer.BYTES] != 0) {
+      start = end + Integer.BYTES;
+      ByteInput input = new ByteInput(log, start);
+      int length = input.readVarInt();
+      end = input.getPosition() + length;
+    }
+    int smileHeaderOffset = new String(log, StandardCharsets.ISO_8859_1).indexOf(":)\n", start);
+    ByteBuffer buffer = ByteBuffer.wrap(log);
+    buffer.putInt(smileHeaderOffset - 2 * Integer.BYTES, NEWER_VERSION);
+    CRC32C checksum = new CRC32C();
+    checksum.update(log, start, end - start);
+    return buffer.putInt(end, (int) checksum.getValue()).array();
+  }
+}
