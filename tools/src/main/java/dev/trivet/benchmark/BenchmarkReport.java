@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Prints one line for each query as it finishes, and the geometric mean last. */
 final class BenchmarkReport {
   private final Profile profile;
+  private final int coreCount;
   private final boolean comparesDuckDb;
   private final PrintWriter output;
   private final List<Double> seconds = new ArrayList<>();
@@ -20,8 +21,9 @@ final class BenchmarkReport {
   private double cpuSeconds;
   private double duckDbCpuSeconds;
 
-  BenchmarkReport(Profile profile, boolean comparesDuckDb, PrintWriter output) {
+  BenchmarkReport(Profile profile, int coreCount, boolean comparesDuckDb, PrintWriter output) {
     this.profile = profile;
+    this.coreCount = coreCount;
     this.comparesDuckDb = comparesDuckDb;
     this.output = output;
   }
@@ -34,7 +36,7 @@ final class BenchmarkReport {
 
   void printQuery(String name, QueryTimer timer, ResourceUse use, @Nullable QueryTimer duckDb) {
     double median = timer.getMedianSeconds();
-    double roofline = use.computeRooflineSeconds(profile);
+    double roofline = use.computeRooflineSeconds(profile, coreCount);
     seconds.add(median);
     rooflineRatios.add(roofline / median);
     cpuSeconds += timer.getMeanCpuSeconds();

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.cluster.Profile;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -11,7 +13,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** A local cluster that stops when it is closed or the JVM exits, also on Ctrl-C. */
+/**
+ * A local cluster that stops when it is closed or the JVM exits, also on Ctrl-C. A cluster that
+ * spans hosts must run already, and keeps running.
+ */
 public final class ManagedCluster implements AutoCloseable {
   private final Path directory;
   private final boolean isTemporary;
@@ -63,7 +68,9 @@ public final class ManagedCluster implements AutoCloseable {
     if (cluster != null) {
       // A pending interrupt would abort the wait for the processes.
       Thread.interrupted();
-      cluster.stop();
+      if (!cluster.spansHosts()) {
+        cluster.stop();
+      }
       cluster.close();
     }
     try {
@@ -77,7 +84,19 @@ public final class ManagedCluster implements AutoCloseable {
 
   /** Synchronized, so that closing waits until a start has finished or stopped its own nodes. */
   private synchronized void startNodes(Profile profile, int basePort) {
-    cluster = LocalCluster.start(directory, profile, basePort);
+    if (!LocalCluster.spansHosts(directory)) {
+      cluster = LocalCluster.start(directory, profile, basePort);
+      return;
+    }
+    cluster = LocalCluster.open(directory);
+    if (!cluster.getProfile().equals(profile)) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the cluster in "
+              + directory
+              + " has another profile; pass the same one to \"trivet cluster up\" on every host");
+    }
+    cluster.awaitReady();
   }
 
   private void closeOnExit(Thread owner) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Times queries one at a time on a loaded cluster, and verifies every answer. */
 public record QueryBenchmark(
-    Dataset dataset, List<Query> queries, Profile profile, Options options) {
+    Dataset dataset, List<Query> queries, Profile profile, int coreCount, Options options) {
   /**
    * How the queries run.
    *
@@ -55,7 +55,7 @@ public record QueryBenchmark(
                     : new QueryTimer(query, verifier, duckDb, QueryBenchmark::getOwnCpuTime)));
       }
       return runCases(
-          cases, trivet, new BenchmarkReport(profile, options.comparesDuckDb(), output));
+          cases, trivet, new BenchmarkReport(profile, coreCount, options.comparesDuckDb(), output));
     }
   }
 

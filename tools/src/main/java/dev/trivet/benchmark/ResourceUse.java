@@ -30,7 +30,7 @@ record ResourceUse(
   }
 
   /** Returns the time of the busiest resource if this work were spread perfectly. */
-  double computeRooflineSeconds(Profile profile) {
+  double computeRooflineSeconds(Profile profile, int coreCount) {
     double diskSeconds =
         divideByTotalRate(
             diskBytes,
@@ -38,9 +38,7 @@ record ResourceUse(
             worker -> worker.diskCount() * worker.throttles().diskBytesPerSecond());
     double networkSeconds =
         divideByTotalRate(networkBytes, profile, worker -> worker.throttles().linkBytesPerSecond());
-    return Math.max(
-        Math.max(diskSeconds, networkSeconds),
-        cpuSeconds / Runtime.getRuntime().availableProcessors());
+    return Math.max(Math.max(diskSeconds, networkSeconds), cpuSeconds / coreCount);
   }
 
   private static DoubleSummaryStatistics summarize(JsonNode nodes, String key) {

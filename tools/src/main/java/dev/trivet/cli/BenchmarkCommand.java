@@ -1,5 +1,7 @@
 package dev.trivet.cli;
 
+import dev.trivet.benchmark.Dataset;
+import dev.trivet.benchmark.FileCache;
 import dev.trivet.benchmark.ShapeBenchmark;
 import dev.trivet.benchmark.ShapeVariant;
 import dev.trivet.benchmark.SiltmarkWorkload;
@@ -16,7 +18,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The {@code trivet benchmark} commands. Each exits with 1 unless every answer is right. */
 @Command(
@@ -29,8 +33,11 @@ import picocli.CommandLine.Option;
       FaultsCommand.class
     },
     footer = {"", "Example:", "  trivet benchmark queries --profile small-5 --scale-factor 0.1"})
+@SuppressWarnings("NullAway.Init") // picocli sets the annotated fields.
 final class BenchmarkCommand {
   private static final String EXAMPLE = "%nExample:%n  trivet benchmark ";
+
+  @Spec CommandSpec spec;
 
   static final class ScaleOption {
     private static final double MAX_SCALE_FACTOR = 100_000;
@@ -102,6 +109,18 @@ final class BenchmarkCommand {
         paramLabel = "FILE",
         description = "Append the results to FILE, and skip the queries that it already has.")
     @Nullable Path resultsFile;
+  }
+
+  @Command(
+      name = "generate",
+      description = "Only generate Siltmark's Parquet files, and print their directory.",
+      footer = EXAMPLE + "generate --scale-factor 30")
+  void generateSiltmark(@Mixin ScaleOption scale, @Mixin SeedOption seed)
+      throws IOException, SQLException {
+    SiltmarkWorkload workload = new SiltmarkWorkload(scale.getValue(), seed.value);
+    spec.commandLine()
+        .getOut()
+        .println(Dataset.prepare(workload, FileCache.DEFAULT_DIRECTORY).directory());
   }
 
   @Command(

@@ -117,6 +117,15 @@ final class BenchmarkOptions {
     return Profile.read(WorkloadFiles.findProfile(profile));
   }
 
+  private int getWorkerCoreCount() {
+    if (directory == null || !LocalCluster.spansHosts(directory)) {
+      return Runtime.getRuntime().availableProcessors();
+    }
+    try (LocalCluster cluster = LocalCluster.open(directory)) {
+      return cluster.getWorkerCoreCount();
+    }
+  }
+
   /** Times each query alone, and returns the exit status. */
   int run(Workload workload) throws IOException, SQLException {
     QueryBenchmark benchmark = createQueryBenchmark(workload);
@@ -142,6 +151,7 @@ final class BenchmarkOptions {
         prepareDataset(workload),
         selectQueries(workload),
         readProfile(),
+        getWorkerCoreCount(),
         new QueryBenchmark.Options(warmupCount, runCount, settings, comparesDuckDb));
   }
 

@@ -1,5 +1,8 @@
 package dev.trivet.cli;
 
+import dev.trivet.benchmark.WorkloadFiles;
+import dev.trivet.cluster.ClusterNode;
+import dev.trivet.cluster.Hosts;
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.cluster.Profile;
 import dev.trivet.cluster.StatusReport;
@@ -22,12 +25,12 @@ import picocli.CommandLine.Spec;
 /** The {@code trivet cluster} commands. */
 @Command(
     name = "cluster",
-    description = "Run a cluster on this machine, each node as its own process.",
+    description = "Run a cluster on this machine or on several, each node as its own process.",
     footer = {"", "Example:", "  trivet cluster up --directory cluster"})
 @SuppressWarnings("NullAway.Init") // picocli sets the annotated fields.
 final class ClusterCommand {
   private static final String EXAMPLE = "%nExample:%n  trivet cluster ";
-  private static final String STATUS_ROW = "%-16s %-12s %-8s %s%n";
+  private static final String STATUS_ROW = "%-16s %-12s %-8s %-15s %s%n";
 
   enum Switch {
     ON,
@@ -75,7 +78,70 @@ final class ClusterCommand {
     @Nullable Long linkBytesPerSecond;
   }
 
+  static final class HostOptions {
+    @Option(
+        names = "--hosts",
+        required = true,
+        split = ",",
+        paramLabel = "HOST",
+        description = "The machines of the workers.")
+    List<String> workerHosts;
+
+    @Option(
+        names = "--coordinator-hosts",
+        required = true,
+        split = ",",
+        paramLabel = "HOST",
+        description = "The machines of the coordinators. They may run workers too.")
+    List<String> coordinatorHosts;
+
+    @Option(
+        names = "--cores-per-host",
+        paramLabel = "N",
+        description = "The cores of each machine of --hosts. Default: this machine's.")
+    int coresPerHost = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--no-tls", description = "Send everything unencrypted, on a private network.")
+    boolean isTlsDisabled;
+  }
+
   @Spec CommandSpec spec;
+
+  @Command(
+      name = "init",
+      description = "Write the directory of a cluster on several machines, to be copied to each.",
+      footer =
+          EXAMPLE
+              + "init --directory cluster --profile siltmark-240 \\%n      --hosts a,b,c,d --coordinator-hosts e")
+  void initializeCluster(
+      @Mixin DirectoryOption directory,
+      @Option(
+              names = "--profile",
+              required = true,
+              paramLabel = "PROFILE",
+              description = "A profile file, or the name of one in workload/profiles.")
+          String profile,
+      @Option(
+              names = "--base-port",
+              defaultValue = "" + LocalCluster.DEFAULT_BASE_PORT,
+              paramLabel = "N",
+              description = "The first SQL port. Default: ${DEFAULT-VALUE}.")
+          int basePort,
+      @Mixin HostOptions options) {
+    Hosts hosts =
+        new Hosts(
+            options.workerHosts,
+            options.coordinatorHosts,
+            options.coresPerHost,
+            !options.isTlsDisabled);
+    LocalCluster.initialize(
+        directory.path, Profile.read(WorkloadFiles.findProfile(profile)), hosts, basePort);
+    spec.commandLine()
+        .getErr()
+        .printf(
+            "Copy %s to every host, and run there: trivet cluster up --directory %1$s --host HOST%n",
+            directory.path);
+  }
 
   @Command(
       name = "up",
@@ -96,19 +162,32 @@ final class ClusterCommand {
                   "The first SQL port; all ports lie in N to N+2999. Default: the last one, or "
                       + LocalCluster.DEFAULT_BASE_PORT
                       + ".")
-          @Nullable Integer basePort) {
+          @Nullable Integer basePort,
+      @Option(
+              names = "--host",
+              paramLabel = "HOST",
+              description = "After init: this machine's name. Only its nodes start.")
+          @Nullable String host) {
     Profile profile = profileFile == null ? null : Profile.read(profileFile);
     PrintWriter progress = spec.commandLine().getErr();
     progress.println("Starting the cluster in " + directory.path);
     long startNanos = System.nanoTime();
-    try (LocalCluster cluster = LocalCluster.start(directory.path, profile, basePort)) {
+    try (LocalCluster cluster = LocalCluster.start(directory.path, profile, basePort, host)) {
       progress.printf(
           "%d coordinators and %d workers are up after %.1f s. Pass this URL to psql:%n",
-          cluster.getCoordinators().size(),
-          cluster.getWorkers().size(),
+          cluster.getCoordinators().stream().filter(ClusterNode::isLocal).count(),
+          cluster.getWorkers().stream().filter(ClusterNode::isLocal).count(),
           (System.nanoTime() - startNanos) / 1e9);
       spec.commandLine().getOut().println(cluster.getUrl());
     }
+  }
+
+  @Command(
+      name = "wait",
+      description = "Wait until every node, on every host, is ready and SQL works.",
+      footer = EXAMPLE + "wait --directory cluster")
+  void awaitCluster(@Mixin DirectoryOption directory) {
+    directory.useCluster(LocalCluster::awaitReady);
   }
 
   @Command(
@@ -188,7 +267,7 @@ final class ClusterCommand {
 
   @Command(
       name = "down",
-      description = "Stop every node, frozen ones too, and keep the data.",
+      description = "Stop every node of this machine, frozen ones too, and keep the data.",
       footer = EXAMPLE + "down --directory cluster")
   void stopCluster(@Mixin DirectoryOption directory) {
     directory.useCluster(LocalCluster::stop);
@@ -203,12 +282,16 @@ final class ClusterCommand {
 
   private static String formatStatus(StatusReport status) {
     StringBuilder text =
-        new StringBuilder(STATUS_ROW.formatted("NODE", "STATE", "PID", "SQL PORT"));
+        new StringBuilder(STATUS_ROW.formatted("NODE", "STATE", "PID", "SQL PORT", "HOST"));
     for (StatusReport.NodeStatus node : status.nodes()) {
       String port = Objects.toString(node.sqlPort(), "") + (node.isLeader() ? " (leader)" : "");
       text.append(
           STATUS_ROW.formatted(
-              node.nodeId(), node.state(), Objects.toString(node.pid(), "-"), port));
+              node.nodeId(),
+              node.state(),
+              Objects.toString(node.pid(), "-"),
+              port,
+              Objects.toString(node.host(), "-")));
     }
     return text.append(status.url()).toString();
   }

@@ -106,6 +106,14 @@ record ClusterDirectory(Path root) {
     return root.resolve("admin-password");
   }
 
+  Path getCertificateFile() {
+    return root.resolve("node.crt");
+  }
+
+  Path getKeyFile() {
+    return root.resolve("node.key");
+  }
+
   String readPassword() {
     return Node.readSecret(getPasswordFile());
   }

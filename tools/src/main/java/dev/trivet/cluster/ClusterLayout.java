@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import tools.jackson.dataformat.toml.TomlMapper;
 
 /** Derives each node's identifier, ports, resources and configuration file from the settings. */
@@ -27,6 +28,7 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
   /** Returns the coordinators, then the workers. */
   List<ClusterNode> createNodes() {
     Profile profile = settings.profile();
+    Hosts hosts = getHosts();
     List<ClusterNode> nodes = new ArrayList<>();
     long linkRate = profile.workerGroups().getFirst().throttles().linkBytesPerSecond();
     Profile.WorkerGroup coordinators =
@@ -34,25 +36,40 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
             1, 1, new Throttles(0, 0, linkRate, true), COORDINATOR_MEMORY_BYTES);
     for (int i = 0; i < profile.coordinatorCount(); i++) {
       int port = settings.basePort() + COORDINATOR_PORT_OFFSET + i;
-      nodes.add(createNode("coordinator-" + i, port, settings.basePort() + i, coordinators));
+      NodeAddress address = new NodeAddress("coordinator-" + i, hosts.getCoordinatorHost(i), port);
+      nodes.add(createNode(address, settings.basePort() + i, coordinators));
     }
     List<Profile.WorkerGroup> workers = profile.getWorkers();
     for (int i = 0; i < workers.size(); i++) {
       int port = settings.basePort() + WORKER_PORT_OFFSET + i;
-      nodes.add(createNode("worker-" + i, port, ClusterNode.NO_SQL_PORT, workers.get(i)));
+      NodeAddress address = new NodeAddress("worker-" + i, hosts.getWorkerHost(i), port);
+      nodes.add(createNode(address, ClusterNode.NO_SQL_PORT, workers.get(i)));
     }
     return nodes;
+  }
+
+  Hosts getHosts() {
+    List<String> loopback = List.of(NodeConfig.LOOPBACK);
+    return Objects.requireNonNullElse(
+        settings.hosts(),
+        new Hosts(loopback, loopback, Runtime.getRuntime().availableProcessors(), false));
+  }
+
+  /** Returns the cores of all hosts that run workers. */
+  int getWorkerCoreCount() {
+    return getHosts().coresPerHost() * getHosts().workerHosts().size();
   }
 
   Throttles getThrottles(ClusterNode node) {
     return settings.changedThrottles().getOrDefault(node.getNodeId(), node.hardware().throttles());
   }
 
-  /** Returns the lanes of a node: its share of this machine's cores, if its memory allows. */
+  /** Returns the lanes of a node: its share of its host's cores, if its memory allows. */
   int getLaneCount(ClusterNode node) {
-    int coreCount = Runtime.getRuntime().availableProcessors();
     int coreShare =
-        node.isCoordinator() ? coreCount : coreCount / settings.profile().getWorkerCount();
+        node.isCoordinator()
+            ? Runtime.getRuntime().availableProcessors()
+            : getWorkerCoreCount() / settings.profile().getWorkerCount();
     return Math.clamp(
         node.hardware().memoryBytes() / MIN_LANE_MEMORY_BYTES, 1, Math.max(1, coreShare));
   }
@@ -60,6 +77,7 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
   String formatConfig(ClusterNode node, List<ClusterNode> coordinators) {
     Map<String, Object> config = new LinkedHashMap<>();
     config.put("node_id", node.getNodeId());
+    config.put("listen_host", node.address().host());
     config.put("data_directories", node.getDataDirectories().stream().map(Path::toString).toList());
     config.put("secret_file", directory.getSecretFile().toString());
     config.put("memory_bytes", node.hardware().memoryBytes());
@@ -82,13 +100,23 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
             throttles.seekBytes(),
             throttles.linkBytesPerSecond(),
             settings.throttled()));
+    config.put("tls", createTlsTable());
     config.put("coordinators", coordinators.stream().map(ClusterNode::address).toList());
     return "# Generated at each start of the node.\n"
         + TOML.writeValueAsString(ClusterDirectory.JSON.valueToTree(config));
   }
 
-  private ClusterNode createNode(String nodeId, int port, int sqlPort, Profile.WorkerGroup group) {
-    NodeAddress address = new NodeAddress(nodeId, NodeConfig.LOOPBACK, port);
-    return new ClusterNode(address, sqlPort, group, directory.getNodeDirectory(nodeId));
+  private Map<String, Object> createTlsTable() {
+    return getHosts().tlsEnabled()
+        ? Map.of(
+            "certificate_file", directory.getCertificateFile().toString(),
+            "key_file", directory.getKeyFile().toString())
+        : Map.of("enabled", false);
+  }
+
+  private ClusterNode createNode(NodeAddress address, int sqlPort, Profile.WorkerGroup group) {
+    boolean isLocal = settings.hosts() == null || address.host().equals(settings.localHost());
+    return new ClusterNode(
+        address, sqlPort, group, directory.getNodeDirectory(address.nodeId()), isLocal);
   }
 }

@@ -18,9 +18,17 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** One node of a {@link LocalCluster}: its files and its process. */
+/**
+ * One node of a {@link LocalCluster}: its files and its process.
+ *
+ * @param isLocal whether the node belongs to this machine; otherwise it is reachable only by calls
+ */
 public record ClusterNode(
-    NodeAddress address, int sqlPort, Profile.WorkerGroup hardware, Path directory) {
+    NodeAddress address,
+    int sqlPort,
+    Profile.WorkerGroup hardware,
+    Path directory,
+    boolean isLocal) {
   static final int NO_SQL_PORT = 0;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
@@ -48,7 +56,7 @@ public record ClusterNode(
 
   /** Returns the node's JVM. A zombie, or another program that reuses its pid, does not count. */
   public Optional<ProcessHandle> findProcess() {
-    if (!Files.exists(getPidFile())) {
+    if (!isLocal || !Files.exists(getPidFile())) {
       return Optional.empty();
     }
     return ProcessHandle.of(Long.parseLong(readText(getPidFile()).strip()))
@@ -57,8 +65,14 @@ public record ClusterNode(
                 process.info().commandLine().orElse("").contains(getArgumentFile().toString()));
   }
 
+  /** Returns whether the node has no process. That is known only of a local node. */
+  public boolean isKnownStopped() {
+    return isLocal && findProcess().isEmpty();
+  }
+
   /** Sends SIGKILL, and returns once the process is gone. */
   public void kill() {
+    checkLocal();
     findProcess().ifPresent(ProcessHandle::destroyForcibly);
     if (!awaitExit(KILL_TIMEOUT)) {
       throw new TrivetException(SqlState.SYSTEM_ERROR, getNodeId() + " survived SIGKILL");
@@ -86,6 +100,15 @@ public record ClusterNode(
       clock.sleep(POLL_INTERVAL);
     }
     return true;
+  }
+
+  void checkLocal() {
+    if (!isLocal) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "node %s belongs to host %s; start and stop it there"
+              .formatted(getNodeId(), address.host()));
+    }
   }
 
   Path getConfigFile() {
@@ -123,6 +146,7 @@ public record ClusterNode(
   }
 
   private void sendSignal(String signalName) {
+    checkLocal();
     findProcess()
         .ifPresent(
             process -> {

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The steps of {@code trivet cluster up}. */
+/** The steps of {@code trivet cluster init} and {@code trivet cluster up}. */
 final class ClusterStarter {
   static final Duration START_TIMEOUT = Duration.ofMinutes(5);
 
@@ -29,11 +29,30 @@ final class ClusterStarter {
 
   private ClusterStarter() {}
 
+  static void initializeCluster(
+      ClusterDirectory directory, Profile profile, Hosts hosts, int basePort) {
+    if (directory.hasCluster()) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, directory.root() + " holds a cluster already");
+    }
+    hosts.validate(profile);
+    checkBasePort(basePort);
+    directory.createMissingSecrets();
+    if (hosts.tlsEnabled()) {
+      SelfSignedCertificate.create(
+          hosts.coordinatorHosts(), directory.getCertificateFile(), directory.getKeyFile());
+    }
+    directory.writeSettings(new ClusterSettings(profile, basePort, true, Map.of(), hosts, null));
+  }
+
   static LocalCluster startCluster(
-      ClusterDirectory directory, @Nullable Profile profile, @Nullable Integer basePort) {
+      ClusterDirectory directory,
+      @Nullable Profile profile,
+      @Nullable Integer basePort,
+      @Nullable String host) {
     try (var _ = directory.acquireLock()) {
       ClusterSettings previous = directory.hasCluster() ? directory.readSettings() : null;
-      ClusterSettings settings = chooseSettings(previous, profile, basePort);
+      ClusterSettings settings = chooseSettings(previous, profile, basePort, host);
       if (previous != null && !previous.equals(settings)) {
         LocalCluster.stopNodes(new ClusterLayout(directory, previous).createNodes());
       }
@@ -80,7 +99,10 @@ final class ClusterStarter {
   }
 
   private static ClusterSettings chooseSettings(
-      @Nullable ClusterSettings previous, @Nullable Profile profile, @Nullable Integer basePort) {
+      @Nullable ClusterSettings previous,
+      @Nullable Profile profile,
+      @Nullable Integer basePort,
+      @Nullable String host) {
     Profile lastProfile = previous == null ? Profile.DEFAULT : previous.profile();
     Profile newProfile = requireNonNullElse(profile, lastProfile);
     if (previous != null && !newProfile.hasSameTopology(lastProfile)) {
@@ -92,21 +114,54 @@ final class ClusterStarter {
     int port =
         requireNonNullElse(
             basePort, previous == null ? LocalCluster.DEFAULT_BASE_PORT : previous.basePort());
+    checkBasePort(port);
+    Hosts hosts = previous == null ? null : previous.hosts();
+    return new ClusterSettings(
+        newProfile, port, true, Map.of(), hosts, chooseLocalHost(previous, host));
+  }
+
+  /** The first start binds a copy of the directory to a host, because it holds that host's data. */
+  private static @Nullable String chooseLocalHost(
+      @Nullable ClusterSettings previous, @Nullable String host) {
+    Hosts hosts = previous == null ? null : previous.hosts();
+    if (previous == null || hosts == null) {
+      if (host != null) {
+        throw new TrivetException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "--host needs a directory that \"trivet cluster init\" has written");
+      }
+      return null;
+    }
+    String lastHost = previous.localHost();
+    List<String> validHosts = lastHost == null ? hosts.getAllHosts() : List.of(lastHost);
+    String newHost = host == null ? lastHost : host;
+    if (newHost == null || !validHosts.contains(newHost)) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "in this directory, --host must be one of " + validHosts);
+    }
+    return newHost;
+  }
+
+  private static void checkBasePort(int port) {
     if (port < 1 || port > MAX_BASE_PORT) {
       throw new TrivetException(
           SqlState.INVALID_PARAMETER_VALUE,
           "the base port is " + port + "; expected a number from 1 to " + MAX_BASE_PORT);
     }
-    return new ClusterSettings(newProfile, port, true, Map.of());
   }
 
   /** On failure, stops the nodes that it started. */
   private static LocalCluster startMissingNodes(LocalCluster cluster) {
     List<ClusterNode> missing =
-        cluster.getNodes().stream().filter(node -> node.findProcess().isEmpty()).toList();
+        cluster.getNodes().stream().filter(ClusterNode::isKnownStopped).toList();
     try {
       missing.forEach(node -> cluster.startNode(node.getNodeId()));
-      awaitReady(cluster, CATCH_UP_TIMEOUT);
+      if (cluster.spansHosts()) {
+        awaitListening(cluster, missing);
+      } else {
+        awaitReady(cluster, CATCH_UP_TIMEOUT);
+      }
       return cluster;
     } catch (RuntimeException e) {
       cluster.close();
@@ -119,18 +174,39 @@ final class ClusterStarter {
     }
   }
 
+  /** Does not wait for SQL, so that hosts can be started one after another. */
+  private static void awaitListening(LocalCluster cluster, List<ClusterNode> nodes) {
+    Clock clock = Clock.getSystemClock();
+    long deadlineNanos = clock.getNanoTime() + START_TIMEOUT.toNanos();
+    for (ClusterNode node : nodes) {
+      while (!cluster.isListening(node)) {
+        if (clock.getNanoTime() > deadlineNanos) {
+          throw new TrivetException(
+              SqlState.CANNOT_CONNECT_NOW,
+              "node %s does not answer after %d s; see %s"
+                  .formatted(node.getNodeId(), START_TIMEOUT.toSeconds(), node.getLogFile()));
+        }
+        clock.sleep(POLL_INTERVAL);
+        checkNotExited(node);
+      }
+    }
+  }
+
   /** Looks again before it fails, because a process has no command line while it execs. */
   private static void checkNoNodeExited(LocalCluster cluster, StatusReport status) {
     for (StatusReport.NodeStatus nodeStatus : status.nodes()) {
       if (nodeStatus.state() == NodeState.DOWN) {
-        ClusterNode node = cluster.getNode(nodeStatus.nodeId());
-        if (node.findProcess().isEmpty()) {
-          throw new TrivetException(
-              SqlState.SYSTEM_ERROR,
-              "node %s has exited. The end of %s:%n%s"
-                  .formatted(node.getNodeId(), node.getLogFile(), node.readLogTail()));
-        }
+        checkNotExited(cluster.getNode(nodeStatus.nodeId()));
       }
+    }
+  }
+
+  private static void checkNotExited(ClusterNode node) {
+    if (node.isKnownStopped()) {
+      throw new TrivetException(
+          SqlState.SYSTEM_ERROR,
+          "node %s has exited. The end of %s:%n%s"
+              .formatted(node.getNodeId(), node.getLogFile(), node.readLogTail()));
     }
   }
 

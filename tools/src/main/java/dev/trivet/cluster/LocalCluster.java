@@ -31,7 +31,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A handle on a cluster of processes on this machine. Closing it leaves them running. */
+/**
+ * A handle on a cluster of processes, from one of its directories. It calls every node, but starts
+ * and stops only those of this machine. Closing it leaves them running.
+ */
 public final class LocalCluster implements AutoCloseable {
   public static final int DEFAULT_BASE_PORT = 15_432;
 
@@ -44,10 +47,12 @@ public final class LocalCluster implements AutoCloseable {
   private final ClusterDirectory directory;
   private final List<ClusterNode> nodes;
   private final Transport transport;
+  private final @Nullable Hosts hosts;
 
   LocalCluster(ClusterDirectory directory) {
     this.directory = directory;
     nodes = readLayout().createNodes();
+    hosts = directory.readSettings().hosts();
     Credential secret = Credential.ofClusterSecret(Node.readSecret(directory.getSecretFile()));
     transport =
         new Transport(new TransportConfig("launcher-" + UUID.randomUUID(), 1, null, secret, 1));
@@ -60,7 +65,40 @@ public final class LocalCluster implements AutoCloseable {
    */
   public static LocalCluster start(
       Path path, @Nullable Profile profile, @Nullable Integer basePort) {
-    return ClusterStarter.startCluster(ClusterDirectory.create(path), profile, basePort);
+    return start(path, profile, basePort, null);
+  }
+
+  /**
+   * Starts a cluster like {@link #start(Path, Profile, Integer)}. If it spans hosts, starts only
+   * the nodes of {@code host}, and returns once those listen.
+   */
+  public static LocalCluster start(
+      Path path, @Nullable Profile profile, @Nullable Integer basePort, @Nullable String host) {
+    return ClusterStarter.startCluster(ClusterDirectory.create(path), profile, basePort, host);
+  }
+
+  /** Writes the directory of a cluster that spans hosts, each of which needs a copy of it. */
+  public static void initialize(Path path, Profile profile, Hosts hosts, int basePort) {
+    ClusterStarter.initializeCluster(ClusterDirectory.create(path), profile, hosts, basePort);
+  }
+
+  /** Returns whether {@code path} holds a cluster that {@link #initialize} created. */
+  public static boolean spansHosts(Path path) {
+    ClusterDirectory directory = new ClusterDirectory(path);
+    return directory.hasCluster() && directory.readSettings().hosts() != null;
+  }
+
+  public boolean spansHosts() {
+    return hosts != null;
+  }
+
+  public Profile getProfile() {
+    return directory.readSettings().profile();
+  }
+
+  /** Returns the cores of all hosts that run workers. */
+  public int getWorkerCoreCount() {
+    return readLayout().getWorkerCoreCount();
   }
 
   /** Opens an existing cluster, whether or not it runs. */
@@ -70,8 +108,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the superuser's URL, with every coordinator as a host. */
   public String getUrl() {
-    return "postgresql://%s:%s@%s/trivet"
-        .formatted(ClusterLayout.ADMIN_USER, directory.readPassword(), getSqlHosts());
+    return "postgresql://%s:%s@%s/trivet%s"
+        .formatted(
+            ClusterLayout.ADMIN_USER,
+            directory.readPassword(),
+            getSqlHosts(),
+            hosts != null && hosts.tlsEnabled() ? "?sslmode=require" : "");
   }
 
   /** Returns the coordinators, then the workers. */
@@ -116,6 +158,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts a stopped node, and returns without waiting for it. */
   public void startNode(String nodeId) {
     ClusterNode node = getNode(nodeId);
+    node.checkLocal();
     if (node.findProcess().isPresent()) {
       throw new TrivetException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "node " + nodeId + " is running already");
@@ -136,6 +179,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the CPU time that the operating system has counted for all nodes. */
   public Duration getCpuTime() {
+    if (spansHosts()) {
+      double seconds =
+          getCounters().values().stream().mapToDouble(IoControl.Counters::cpuSeconds).sum();
+      return Duration.ofNanos(Math.round(seconds * 1e9));
+    }
     return nodes.stream()
         .flatMap(
             node ->
@@ -201,7 +249,7 @@ public final class LocalCluster implements AutoCloseable {
     changeRunningNodes(_ -> new IoControl.SetNetworkFault(NetworkFault.NONE));
   }
 
-  /** Stops every node, frozen ones too, and keeps the data. */
+  /** Stops every local node, frozen ones too, and keeps the data. */
   public void stop() {
     stopNodes(nodes);
   }
@@ -215,6 +263,11 @@ public final class LocalCluster implements AutoCloseable {
     return directory;
   }
 
+  boolean isListening(ClusterNode node) {
+    return !callRunningNodes(List.of(node), _ -> new IoControl.GetCounters(), STATUS_TIMEOUT)
+        .isEmpty();
+  }
+
   String getSqlHosts() {
     return getCoordinators().stream()
         .map(node -> node.address().host() + ":" + node.sqlPort())
@@ -222,7 +275,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Sends SIGTERM, and SIGKILL to what remains after a short time. */
-  static void stopNodes(List<ClusterNode> targets) {
+  static void stopNodes(List<ClusterNode> nodes) {
+    List<ClusterNode> targets = nodes.stream().filter(ClusterNode::isLocal).toList();
     targets.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
     long deadlineNanos = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
     targets.forEach(node -> node.awaitExit(Duration.ofNanos(deadlineNanos - System.nanoTime())));
@@ -237,7 +291,7 @@ public final class LocalCluster implements AutoCloseable {
   private void changeRunningNodes(Function<ClusterNode, Request<Void>> requests) {
     Set<String> answered = callRunningNodes(nodes, requests, CALL_TIMEOUT).keySet();
     for (ClusterNode node : nodes) {
-      if (!answered.contains(node.getNodeId()) && node.findProcess().isPresent()) {
+      if (!answered.contains(node.getNodeId()) && !node.isKnownStopped()) {
         LOG.warn("node {} did not answer, and may keep its previous setting", node.getNodeId());
       }
     }
@@ -248,7 +302,7 @@ public final class LocalCluster implements AutoCloseable {
       List<ClusterNode> targets, Function<ClusterNode, Request<R>> requests, Duration timeout) {
     Map<String, CompletableFuture<R>> calls = new LinkedHashMap<>();
     for (ClusterNode node : targets) {
-      if (node.findProcess().isPresent()) {
+      if (!node.isKnownStopped()) {
         CompletableFuture<R> call = transport.call(node.getNodeId(), requests.apply(node));
         calls.put(node.getNodeId(), call.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS));
       }

@@ -2,6 +2,7 @@ package dev.trivet.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.ClusterStatus;
 import dev.trivet.node.NodeState;
 import java.nio.file.Path;
@@ -12,10 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of a local cluster, in the form that {@code trivet cluster status} prints. */
 public record StatusReport(String url, List<NodeStatus> nodes) {
-  /** One node. Only a coordinator has {@code sqlPort} and {@code leader}. */
+  /**
+   * One node. Only a local one has {@code pid}, only one beyond 127.0.0.1 has {@code host}, and
+   * only a coordinator has {@code sqlPort} and {@code leader}.
+   */
   public record NodeStatus(
       String nodeId,
       String role,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String host,
       @Nullable Long pid,
       NodeState state,
       List<String> dataDirectories,
@@ -58,13 +63,17 @@ public record StatusReport(String url, List<NodeStatus> nodes) {
   private static NodeStatus describeNode(
       ClusterNode node, @Nullable ClusterStatus view, Map<String, NodeState> workerStates) {
     Long pid = node.findProcess().map(ProcessHandle::pid).orElse(null);
+    String host = node.address().host();
     NodeState reported =
         view != null ? view.state() : workerStates.getOrDefault(node.getNodeId(), NodeState.DOWN);
     NodeState state =
-        pid == null ? NodeState.DOWN : reported.isUp() ? reported : NodeState.UNREACHABLE;
+        node.isLocal() && pid == null
+            ? NodeState.DOWN
+            : reported.isUp() ? reported : NodeState.UNREACHABLE;
     return new NodeStatus(
         node.getNodeId(),
         node.isCoordinator() ? "coordinator" : "worker",
+        host.equals(NodeConfig.LOOPBACK) ? null : host,
         pid,
         state,
         node.getDataDirectories().stream().map(Path::toString).toList(),
