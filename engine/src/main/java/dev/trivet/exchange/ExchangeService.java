@@ -6,14 +6,11 @@ import dev.trivet.io.IoAccount;
 import dev.trivet.io.Transport;
 import dev.trivet.plan.LaneLayout;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -56,16 +53,6 @@ public final class ExchangeService {
           @Override
           public void onMessage(String sourceId, long attemptId, byte[] header, byte[] payload) {
             routeMessage(attemptId, new EarlyMessage(sourceId, header, payload));
-          }
-
-          @Override
-          public Collection<String> pollAwaitedNodeIds() {
-            Set<String> nodeIds = new HashSet<>();
-            openAttempts
-                .values()
-                .forEach(exchanges -> nodeIds.addAll(exchanges.pollAwaitedWorkers()));
-            nodeIds.remove(transport.getNodeId());
-            return nodeIds;
           }
         });
   }

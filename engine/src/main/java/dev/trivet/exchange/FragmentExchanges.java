@@ -20,7 +20,6 @@ public final class FragmentExchanges implements AutoCloseable {
   private final Attempt attempt;
   private final Runnable onClose;
   private final Map<Integer, Exchange> exchanges = new HashMap<>();
-  private volatile boolean polled;
 
   FragmentExchanges(Attempt attempt, List<ExchangeSpec> specs, Runnable onClose) {
     this.attempt = attempt;
@@ -93,13 +92,6 @@ public final class FragmentExchanges implements AutoCloseable {
               "cannot process an exchange message from node " + sourceNodeId + ": " + e,
               e));
     }
-  }
-
-  /** Returns the workers that this one depends on, from the second call on: most end before it. */
-  List<String> pollAwaitedWorkers() {
-    boolean isAwaiting = polled && !exchanges.isEmpty();
-    polled = true;
-    return isAwaiting ? attempt.getWorkerIds() : List.of();
   }
 
   void onDisconnect(String nodeId, TrivetException error) {

@@ -1,104 +1,114 @@
 package dev.trivet.io;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 /**
  * Detects that the frames of a session do not arrive although its socket is open: the peer is
  * frozen, the path is cut, or it passes small frames and drops data.
  *
- * <p>A PROBE asks the peer how many frames it has received. Data frames are also counted apart,
- * because later control frames would make up for a dropped one. Time is counted in ticks, so that a
- * node which was itself frozen does not blame its peers.
+ * <p>Replies and messages confirm how many frames their sender has received. A PROBE asks for that
+ * only if something is still awaited after {@link #PROBE_DELAY_TICKS}: a call's reply, a reply's
+ * payload, or a watched message. A mesh in which nothing waits therefore sends no probes.
+ *
+ * <p>Data and control frames are counted apart, because later control frames would make up for a
+ * dropped data frame. Time is counted in ticks, so that a node which was itself frozen does not
+ * blame its peers.
  */
 final class DeliveryTracker {
+  private static final int PROBE_DELAY_TICKS = 3;
+
   /** A full collection on a saturated host silences a healthy node for a few seconds. */
-  private static final int MAX_UNANSWERED_TICKS = 10;
+  private static final int MAX_UNANSWERED_TICKS = 8;
 
   private static final int MAX_SHORT_REPLIES = 3;
+  private static final long DATA_FRAME = 1L << Integer.SIZE;
 
-  private final AtomicLong sentCount = new AtomicLong();
-  private final AtomicLong receivedCount = new AtomicLong();
-  private final AtomicLong sentDataCount = new AtomicLong();
-  private final AtomicLong receivedDataCount = new AtomicLong();
-  private long confirmedCount;
-  private long probedDataCount;
-  private int probeAgeTicks;
+  // Each value has two counters that wrap around: data frames in the high half, others in the low.
+  private long sentCounts;
+  private long receivedCounts;
+  private long confirmedCounts;
+
+  /** The value of {@link #sentCounts} at {@link #unconfirmedTicks} ticks ago. */
+  private long markedCounts;
+
+  private int unconfirmedTicks;
+  private int silentTicks;
+  private int unansweredTicks;
   private int shortReplyCount;
   private boolean awaitingReply;
-  private boolean probeRequested;
-  private int unprobedTicks;
+  private boolean hasUnconfirmedPayloadReply;
+  private long lastMessageNanos = Long.MIN_VALUE;
 
-  void countSentFrame(Frame frame) {
-    if (frame.hasPayload()) {
-      sentDataCount.incrementAndGet();
-    }
-    sentCount.incrementAndGet();
-  }
-
-  void countReceivedFrame(Frame frame) {
-    if (frame.hasPayload()) {
-      receivedDataCount.incrementAndGet();
-    }
-    receivedCount.incrementAndGet();
-  }
-
-  Frame createProbeReply() {
-    return new Frame(
-        Frame.Type.PROBE_REPLY,
-        receivedCount.get(),
-        receivedDataCount.get(),
-        0,
-        "",
-        Reply.NO_PAYLOAD,
-        Reply.NO_PAYLOAD);
-  }
-
-  long getReceivedCount() {
-    return receivedCount.get();
-  }
-
-  /** Takes the count that a call's reply carries, which spares heartbeats their probes. */
-  synchronized void confirmFrames(long peerReceivedCount) {
-    confirmedCount = Math.max(confirmedCount, peerReceivedCount);
-    if (confirmedCount >= sentCount.get()) {
-      unprobedTicks = 0;
+  synchronized void countSentFrame(Frame frame) {
+    sentCounts = addFrame(sentCounts, frame);
+    if (frame.type() == Frame.Type.MESSAGE) {
+      lastMessageNanos = System.nanoTime();
+    } else if (frame.type() == Frame.Type.REPLY && frame.hasPayload()) {
+      hasUnconfirmedPayloadReply = true;
     }
   }
 
-  synchronized void onProbeReply(Frame reply) {
-    confirmFrames(reply.id());
+  synchronized void countReceivedFrame(Frame frame) {
+    receivedCounts = addFrame(receivedCounts, frame);
+    if (frame.type() == Frame.Type.REPLY || frame.type() == Frame.Type.MESSAGE) {
+      confirmFrames(frame.context());
+    }
+  }
+
+  /** Returns what the peer needs in order to confirm its frames. */
+  synchronized long getReceivedCounts() {
+    return receivedCounts;
+  }
+
+  synchronized void onProbeReply(long peerReceivedCounts) {
+    confirmFrames(peerReceivedCounts);
     awaitingReply = false;
-    probeAgeTicks = 0;
-    shortReplyCount = reply.context() < probedDataCount ? shortReplyCount + 1 : 0;
+    unansweredTicks = 0;
+    shortReplyCount = coversCounts(confirmedCounts, markedCounts) ? 0 : shortReplyCount + 1;
   }
 
-  /** Advances time. Returns how urgently a probe is needed; 0 for not at all. */
-  synchronized int advanceTick() {
+  /**
+   * Advances time, and returns whether the caller must send a probe.
+   *
+   * @param watchedSinceNanos messages that were sent earlier are no longer awaited
+   */
+  synchronized boolean advanceTick(boolean hasPendingCalls, long watchedSinceNanos) {
     if (awaitingReply) {
-      probeAgeTicks++;
-      return 0;
+      unansweredTicks++;
+      return false;
     }
-    if (shortReplyCount > 0) {
-      return Integer.MAX_VALUE;
+    if (coversCounts(confirmedCounts, markedCounts)) {
+      markedCounts = sentCounts;
+      unconfirmedTicks = 0;
+      shortReplyCount = 0;
     }
-    return probeRequested || sentCount.get() > confirmedCount ? unprobedTicks++ : 0;
-  }
-
-  /** Asks for a probe even if every frame is confirmed. */
-  synchronized void requestProbe() {
-    probeRequested = true;
-  }
-
-  synchronized void startProbe() {
-    if (shortReplyCount == 0) {
-      probedDataCount = sentDataCount.get();
-    }
-    awaitingReply = true;
-    probeRequested = false;
-    unprobedTicks = 0;
+    unconfirmedTicks++;
+    silentTicks = hasPendingCalls ? silentTicks + 1 : 0;
+    hasUnconfirmedPayloadReply &= !coversCounts(confirmedCounts, sentCounts);
+    boolean isAwaited =
+        hasPendingCalls || hasUnconfirmedPayloadReply || lastMessageNanos >= watchedSinceNanos;
+    awaitingReply =
+        silentTicks >= PROBE_DELAY_TICKS || (isAwaited && unconfirmedTicks >= PROBE_DELAY_TICKS);
+    return awaitingReply;
   }
 
   synchronized boolean hasFailed() {
-    return probeAgeTicks >= MAX_UNANSWERED_TICKS || shortReplyCount >= MAX_SHORT_REPLIES;
+    return unansweredTicks >= MAX_UNANSWERED_TICKS || shortReplyCount >= MAX_SHORT_REPLIES;
+  }
+
+  private void confirmFrames(long peerReceivedCounts) {
+    silentTicks = 0;
+    if (coversCounts(peerReceivedCounts, confirmedCounts)) {
+      confirmedCounts = peerReceivedCounts;
+    }
+  }
+
+  private static long addFrame(long counts, Frame frame) {
+    return frame.hasPayload()
+        ? counts + DATA_FRAME
+        : (counts & -DATA_FRAME) | Integer.toUnsignedLong((int) counts + 1);
+  }
+
+  private static boolean coversCounts(long counts, long expectedCounts) {
+    return (int) counts - (int) expectedCounts >= 0
+        && (int) (counts >>> Integer.SIZE) - (int) (expectedCounts >>> Integer.SIZE) >= 0;
   }
 }

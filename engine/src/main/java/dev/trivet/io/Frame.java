@@ -4,8 +4,8 @@ package dev.trivet.io;
  * The unit of the wire protocol between nodes. {@link FrameCodec} has its encoding.
  *
  * @param id the call's identifier; in a handshake, the sender's incarnation
- * @param context the sender's account; in a handshake, its {@link Peer} session; in a REPLY, the
- *     number of frames that it has received
+ * @param context the sender's account; in a handshake, its {@link Peer} session; in a REPLY,
+ *     MESSAGE or PROBE_REPLY, its {@link DeliveryTracker#getReceivedCounts}
  * @param name the request's class; in a handshake, the sender's node identifier and scope
  * @param payload row data. A frame that has any is charged, with its whole size.
  */
@@ -29,7 +29,7 @@ record Frame(
     WELCOME,
     /** The sender writes nothing further on this connection, because the session has another. */
     RETIRE,
-    /** See {@link DeliveryTracker}. The reply counts all frames in its id, and data in context. */
+    /** See {@link DeliveryTracker}. */
     PROBE,
     PROBE_REPLY,
     REQUEST,
@@ -45,6 +45,10 @@ record Frame(
 
   Frame(Type type, long id) {
     this(type, id, Reply.NO_PAYLOAD, Reply.NO_PAYLOAD);
+  }
+
+  Frame(Type type, long id, long context) {
+    this(type, id, context, 0, "", Reply.NO_PAYLOAD, Reply.NO_PAYLOAD);
   }
 
   boolean hasPayload() {

@@ -45,14 +45,19 @@ public final class Futures {
     }
   }
 
-  /** Returns all results in order, or throws as soon as any future fails. */
-  public static <T> List<T> awaitAll(Collection<CompletableFuture<T>> futures) {
+  /** Returns a future that completes when all {@code futures} have, or as soon as any fails. */
+  public static <T> CompletableFuture<Void> combineAll(Collection<CompletableFuture<T>> futures) {
     CompletableFuture<Void> all =
         CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
     for (CompletableFuture<T> future : futures) {
       var _ = future.whenComplete((_, error) -> failIfPresent(all, error));
     }
-    await(all);
+    return all;
+  }
+
+  /** Returns all results in order, or throws as soon as any future fails. */
+  public static <T> List<T> awaitAll(Collection<CompletableFuture<T>> futures) {
+    await(combineAll(futures));
     List<T> results = new ArrayList<>();
     futures.forEach(future -> results.add(future.join()));
     return results;

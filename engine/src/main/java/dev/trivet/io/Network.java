@@ -16,18 +16,13 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A transport's sockets and sessions: listens, dials on demand, and charges frames to the link. */
@@ -35,11 +30,6 @@ final class Network implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
 
   private static final int ACCEPT_BACKLOG = 1024;
-
-  /** Bounds the cost of probing a large mesh. A lost node has many peers, so one notices soon. */
-  private static final int MAX_PROBES_PER_TICK = 4;
-
-  private static final int AWAITED_NODE_CHECK_TICKS = 10;
 
   private final TransportConfig config;
   private final Link link;
@@ -51,9 +41,7 @@ final class Network implements AutoCloseable {
       new CopyOnWriteArrayList<>();
   private final FaultyWire wire;
   private final WakeupModerator moderator;
-  private volatile Duration probeInterval = Duration.ofSeconds(1);
-  private volatile Supplier<Collection<String>> awaitedNodeSource = List::of;
-  private final AtomicLong tickCount = new AtomicLong();
+  private final DeliveryProber prober;
   private volatile boolean closed;
 
   Network(TransportConfig config, Link link, BiConsumer<Peer, Frame> frameHandler) {
@@ -69,7 +57,9 @@ final class Network implements AutoCloseable {
     EventLoop firstLoop = eventLoops.next();
     link.setTimerExecutor(firstLoop);
     moderator = new WakeupModerator(firstLoop, link.getReceiveBucket());
-    scheduleProbes();
+    prober = new DeliveryProber(this, peers.values(), firstLoop);
+    addDisconnectListener(prober::reportLoss);
+    prober.scheduleTick();
   }
 
   void listen(InetSocketAddress address) {
@@ -97,12 +87,8 @@ final class Network implements AutoCloseable {
     wire.setFault(fault);
   }
 
-  void setAwaitedNodeSource(Supplier<Collection<String>> source) {
-    awaitedNodeSource = source;
-  }
-
-  void setProbeInterval(Duration interval) {
-    probeInterval = interval;
+  DeliveryProber getProber() {
+    return prober;
   }
 
   TransportConfig getConfig() {
@@ -203,7 +189,8 @@ final class Network implements AutoCloseable {
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private void writeFrame(Peer peer, Frame frame) {
+  /** Writes a frame without charging or counting it. */
+  void writeFrame(Peer peer, Frame frame) {
     if (!frame.hasPayload()) {
       link.addControlBytes(frame.getWireBytes());
     }
@@ -213,46 +200,13 @@ final class Network implements AutoCloseable {
   private void dispatchFrame(Peer peer, Frame frame) {
     DeliveryTracker deliveries = peer.getDeliveries();
     switch (frame.type()) {
-      case PROBE -> writeFrame(peer, deliveries.createProbeReply());
-      case PROBE_REPLY -> deliveries.onProbeReply(frame);
+      case PROBE ->
+          writeFrame(peer, new Frame(Frame.Type.PROBE_REPLY, 0, deliveries.getReceivedCounts()));
+      case PROBE_REPLY -> deliveries.onProbeReply(frame.context());
       default -> {
         deliveries.countReceivedFrame(frame);
-        if (frame.type() == Frame.Type.REPLY) {
-          deliveries.confirmFrames(frame.context());
-        }
         frameHandler.accept(peer, frame);
       }
-    }
-  }
-
-  private void scheduleProbes() {
-    if (!closed) {
-      var _ = eventLoops.schedule(this::probePeers, probeInterval.toNanos(), TimeUnit.NANOSECONDS);
-    }
-  }
-
-  private void probePeers() {
-    scheduleProbes();
-    if (tickCount.incrementAndGet() % AWAITED_NODE_CHECK_TICKS == 0) {
-      awaitedNodeSource
-          .get()
-          .forEach(nodeId -> getOrDialPeer(nodeId).getDeliveries().requestProbe());
-    }
-    List<Map.Entry<Integer, Peer>> candidates = new ArrayList<>();
-    for (Peer peer : peers.values()) {
-      // A handshake has its own, longer timeout: a cold mesh needs much CPU.
-      int urgency = !peer.isConnected() ? 0 : peer.getDeliveries().advanceTick();
-      if (peer.getDeliveries().hasFailed()) {
-        failPeer(peer, "it does not receive what this node sends");
-      } else if (urgency > 0) {
-        candidates.add(Map.entry(-urgency, peer));
-      }
-    }
-    candidates.sort(Map.Entry.comparingByKey());
-    for (int i = 0; i < Math.min(candidates.size(), MAX_PROBES_PER_TICK); i++) {
-      Peer peer = candidates.get(i).getValue();
-      peer.getDeliveries().startProbe();
-      writeFrame(peer, new Frame(Frame.Type.PROBE, 0));
     }
   }
 

@@ -111,6 +111,10 @@ final class Peer {
     return reply;
   }
 
+  boolean hasPendingCalls() {
+    return !pendingCalls.isEmpty();
+  }
+
   void completeCall(Frame reply) {
     CompletableFuture<Frame> pending = pendingCalls.get(reply.id());
     if (pending != null) {

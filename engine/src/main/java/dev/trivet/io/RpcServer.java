@@ -78,7 +78,7 @@ final class RpcServer {
           new Frame(
               Frame.Type.REPLY,
               request.id(),
-              peer.getDeliveries().getReceivedCount(),
+              peer.getDeliveries().getReceivedCounts(),
               0,
               "",
               body,

@@ -38,12 +38,6 @@ public final class Transport implements AutoCloseable {
     IoAccount getAccount(long channelId);
 
     void onMessage(String sourceNodeId, long channelId, byte[] header, byte[] payload);
-
-    /**
-     * Called every few seconds. Returns the nodes whose messages have long been awaited, so that
-     * the transport checks that they are reachable: a sender that loses a message cannot report it.
-     */
-    Collection<String> pollAwaitedNodeIds();
   }
 
   private final TransportConfig config;
@@ -128,7 +122,7 @@ public final class Transport implements AutoCloseable {
 
   /** Sets the tick of {@link DeliveryTracker}, 1 s by default, from the next tick on. */
   public void setProbeInterval(Duration interval) {
-    network.setProbeInterval(interval);
+    network.getProber().setInterval(interval);
   }
 
   /** Returns a token with which a client calls the handlers of {@link #registerForTokens}. */
@@ -203,12 +197,19 @@ public final class Transport implements AutoCloseable {
 
   public void setMessageHandler(MessageHandler handler) {
     messageHandler = handler;
-    network.setAwaitedNodeSource(handler::pollAwaitedNodeIds);
+  }
+
+  /**
+   * Verifies that the messages sent from now on arrive, until the result is closed. A message that
+   * does not arrive fails its session, and {@code listener}, which must not block, learns the peer.
+   */
+  public MessageWatch watchMessages(BiConsumer<String, TrivetException> listener) {
+    return network.getProber().openWatch(listener);
   }
 
   /**
    * Sends a one-way message, which is charged if it has a payload. Messages are not ordered. One is
-   * lost only when its connection or dial fails, which the disconnect listeners learn.
+   * lost only when its session fails. Without {@link #watchMessages}, a cut path may never fail it.
    *
    * @param onSent runs once the message has left the link's queue
    */
@@ -219,8 +220,10 @@ public final class Transport implements AutoCloseable {
       byte[] payload,
       IoAccount account,
       Runnable onSent) {
-    Frame frame = checkSize(new Frame(Frame.Type.MESSAGE, channelId, header, payload));
-    network.sendFrame(network.getOrDialPeer(nodeId), frame, account, onSent);
+    Peer peer = network.getOrDialPeer(nodeId);
+    long receivedCounts = peer.getDeliveries().getReceivedCounts();
+    Frame frame = new Frame(Frame.Type.MESSAGE, channelId, receivedCounts, 0, "", header, payload);
+    network.sendFrame(peer, checkSize(frame), account, onSent);
   }
 
   @Override

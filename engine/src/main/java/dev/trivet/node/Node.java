@@ -35,6 +35,7 @@ public final class Node implements AutoCloseable {
   private static final String OWNER_FILE_NAME = "node.toml";
   private static final String LOCK_FILE_NAME = "lock";
   private static final long FORMAT_VERSION = 1;
+  private static final int PROBE_TICKS_PER_FAILURE_TIMEOUT = 6;
   private static final int LANES_PER_EVENT_LOOP = 4;
 
   private final NodeConfig config;
@@ -215,6 +216,8 @@ public final class Node implements AutoCloseable {
                 Math.ceilDiv(config.laneCount(), LANES_PER_EVENT_LOOP),
                 config.tls()),
             new Link(clock, config.throttles().linkBytesPerSecond()));
+    opened.setProbeInterval(
+        config.timing().failureTimeout().dividedBy(PROBE_TICKS_PER_FAILURE_TIMEOUT));
     config.coordinators().forEach(peer -> opened.setAddress(peer.nodeId(), peer.toSocketAddress()));
     return opened;
   }

@@ -55,6 +55,13 @@ public final class QueryMessages {
   public record Failed(SqlState sqlState, String message, List<String> lostNodeIds)
       implements FragmentOutcome {}
 
+  /**
+   * Tells the coordinator that worker {@code nodeId} lost its session with {@code peerId}, and with
+   * it perhaps messages of an attempt. The worker may already have replied {@link Completed}.
+   */
+  public record ReportLostPeer(long attemptId, String nodeId, String peerId, String message)
+      implements Request<Void> {}
+
   /** Returns one block of a lane's output as the payload. */
   public record ReadBlock(long queryId, long attemptId, int lane, int index)
       implements Request<Void> {}

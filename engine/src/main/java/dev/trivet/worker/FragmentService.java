@@ -10,6 +10,7 @@ import dev.trivet.io.Call;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
+import dev.trivet.io.MessageWatch;
 import dev.trivet.io.Reply;
 import dev.trivet.io.Transport;
 import dev.trivet.node.PeerDiskFailure;
@@ -19,6 +20,7 @@ import dev.trivet.node.QueryMessages.Failed;
 import dev.trivet.node.QueryMessages.FragmentOutcome;
 import dev.trivet.node.QueryMessages.MirrorBlock;
 import dev.trivet.node.QueryMessages.ReadBlock;
+import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.storage.Storage;
 import java.util.List;
@@ -87,6 +89,8 @@ public final class FragmentService implements AutoCloseable {
     try {
       WorkerQuery query = queries.open(request.queryId(), call.sourceNodeId());
       request.releasedAttemptIds().forEach(id -> Futures.await(query.abortAttempt(id)));
+      request.inputs().values().forEach(input -> query.commitAttempt(input.attemptId()));
+      query.watchAttempt(request.attemptId(), () -> watchMessages(request, query.coordinatorId));
       return new FragmentAttempt(this, query, request).run(end);
     } catch (RuntimeException e) {
       TrivetException error = TrivetException.from(e);
@@ -105,6 +109,23 @@ public final class FragmentService implements AutoCloseable {
     } finally {
       end.complete(null);
     }
+  }
+
+  /**
+   * Only its sender can detect a lost message, possibly after its own part has completed. If the
+   * report is lost too, the coordinator loses this worker's session, and restarts for that reason.
+   */
+  private MessageWatch watchMessages(RunFragment request, String coordinatorId) {
+    return transport.watchMessages(
+        (peerId, error) -> {
+          if (request.layout().laneNodeIds().contains(peerId)) {
+            var _ =
+                transport.call(
+                    coordinatorId,
+                    new ReportLostPeer(
+                        request.attemptId(), transport.getNodeId(), peerId, error.getMessage()));
+          }
+        });
   }
 
   private Reply<Void> readBlock(Call<ReadBlock> call) {

@@ -6,9 +6,12 @@ import dev.trivet.execution.BlockStore;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TaskGroup;
 import dev.trivet.execution.TemporarySpace;
+import dev.trivet.io.MessageWatch;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a worker holds for one query: its attempts, and their outputs and mirrors. */
 final class WorkerQuery {
@@ -17,7 +20,14 @@ final class WorkerQuery {
     private final TaskGroup tasks = new TaskGroup();
     private final Map<Integer, BlockStore> outputs = new HashMap<>();
     private CompletableFuture<Void> end = CompletableFuture.completedFuture(null);
+    private @Nullable MessageWatch watch;
     private boolean isAborted;
+
+    private void closeWatch() {
+      if (watch != null) {
+        watch.close();
+      }
+    }
   }
 
   final String coordinatorId;
@@ -38,6 +48,16 @@ final class WorkerQuery {
     Attempt attempt = getLiveAttempt(attemptId);
     attempt.end = end;
     return attempt.tasks;
+  }
+
+  /** Opens a watch that lasts until the attempt is committed or aborted. */
+  synchronized void watchAttempt(long attemptId, Supplier<MessageWatch> opener) {
+    getLiveAttempt(attemptId).watch = opener.get();
+  }
+
+  /** Records that every worker has completed an attempt, so none of its messages is awaited. */
+  synchronized void commitAttempt(long attemptId) {
+    attempts.computeIfAbsent(attemptId, _ -> new Attempt()).closeWatch();
   }
 
   /** Returns the store of a lane's output or mirror, creating it if needed. */
@@ -62,6 +82,7 @@ final class WorkerQuery {
   synchronized CompletableFuture<Void> abortAttempt(long attemptId) {
     Attempt attempt = attempts.computeIfAbsent(attemptId, _ -> new Attempt());
     attempt.isAborted = true;
+    attempt.closeWatch();
     attempt.tasks.fail(createAbortError());
     attempt.outputs.values().forEach(BlockStore::close);
     attempt.outputs.clear();

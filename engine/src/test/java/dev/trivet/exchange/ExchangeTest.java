@@ -173,22 +173,11 @@ class ExchangeTest {
     cluster.getTransport(1).setFault(new NetworkFault(Set.of("worker-0"), Set.of(), true, 0));
     cluster.getTransport(1).setProbeInterval(Duration.ofMillis(100));
     List<ExchangeSpec> specs = List.of(createSpec(1, new Routing.Gather(), 3));
-    try (FragmentExchanges first = cluster.openAttempt(0, specs);
+    try (var _ = cluster.getTransport(1).watchMessages((_, _) -> {});
+        FragmentExchanges first = cluster.openAttempt(0, specs);
         FragmentExchanges second = cluster.openAttempt(1, specs)) {
       first.openSender(1, 0).finish();
       assertConnectionFailure(() -> sendRows(second, 1, 1));
-      assertConnectionFailure(() -> first.openReceiver(1, 0).read());
-    }
-  }
-
-  @Test
-  void aReceiverFailsIfItsSenderIsUnreachableAndNeverConnected() {
-    cluster = new ExchangeCluster(2, 1, TINY_BUFFER_BYTES);
-    cluster.getTransport(1).close();
-    cluster.getTransport(0).setProbeInterval(Duration.ofMillis(10));
-    try (FragmentExchanges first =
-        cluster.openAttempt(0, List.of(createSpec(1, new Routing.Gather(), 3)))) {
-      first.openSender(1, 0).finish();
       assertConnectionFailure(() -> first.openReceiver(1, 0).read());
     }
   }

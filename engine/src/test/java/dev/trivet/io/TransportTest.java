@@ -6,18 +6,22 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.exchange.ExchangeService;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.assertj.core.api.ThrowableAssertAlternative;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class TransportTest {
@@ -188,6 +192,30 @@ class TransportTest {
     assertFailsWith(SqlState.CONNECTION_FAILURE, () -> Futures.await(dataCall));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void watchReportsTheOnePeerOfManyThatLosesAMessage(boolean dataOnly) {
+    List<String> peerIds = IntStream.range(0, 12).mapToObj(index -> "peer-" + index).toList();
+    peerIds.forEach(peerId -> new ExchangeService(network.addNode(peerId)));
+    client.setFault(new NetworkFault(Set.of("peer-7"), Set.of(), dataOnly, 0));
+    client.setProbeInterval(Duration.ofMillis(100));
+    assertThat(awaitLostPeer(peerIds)).isEqualTo("peer-7");
+  }
+
+  @Test
+  void watchReportsAMessageWhoseReceiverNeverHadASession() {
+    server.close();
+    assertThat(awaitLostPeer(List.of("server"))).isEqualTo("server");
+  }
+
+  @Test
+  void detectsAReplyWhosePayloadIsDropped() {
+    server.setFault(new NetworkFault(Set.of("client"), Set.of(), true, 0));
+    server.setProbeInterval(Duration.ofMillis(10));
+    var dataCall = client.call("server", new Echo(), new byte[1], new IoAccount());
+    assertFailsWith(SqlState.CONNECTION_FAILURE, () -> Futures.await(dataCall));
+  }
+
   @Test
   void detectsAOneWayCutOfReplies() {
     server.setFault(new NetworkFault(Set.of("client"), Set.of(), false, 0));
@@ -222,6 +250,15 @@ class TransportTest {
         request -> request.text.chars().mapToObj(Character::toString).map(Item::new).toList());
     node.registerWithPayload(Echo.class, call -> Reply.ofPayload(call.payload()));
     return node;
+  }
+
+  private String awaitLostPeer(List<String> receiverIds) {
+    CompletableFuture<String> lostPeerId = new CompletableFuture<>();
+    try (var _ = client.watchMessages((peerId, _) -> lostPeerId.complete(peerId))) {
+      receiverIds.forEach(
+          id -> client.sendMessage(id, 1, new byte[1], new byte[1], new IoAccount(), () -> {}));
+      return Futures.await(lostPeerId);
+    }
   }
 
   private Transport connectClient(Credential credential) {

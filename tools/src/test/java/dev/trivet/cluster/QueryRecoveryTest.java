@@ -7,16 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.trivet.io.Futures;
 import dev.trivet.io.NetworkFault;
 import dev.trivet.node.NodeConfig.Throttles;
+import dev.trivet.pgwire.SqlClient;
 import dev.trivet.worker.Worker;
-import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -42,7 +38,9 @@ class QueryRecoveryTest extends ClusterFixture {
     PARTITION,
     CUT_OUTGOING,
     CUT_INCOMING,
-    CUT_DATA_PATH
+    CUT_DATA_PATH,
+    /** Only the rows from the victim to one other worker are lost. */
+    CUT_ONE_DATA_PATH
   }
 
   /** {@code progress} is the part of its bytes that the victim has sent when the fault strikes. */
@@ -54,12 +52,13 @@ class QueryRecoveryTest extends ClusterFixture {
     "PARTITION, right_deep, 0.4",
     "CUT_OUTGOING, segmented_by_memory, 0.3",
     "CUT_INCOMING, left_deep, 0.2",
-    "CUT_DATA_PATH, materialize_all, 0.5"
+    "CUT_DATA_PATH, materialize_all, 0.5",
+    "CUT_ONE_DATA_PATH, right_deep, 0.3"
   })
   void queryReturnsExactRows(Fault fault, String strategy, double progress) throws SQLException {
-    try (Connection connection = startLoadedCluster()) {
-      execute(connection, "SET trivet.strategy = " + strategy);
-      assertThat(runWithFault(connection, QUERY, fault, progress)).isEqualTo(computeExpectedRows());
+    try (SqlClient client = startLoadedCluster()) {
+      client.execute("SET trivet.strategy = " + strategy);
+      assertThat(runWithFault(client, QUERY, fault, progress)).isEqualTo(computeExpectedRows());
       cluster.healNetwork();
       waitUntilReleased();
     }
@@ -67,12 +66,11 @@ class QueryRecoveryTest extends ClusterFixture {
 
   @Test
   void mirroredOutputIsNeverRecomputed() throws SQLException {
-    try (Connection connection = startLoadedCluster()) {
-      execute(connection, "SET trivet.strategy = materialize_all; SET trivet.mirror_outputs = on");
+    try (SqlClient client = startLoadedCluster()) {
+      client.execute("SET trivet.strategy = materialize_all; SET trivet.mirror_outputs = on");
       String explain = "EXPLAIN (ANALYZE, FORMAT JSON) " + QUERY;
       JsonNode plan =
-          JsonMapper.shared()
-              .readTree(runWithFault(connection, explain, Fault.KILL, 0.8).getFirst());
+          JsonMapper.shared().readTree(runWithFault(client, explain, Fault.KILL, 0.8).getFirst());
       Set<String> repeatedFragments =
           plan.get("segments")
               .valueStream()
@@ -85,35 +83,34 @@ class QueryRecoveryTest extends ClusterFixture {
 
   @Test
   void lossOfBothReplicasNamesTheTableAndNodesUntilOneReturns() throws SQLException {
-    try (Connection connection = startLoadedCluster()) {
+    try (SqlClient client = startLoadedCluster()) {
       List<String> lostIds = List.of("worker-1", "worker-2", "worker-3");
       lostIds.forEach(cluster::killNode);
-      assertThatThrownBy(() -> query(connection, "SELECT count(*) FROM facts"))
+      assertThatThrownBy(() -> client.execute("SELECT count(*) FROM facts"))
           .hasMessageMatching(".*table \"facts\" is unavailable.*worker-\\d and worker-\\d.*");
       lostIds.subList(0, 2).forEach(cluster::startNode);
       InProcessCluster.waitUntil(
           "three workers are up",
           () -> cluster.getCoordinator("coordinator-0").getMembership().getUpWorkers().size() == 3);
-      assertThat(query(connection, QUERY)).isEqualTo(computeExpectedRows());
+      assertThat(client.selectRows(QUERY)).isEqualTo(computeExpectedRows());
     }
   }
 
   @Test
   void timeoutEndsAQueryWhoseWorkersAreAllSilent() throws SQLException {
-    try (Connection connection = startLoadedCluster()) {
-      execute(connection, "SET statement_timeout = 200");
+    try (SqlClient client = startLoadedCluster()) {
+      client.execute("SET statement_timeout = 200");
       cluster.partitionNodes(Set.copyOf(cluster.getWorkerIds()));
-      assertThatThrownBy(() -> query(connection, QUERY)).hasMessageContaining("statement timeout");
+      assertThatThrownBy(() -> client.execute(QUERY)).hasMessageContaining("statement timeout");
       cluster.healNetwork();
       waitUntilReleased();
     }
   }
 
-  private Connection startLoadedCluster() throws SQLException {
+  private SqlClient startLoadedCluster() throws SQLException {
     startCluster(InProcessOptions.ofWorkers(4).withThrottles(new Throttles(0, 0, 400_000, false)));
-    Connection connection = cluster.connect();
-    execute(
-        connection,
+    SqlClient client = new SqlClient(cluster.connect());
+    client.execute(
         """
         CREATE TABLE facts AS
           SELECT i AS id, i * 7 %% 5000 AS a_id, i * 11 %% %1$d AS other_id
@@ -126,7 +123,7 @@ class QueryRecoveryTest extends ClusterFixture {
     cluster
         .getWorkerIds()
         .forEach(id -> cluster.getNode(id).getTransport().getLink().setThrottled(true));
-    return connection;
+    return client;
   }
 
   private static List<String> computeExpectedRows() {
@@ -140,20 +137,11 @@ class QueryRecoveryTest extends ClusterFixture {
     return List.of(0, 1, 2).stream().map(tag -> tag + "|" + counts[tag] + "|" + sums[tag]).toList();
   }
 
-  private List<String> runWithFault(Connection connection, String sql, Fault fault, double progress)
-      throws SQLException {
+  private List<String> runWithFault(SqlClient client, String sql, Fault fault, double progress) {
     long startBytes = getSentBytes();
-    query(connection, sql);
+    client.selectRows(sql);
     long faultBytes = getSentBytes() + (long) ((getSentBytes() - startBytes) * progress);
-    CompletableFuture<List<String>> rows =
-        Futures.supplyAsync(
-            () -> {
-              try {
-                return query(connection, sql);
-              } catch (SQLException e) {
-                throw new CompletionException(e);
-              }
-            });
+    CompletableFuture<List<String>> rows = Futures.supplyAsync(() -> client.selectRows(sql));
     spinUntil(() -> getSentBytes() >= faultBytes || rows.isDone());
     inject(fault);
     return rows.join();
@@ -174,6 +162,8 @@ class QueryRecoveryTest extends ClusterFixture {
           cluster.setNetworkFault(VICTIM, new NetworkFault(Set.of(), others, false, 0));
       case CUT_DATA_PATH ->
           cluster.setNetworkFault(VICTIM, new NetworkFault(others, others, true, 0));
+      case CUT_ONE_DATA_PATH ->
+          cluster.setNetworkFault(VICTIM, new NetworkFault(Set.of("worker-2"), Set.of(), true, 0));
     }
   }
 
@@ -197,27 +187,6 @@ class QueryRecoveryTest extends ClusterFixture {
   private static void spinUntil(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {
       LockSupport.parkNanos(200_000);
-    }
-  }
-
-  private static void execute(Connection connection, String sql) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
-    }
-  }
-
-  private static List<String> query(Connection connection, String sql) throws SQLException {
-    try (Statement statement = connection.createStatement();
-        ResultSet results = statement.executeQuery(sql)) {
-      List<String> rows = new ArrayList<>();
-      while (results.next()) {
-        List<String> values = new ArrayList<>();
-        for (int i = 1; i <= results.getMetaData().getColumnCount(); i++) {
-          values.add(results.getString(i));
-        }
-        rows.add(String.join("|", values));
-      }
-      return rows;
     }
   }
 }

@@ -3,15 +3,16 @@ package dev.trivet.coordinator.query;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.sort.MergingReader;
 import dev.trivet.execution.sort.RowOrder;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
-import dev.trivet.io.Transport;
 import dev.trivet.node.QueryMessages.Completed;
 import dev.trivet.node.QueryMessages.Failed;
 import dev.trivet.node.QueryMessages.FragmentOutcome;
+import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.node.StoredOutputs;
@@ -32,12 +33,13 @@ final class AttemptRunner {
   /** The blocks in flight from all lanes together, which bounds the coordinator's memory. */
   private static final int READ_AHEAD_BLOCK_COUNT = 256;
 
-  private final Transport transport;
+  private final QueryRunner runner;
   private final RunFragment request;
   private final Map<String, FragmentStatistics> statistics = new LinkedHashMap<>();
+  private final CompletableFuture<Void> messageLoss = new CompletableFuture<>();
 
-  AttemptRunner(Transport transport, RunFragment request) {
-    this.transport = transport;
+  AttemptRunner(QueryRunner runner, RunFragment request) {
+    this.runner = runner;
     this.request = request;
   }
 
@@ -52,10 +54,16 @@ final class AttemptRunner {
   /** Returns once every worker has stored its output, or throws as soon as one fails. */
   StoredOutput run() {
     Map<String, CompletableFuture<Completed>> calls = new LinkedHashMap<>();
-    transport
-        .callAll(getWorkerIds(), request)
-        .forEach((id, call) -> calls.put(id, call.handle((r, e) -> checkOutcome(id, r, e))));
-    Futures.awaitAll(calls.values());
+    runner.runningAttempts.put(request.attemptId(), this);
+    try {
+      runner
+          .transport
+          .callAll(getWorkerIds(), request)
+          .forEach((id, call) -> calls.put(id, call.handle((r, e) -> checkOutcome(id, r, e))));
+      Futures.await(CompletableFuture.anyOf(Futures.combineAll(calls.values()), messageLoss));
+    } finally {
+      runner.runningAttempts.remove(request.attemptId());
+    }
     int[] blockCounts = new int[request.layout().getLaneCount()];
     calls.forEach(
         (nodeId, call) -> {
@@ -65,12 +73,22 @@ final class AttemptRunner {
     return new StoredOutput(request.attemptId(), request.layout().laneNodeIds(), blockCounts);
   }
 
+  /** Fails {@link #run}, in which a receiver might otherwise wait for the lost messages forever. */
+  void acceptLoss(ReportLostPeer report) {
+    messageLoss.completeExceptionally(
+        new NodeFailure(
+            report.nodeId(),
+            List.of(report.peerId()),
+            SqlState.CONNECTION_FAILURE,
+            report.message()));
+  }
+
   /** Merges the lanes' outputs by {@code order} into {@code sink}, and finishes it. */
   void fetchResult(StoredOutput output, List<SortKey> order, BatchSink sink) {
     List<Column> columns = request.fragment().root().outputs();
     List<DataType> types = Column.getTypes(columns);
     IoAccount account = new IoAccount(request.queryId());
-    StoredOutputs outputs = new StoredOutputs(transport, request.queryId(), account);
+    StoredOutputs outputs = new StoredOutputs(runner.transport, request.queryId(), account);
     int laneCount = output.nodeIds().size();
     int readAhead = Math.clamp(READ_AHEAD_BLOCK_COUNT / laneCount, 1, 16);
     List<BatchReader> readers = new ArrayList<>();

@@ -52,6 +52,7 @@ final class DistributedQuery {
   private final Map<Integer, FragmentRun> runs = new TreeMap<>();
 
   private List<WorkerStatus> workers;
+  private TableVersions tables;
   private OptimizedPlan optimized;
   private FragmentScheduler scheduler;
   private double planningSeconds;
@@ -64,7 +65,7 @@ final class DistributedQuery {
     this.queryId = queryId;
     startNanos = runner.clock.getNanoTime();
     selector = new WorkerSelector(runner.membership);
-    workers = selectWorkers();
+    selectWorkers();
     optimized = runner.optimize(request, workers);
     scheduler = new FragmentScheduler(optimized.plan());
     planningSeconds = runner.clock.getSecondsSince(startNanos);
@@ -128,19 +129,17 @@ final class DistributedQuery {
                 tasks.fail(createLossError(worker.getNodeId()));
               }
             })) {
-      Predicate<String> intact = findIntactWorkers(runner.membership.getUpWorkers());
+      Predicate<String> intact = findIntactWorkers(workers, runner.membership.getUpWorkers());
       for (String nodeId : incarnations.keySet()) {
         if (!intact.test(nodeId)) {
           throw createLossError(nodeId);
         }
       }
-      TableVersions tables = new TableVersions(request.snapshot(), incarnations.keySet());
-      tasks.run(
-          () -> scheduler.getRemainingFragments().forEach(f -> runFragment(f, tables, spool)));
+      tasks.run(() -> scheduler.getRemainingFragments().forEach(f -> runFragment(f, spool)));
     }
   }
 
-  private void runFragment(Fragment fragment, TableVersions tables, ResultSpool spool) {
+  private void runFragment(Fragment fragment, ResultSpool spool) {
     QueryPlan plan = optimized.plan();
     boolean isLast = fragment.id() == plan.fragments().getLast().id();
     releasedAttemptIds.addAll(scheduler.releaseUnusedOutputs());
@@ -158,7 +157,7 @@ final class DistributedQuery {
             List.copyOf(releasedAttemptIds),
             Math.max(0, optimized.prediction().seconds() - (startSeconds - queuedSeconds)),
             request.options());
-    AttemptRunner attempt = new AttemptRunner(runner.transport, call);
+    AttemptRunner attempt = new AttemptRunner(runner, call);
     contactedWorkerIds.addAll(attempt.getWorkerIds());
     int attemptCount = attemptCounts.merge(fragment.id(), 1, Integer::sum);
     // Listed first, so that the next fragment or the restart drops it unless it commits.
@@ -180,11 +179,11 @@ final class DistributedQuery {
 
   private void recover(@Nullable String failedNodeId) {
     abortReleasedAttempts(failedNodeId);
-    List<WorkerStatus> survivors = selectWorkers();
-    Predicate<String> intact = findIntactWorkers(survivors);
-    workers = survivors;
-    if (scheduler.canResume(intact)) {
-      releasedAttemptIds.addAll(scheduler.recover(intact));
+    List<WorkerStatus> previousWorkers = workers;
+    selectWorkers();
+    Predicate<String> intact = findIntactWorkers(previousWorkers, workers);
+    releasedAttemptIds.addAll(scheduler.dropLostOutputs(intact));
+    if (scheduler.tryResume(intact)) {
       return;
     }
     long replanStartNanos = runner.clock.getNanoTime();
@@ -221,15 +220,15 @@ final class DistributedQuery {
             .completeOnTimeout(false, ABORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
   }
 
-  /** Returns workers that hold a replica of everything that the query scans. */
-  private List<WorkerStatus> selectWorkers() {
+  /** Sets {@link #workers} and {@link #tables} so that every scanned bucket has a replica. */
+  private void selectWorkers() {
     while (true) {
-      List<WorkerStatus> selected = selector.selectWorkers();
+      workers = selector.selectWorkers();
+      tables = new TableVersions(request.snapshot(), getIncarnations(workers).keySet());
       try {
-        new TableVersions(request.snapshot(), getIncarnations(selected).keySet())
-            .find(request.query().root());
-        QueryRunner.checkAnyWorker(selected);
-        return selected;
+        tables.find(request.query().root());
+        QueryRunner.checkAnyWorker(workers);
+        return;
       } catch (TrivetException e) {
         if (!selector.forgetFailures()) {
           throw e;
@@ -238,8 +237,9 @@ final class DistributedQuery {
     }
   }
 
-  /** Returns the test for a current worker that is still the same process in {@code survivors}. */
-  private Predicate<String> findIntactWorkers(List<WorkerStatus> survivors) {
+  /** Returns the test for one of {@code workers} that is the same process in {@code survivors}. */
+  private static Predicate<String> findIntactWorkers(
+      List<WorkerStatus> workers, List<WorkerStatus> survivors) {
     Set<Map.Entry<String, Long>> common = new HashSet<>(getIncarnations(workers).entrySet());
     common.retainAll(getIncarnations(survivors).entrySet());
     return Set.copyOf(common.stream().map(Map.Entry::getKey).toList())::contains;

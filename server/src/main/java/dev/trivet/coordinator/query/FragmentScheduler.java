@@ -83,11 +83,9 @@ final class FragmentScheduler {
   }
 
   /**
-   * Moves lanes off the workers that are not {@code intact}, and forgets outputs that lost a part.
-   *
-   * @return the attempts of the forgotten outputs
+   * Forgets the outputs that {@code intact} workers do not hold in full. Returns their attempts.
    */
-  List<Long> recover(Predicate<String> intact) {
+  List<Long> dropLostOutputs(Predicate<String> intact) {
     List<Long> attemptIds = new ArrayList<>();
     for (Map.Entry<Integer, CommittedOutput> entry : Map.copyOf(outputs).entrySet()) {
       outputs.remove(entry.getKey());
@@ -98,17 +96,22 @@ final class FragmentScheduler {
               output -> outputs.put(entry.getKey(), output),
               () -> attemptIds.add(entry.getValue().stored().attemptId()));
     }
-    List<String> nodeIds = layout.laneNodeIds().stream().distinct().toList();
-    List<String> laneNodeIds =
-        layout.laneNodeIds().stream().map(id -> findSuccessor(id, nodeIds, intact)).toList();
-    layout = new LaneLayout(laneNodeIds, layout.scanLanes(), layout.hashLanes());
     return attemptIds;
   }
 
-  /** Returns whether finished work would be lost by planning afresh. */
-  boolean canResume(Predicate<String> intact) {
-    return layout.laneNodeIds().stream().anyMatch(intact)
-        && outputs.values().stream().anyMatch(output -> output.restrict(intact).isPresent());
+  /**
+   * Moves lanes off the workers that are not {@code intact}. Returns false, and moves none, if no
+   * committed output would be lost by planning again.
+   */
+  boolean tryResume(Predicate<String> intact) {
+    List<String> nodeIds = layout.laneNodeIds().stream().distinct().toList();
+    if (outputs.isEmpty() || nodeIds.stream().noneMatch(intact)) {
+      return false;
+    }
+    List<String> laneNodeIds =
+        layout.laneNodeIds().stream().map(id -> findSuccessor(id, nodeIds, intact)).toList();
+    layout = new LaneLayout(laneNodeIds, layout.scanLanes(), layout.hashLanes());
+    return true;
   }
 
   List<Long> getCommittedAttemptIds() {

@@ -11,6 +11,7 @@ import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Transport;
 import dev.trivet.node.QueryMessages.CheckQuery;
+import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.optimizer.ClusterResources;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.optimizer.Optimizer;
@@ -19,6 +20,8 @@ import dev.trivet.plan.Plans;
 import dev.trivet.sql.binder.BoundQuery;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -34,6 +37,7 @@ public final class QueryRunner {
   final MemoryPool memoryPool = new MemoryPool(MEMORY_BYTES);
   final AdmissionQueue admission;
 
+  final Map<Long, AttemptRunner> runningAttempts = new ConcurrentHashMap<>();
   private final SecureRandom random = new SecureRandom();
   private final Set<Long> runningQueryIds = ConcurrentHashMap.newKeySet();
 
@@ -46,6 +50,11 @@ public final class QueryRunner {
     admission = new AdmissionQueue(clock);
     transport.registerOnEventLoop(
         CheckQuery.class, request -> runningQueryIds.contains(request.queryId()));
+    transport.registerAction(
+        ReportLostPeer.class,
+        report ->
+            Optional.ofNullable(runningAttempts.get(report.attemptId()))
+                .ifPresent(attempt -> attempt.acceptLoss(report)));
   }
 
   /** Returns the plan that {@link #run} would use now. */
