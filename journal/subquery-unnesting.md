@@ -26,7 +26,15 @@ These choices were made by reasoning about plan shapes and were not timed agains
 - **CASE.** A join evaluates its right side for all rows, which raises errors in branches that no
   row takes. The condition under which a branch is reached becomes part of the SINGLE join's
   condition, so two rows are an error only where the value is needed. If anything else in the
-  subquery can fail, it is evaluated against the outer values of just those rows.
+  subquery can fail, see the next point.
+- **Errors on rows that nothing needs.** Evaluating a subquery against the outer values of just the
+  rows that need it copies the outer plan. At first that was done for every CASE branch that can
+  fail, up to 100 operators, and never for a plain correlated subquery, where any integer `+` would
+  have cost a second scan. Both gaps raised errors that PostgreSQL does not. Now every statement runs
+  without these guards, and runs again with all of them after an error of class 21 or 22. A result
+  is complete before its first row is sent, so the client sees only the second run. The cost is that
+  a real error in such a statement takes two runs to report. A volatile condition is stored in a
+  column first, so that the guard and the CASE agree.
 - **Copies must agree.** A plan with LIMIT, a window, `random()` or a floating-point sum can return
   other rows the second time, so it is marked as shared before it is copied.
 - **Empty grouping sets** need a row on empty input. A seed row of NULLs is added below the
@@ -40,6 +48,8 @@ through joins, set operations, windows, LIMIT and ROLLUP; 874 returned rows. Com
 PostgreSQL 15 on three workers, none gave a wrong answer. Six were refused by the limit of 5,000
 copied operators: each nullable `NOT IN` and each domain doubles the plan below it.
 
+- PostgreSQL itself raises the error for `EXISTS (... u.k = t.k AND 100 / u.v > 5)` when it chooses
+  a semi join, so that case cannot be in the files that it checks.
 - Copying a CTE's plan for every use seemed cheap, but a chain of 70 CTEs, each used once, copied
   a quadratic number of operators and hit that limit. The first use now takes the original.
 - The binder bounded the expressions that it inlined itself, which was not enough: 60 nested

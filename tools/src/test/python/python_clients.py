@@ -63,6 +63,17 @@ class PsycopgTest(unittest.TestCase):
         with cursor.copy("COPY (SELECT * FROM psycopg_copy ORDER BY id) TO STDOUT") as copy:
             self.assertEqual(list(copy.rows()), rows)
 
+    def test_copies_binary_values_both_ways(self):
+        types = "bool int4 int8 float8 text numeric date timestamp timestamptz interval".split()
+        columns = ", ".join(f"value_{name} {name}" for name in types)
+        cursor = self.connection.execute(f"CREATE TABLE psycopg_binary ({columns})")
+        with cursor.copy("COPY psycopg_binary FROM STDIN (FORMAT binary)") as copy:
+            copy.set_types(types)
+            copy.write_row(VALUES)
+        with cursor.copy("COPY psycopg_binary TO STDOUT (FORMAT binary)") as copy:
+            copy.set_types(types)
+            self.assertEqual(list(copy.rows()), [VALUES])
+
 
 # pandas 2 needs SQLAlchemy 2, whose driver is psycopg 3. SQLAlchemy 1.4 only has psycopg2.
 DRIVER = "psycopg2" if sqlalchemy.__version__.startswith("1.") else "psycopg"

@@ -432,6 +432,60 @@ SELECT id, (SELECT 100 / v FROM u WHERE u.id = t.id) FROM t;
 --> 5|3
 --> 6|10
 
+-- Rows that no outer row needs raise no error: u has v = 0 only where k = 9.
+SELECT id, (SELECT sum(100 / v) FROM u WHERE u.k = t.k) FROM t;
+--> 1|16
+--> 2|16
+--> 3|5
+--> 4|NULL
+--> 5|NULL
+--> 6|10
+SELECT id FROM t WHERE v NOT IN (SELECT 100 / v FROM u WHERE u.k = t.k AND 100 / u.v > 5);
+--> 2
+--> 3
+--> 4
+--> 5
+SELECT t.id, s.total FROM t, LATERAL (SELECT sum(100 / v) AS total FROM u WHERE u.k = t.k GROUP BY u.id) s;
+--> 1|10
+--> 1|6
+--> 2|10
+--> 2|6
+--> 3|5
+--> 3|NULL
+--> 6|10
+SELECT id, (SELECT count(*) FROM u JOIN t x ON x.id = u.id OR x.id = 1 WHERE u.k = t.k AND 100 / u.v > 5) FROM t;
+--> 1|3
+--> 2|3
+--> 3|0
+--> 4|0
+--> 5|0
+--> 6|2
+SELECT (SELECT sum(100 / v) FROM u WHERE u.k = t.k + 5) FROM t;
+--> ERROR 22012: division by zero
+SELECT sum(CASE WHEN id > 100 THEN (SELECT count(*) FROM u WHERE 100 / v > 1) ELSE 1 END) FROM t;
+--> 6
+SELECT sum(CASE WHEN random() > 2 THEN (SELECT sum(100 / v) FROM u) ELSE 1 END) FROM t;
+--> 6
+SELECT sum(CASE WHEN random() + id > 0 THEN 1 ELSE (SELECT k FROM u) END) FROM t;
+--> 6
+SELECT count(coalesce(random(), (SELECT k FROM u))) FROM t;
+--> 6
+SELECT count(CASE WHEN random() < 0.5 THEN (SELECT sum(100 / v) FROM u WHERE u.k = t.k) ELSE 0 END) FROM t WHERE k < 3;
+--> 3
+SELECT CASE WHEN (SELECT max(id) FROM u) > id + 10 THEN (SELECT sum(100 / v) FROM u) ELSE 1 END
+  + CASE WHEN (SELECT max(id) FROM u) > id + 11 THEN (SELECT sum(100 / v) FROM u) ELSE 1 END
+  + CASE WHEN (SELECT max(id) FROM u) > id + 12 THEN (SELECT sum(100 / v) FROM u) ELSE 1 END
+  + CASE WHEN (SELECT max(id) FROM u) > id + 13 THEN (SELECT sum(100 / v) FROM u) ELSE 1 END
+  + CASE WHEN (SELECT max(id) FROM u) > id + 14 THEN (SELECT sum(100 / v) FROM u) ELSE 1 END
+  + CASE WHEN (SELECT max(id) FROM u) > id + 15 THEN (SELECT sum(100 / v) FROM u) ELSE 1 END
+  + CASE WHEN (SELECT max(id) FROM u) > id + 16 THEN (SELECT sum(100 / v) FROM u) ELSE 1 END
+  + CASE WHEN (SELECT max(id) FROM u) > id + 17 THEN (SELECT sum(100 / v) FROM u) ELSE 1 END
+  + CASE WHEN (SELECT max(id) FROM u) > id + 18 THEN (SELECT sum(100 / v) FROM u) ELSE 1 END
+  + CASE WHEN (SELECT max(id) FROM u) > id + 19 THEN (SELECT sum(100 / v) FROM u) ELSE 1 END
+  + CASE WHEN (SELECT max(id) FROM u) > id + 20 THEN (SELECT sum(100 / v) FROM u) ELSE 1 END
+  + CASE WHEN (SELECT max(id) FROM u) > id + 21 THEN (SELECT sum(100 / v) FROM u) ELSE 1 END FROM t WHERE id = 1;
+--> 12
+
 SELECT (SELECT k, v FROM u);
 --> ERROR 42601: subquery must return only one column
 SELECT 1 FROM t WHERE k IN (SELECT k, v FROM u);

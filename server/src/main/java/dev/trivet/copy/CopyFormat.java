@@ -4,20 +4,33 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.Constants;
+import dev.trivet.expression.TextFormat;
 import java.io.InputStream;
 import java.nio.charset.Charset;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 
-/** The options of COPY. If {@code csv} is false, the format is PostgreSQL's text format. */
+/** The options of COPY. The binary format uses none but {@code kind}. */
 public record CopyFormat(
-    boolean csv, char delimiter, char quote, String nullText, boolean header, Charset charset) {
+    Kind kind, char delimiter, char quote, String nullText, boolean header, Charset charset) {
   private static final Set<String> OPTION_NAMES =
       Set.of("format", "delimiter", "quote", "escape", "null", "header", "encoding", "freeze");
 
+  /** The values of the FORMAT option. */
+  public enum Kind {
+    TEXT,
+    CSV,
+    BINARY
+  }
+
   /** Validates the options, so that both directions read and write the same bytes. */
   public CopyFormat {
+    boolean csv = kind == Kind.CSV;
     if (delimiter == '\n' || delimiter == '\r' || delimiter == (csv ? quote : '\\')) {
       throw createInvalidOption("delimiter cannot be a line break, the quote or the escape");
     }
@@ -39,20 +52,20 @@ public record CopyFormat(
         throw createUnsupported("option \"" + name + "\"");
       }
     }
-    String format = options.getOrDefault("format", "text").toLowerCase(Locale.ROOT);
-    if (!format.equals("csv") && !format.equals("text")) {
-      throw createUnsupported("format \"" + format + "\"");
+    Kind kind = parseKind(options.getOrDefault("format", "text"));
+    if (kind == Kind.BINARY && !Set.of("format", "freeze").containsAll(options.keySet())) {
+      throw createInvalidOption("in the binary format takes no other option: " + options.keySet());
     }
     if (!options.getOrDefault("encoding", "utf8").matches("(?i)utf-?8|unicode")) {
       throw createUnsupported("with an encoding other than UTF8");
     }
-    boolean csv = format.equals("csv");
+    boolean csv = kind == Kind.CSV;
     char quote = getCharacter(options, "quote", '"');
     if (getCharacter(options, "escape", quote) != quote) {
       throw createUnsupported("with an escape character other than the quote");
     }
     return new CopyFormat(
-        csv,
+        kind,
         getCharacter(options, "delimiter", csv ? ',' : '\t'),
         quote,
         options.getOrDefault("null", csv ? "" : "\\N"),
@@ -60,10 +73,44 @@ public record CopyFormat(
         UTF_8);
   }
 
+  public boolean binary() {
+    return kind == Kind.BINARY;
+  }
+
+  boolean csv() {
+    return kind == Kind.CSV;
+  }
+
+  /** Returns the parser of the fields that {@link #openReader} gives for a column. */
+  public FieldParser createParser(TextFormat column) {
+    if (!binary()) {
+      return column::parse;
+    }
+    ValueCodec codec = new ValueCodec(column, true);
+    return (data, start, end, builder) ->
+        Constants.append(codec.read(Arrays.copyOfRange(data, start, end)), builder);
+  }
+
+  /** {@code consumer} gets an array that starts with one record, and the record's length. */
+  public RecordWriter openWriter(
+      List<String> names, List<TextFormat> columns, ObjIntConsumer<byte[]> consumer) {
+    if (binary()) {
+      return new BinaryRecords.Writer(columns, consumer);
+    }
+    RecordFormatter formatter = new RecordFormatter(this, columns, consumer);
+    if (header) {
+      formatter.writeHeader(names);
+    }
+    return formatter;
+  }
+
   /** Returns the data records of a COPY stream: after the header, up to the end-of-data marker. */
   public RecordReader openReader(InputStream input) {
+    if (binary()) {
+      return new BinaryRecords.Reader(input);
+    }
     RecordReader records =
-        csv ? new CsvRecordReader(input, this, 0) : new EscapedRecordReader(input, this);
+        csv() ? new CsvRecordReader(input, this, 0) : new EscapedRecordReader(input, this);
     if (header) {
       records.read();
     }
@@ -80,6 +127,13 @@ public record CopyFormat(
       }
       return null;
     };
+  }
+
+  private static Kind parseKind(String value) {
+    return Arrays.stream(Kind.values())
+        .filter(kind -> kind.name().equalsIgnoreCase(value))
+        .findAny()
+        .orElseThrow(() -> createUnsupported("format \"" + value + "\""));
   }
 
   private static boolean parseHeader(String value) {

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.ObjIntConsumer;
 
 /** Formats rows as the lines of COPY TO. */
-public final class RecordFormatter {
+final class RecordFormatter implements RecordWriter {
   private static final byte[] END_MARKER = {'\\', '.'};
 
   private final CopyFormat format;
@@ -22,7 +22,7 @@ public final class RecordFormatter {
   private final ByteBuf line = Unpooled.buffer();
 
   /** {@code lineConsumer} gets an array that starts with a line, and the line's length. */
-  public RecordFormatter(
+  RecordFormatter(
       CopyFormat format, List<TextFormat> columns, ObjIntConsumer<byte[]> lineConsumer) {
     this.format = format;
     this.columns = columns;
@@ -30,7 +30,7 @@ public final class RecordFormatter {
     nullText = format.nullText().getBytes(UTF_8);
   }
 
-  public void writeHeader(List<String> names) {
+  void writeHeader(List<String> names) {
     for (int column = 0; column < names.size(); column++) {
       writeValue(names.get(column).getBytes(UTF_8));
       line.writeByte(format.delimiter());
@@ -38,6 +38,7 @@ public final class RecordFormatter {
     endLine();
   }
 
+  @Override
   public void writeRows(Batch batch) {
     for (int row = 0; row < batch.rowCount(); row++) {
       for (int column = 0; column < columns.size(); column++) {

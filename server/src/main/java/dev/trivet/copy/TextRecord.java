@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.sql.SqlLimits;
+import java.io.DataInput;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -94,6 +96,18 @@ public final class TextRecord {
       data = Arrays.copyOf(data, length * 2);
     }
     data[length++] = (byte) value;
+  }
+
+  /** Appends the next {@code count} bytes of {@code input} to the current field. */
+  void appendBytes(DataInput input, int count) throws IOException {
+    if (count > MAX_RECORD_BYTES - length) {
+      throw createLimitError(MAX_RECORD_BYTES + " bytes");
+    }
+    if (length + count > data.length) {
+      data = Arrays.copyOf(data, Math.max(length + count, 2 * data.length));
+    }
+    input.readFully(data, length, count);
+    length += count;
   }
 
   void endField(boolean isNull) {

@@ -4,7 +4,6 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /** What the system tables show of one statement's snapshot and session. */
@@ -13,7 +12,7 @@ public interface CatalogSource {
 
   String getDatabaseName();
 
-  Map<String, String> getSettings();
+  Stream<CatalogRow> getSettingRows();
 
   List<DataType> getViewTypes(View view);
 

@@ -24,13 +24,7 @@ record PgCatalogRows(CatalogSource source, List<Relation> relations) {
           Stream.of(new CatalogRow().setValue("datname", source.getDatabaseName()));
       case "pg_tablespace" -> Stream.of(new CatalogRow());
       case "pg_roles", "pg_user" -> describeUsers();
-      case "pg_settings" ->
-          source.getSettings().entrySet().stream()
-              .map(
-                  entry ->
-                      new CatalogRow()
-                          .setValue("name", entry.getKey())
-                          .setValue("setting", entry.getValue()));
+      case "pg_settings" -> source.getSettingRows();
       case "pg_tables" -> describeRelations(false, "tablename", "tableowner");
       case "pg_views" -> describeRelations(true, "viewname", "viewowner");
       default -> Stream.empty();

@@ -9,6 +9,7 @@ import dev.trivet.session.PreparedStatement;
 import dev.trivet.session.ResultColumn;
 import dev.trivet.session.RowFormat;
 import dev.trivet.session.Session;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -46,8 +47,19 @@ final class Connection {
     sendReadyForQuery();
     State state = State.READY;
     while (state != State.CLOSED) {
-      state = handleMessage(state, queue.take());
+      state = handleMessage(state, takeMessage());
     }
+  }
+
+  private FrontendMessage takeMessage() {
+    Duration timeout = session.getIdleTimeout();
+    if (!timeout.isZero() && !queue.awaitMessage(timeout)) {
+      throw new TrivetException(
+          SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+          "terminating connection due to idle-in-transaction timeout (idle_in_transaction_session_timeout = %d ms)"
+              .formatted(timeout.toMillis()));
+    }
+    return queue.take();
   }
 
   private State handleMessage(State state, FrontendMessage message) {

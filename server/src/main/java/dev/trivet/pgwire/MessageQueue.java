@@ -2,8 +2,10 @@ package dev.trivet.pgwire;
 
 import dev.trivet.io.Futures;
 import io.netty.channel.Channel;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Passes messages from the event loop to the connection's thread. Reading from the socket pauses
@@ -48,6 +50,19 @@ final class MessageQueue {
       add(new FrontendMessage.Terminate(), 0);
       disconnectListener.run();
     }
+  }
+
+  /** Returns whether a message is queued within {@code timeout}. */
+  synchronized boolean awaitMessage(Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    try {
+      while (entries.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+      }
+    } catch (InterruptedException error) {
+      throw Futures.restoreInterrupt(error);
+    }
+    return !entries.isEmpty();
   }
 
   /** Waits for the next message. One that ends the connection is returned by every later call. */

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.columnar.Vector;
+import dev.trivet.copy.ValueCodec;
 import dev.trivet.expression.TextFormat;
 import dev.trivet.pgcatalog.ParameterType;
 import dev.trivet.pgcatalog.PgType;
@@ -16,8 +16,8 @@ import dev.trivet.session.TransactionStatus;
 import dev.trivet.sql.SqlException;
 import io.netty.buffer.ByteBuf;
 import java.io.InputStream;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Encodes the server's messages. Used only by the connection's thread. */
 final class MessageWriter implements Client {
@@ -136,17 +136,16 @@ final class MessageWriter implements Client {
 
   @Override
   public void sendRows(RowFormat format, Batch batch) {
-    ValueCodec[] codecs = new ValueCodec[format.columns().size()];
-    Arrays.setAll(
-        codecs,
-        i ->
-            new ValueCodec(
-                new TextFormat(format.columns().get(i).type(), format.zone()), format.binary()[i]));
+    List<ValueCodec> codecs =
+        IntStream.range(0, format.columns().size())
+            .mapToObj(
+                i ->
+                    new ValueCodec(
+                        new TextFormat(format.columns().get(i).type(), format.zone()),
+                        format.binary()[i]))
+            .toList();
     for (int row = 0; row < batch.rowCount(); row++) {
-      ByteBuf body = output.beginMessage('D').writeShort(codecs.length);
-      for (int column = 0; column < codecs.length; column++) {
-        writeValue(codecs[column], batch.getColumn(column), row, body);
-      }
+      ValueCodec.writeRow(codecs, batch, row, output.beginMessage('D'));
       output.endMessage();
     }
   }
@@ -179,15 +178,15 @@ final class MessageWriter implements Client {
   }
 
   @Override
-  public InputStream beginCopyIn(int columnCount) {
-    sendCopyResponse('G', columnCount);
+  public InputStream beginCopyIn(int columnCount, boolean binary) {
+    sendCopyResponse('G', columnCount, binary);
     flush();
     return new CopyInputStream(input);
   }
 
   @Override
-  public void beginCopyOut(int columnCount) {
-    sendCopyResponse('H', columnCount);
+  public void beginCopyOut(int columnCount, boolean binary) {
+    sendCopyResponse('H', columnCount, binary);
   }
 
   @Override
@@ -201,22 +200,13 @@ final class MessageWriter implements Client {
     sendEmptyMessage('c');
   }
 
-  private static void writeValue(ValueCodec codec, Vector vector, int row, ByteBuf body) {
-    int lengthIndex = body.writerIndex();
-    body.writeInt(-1);
-    if (!vector.isNull(row)) {
-      codec.write(vector, row, body);
-      body.setInt(lengthIndex, body.writerIndex() - lengthIndex - Integer.BYTES);
+  /** Announces the format of the stream and of each column. */
+  private void sendCopyResponse(char type, int columnCount, boolean binary) {
+    int formatCode = binary ? 1 : 0;
+    ByteBuf body = output.beginMessage(type).writeByte(formatCode).writeShort(columnCount);
+    for (int column = 0; column < columnCount; column++) {
+      body.writeShort(formatCode);
     }
-  }
-
-  /** Announces the text format for the stream and for each column. */
-  private void sendCopyResponse(char type, int columnCount) {
-    output
-        .beginMessage(type)
-        .writeByte(0)
-        .writeShort(columnCount)
-        .writeZero(columnCount * Short.BYTES);
     output.endMessage();
   }
 

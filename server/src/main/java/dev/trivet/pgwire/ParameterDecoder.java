@@ -3,6 +3,7 @@ package dev.trivet.pgwire;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.copy.ValueCodec;
 import dev.trivet.expression.Constants;
 import dev.trivet.expression.TextFormat;
 import dev.trivet.pgcatalog.ParameterType;

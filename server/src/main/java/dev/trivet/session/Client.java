@@ -21,9 +21,9 @@ public interface Client {
   void sendWarning(SqlState sqlState, String message);
 
   /** Asks for the data of COPY FROM STDIN. */
-  InputStream beginCopyIn(int columnCount);
+  InputStream beginCopyIn(int columnCount, boolean binary);
 
-  void beginCopyOut(int columnCount);
+  void beginCopyOut(int columnCount, boolean binary);
 
   void sendCopyData(byte[] data, int length);
 

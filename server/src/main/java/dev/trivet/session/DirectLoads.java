@@ -69,6 +69,9 @@ final class DirectLoads {
   private Result beginLoad(String tableName, Transaction transaction, StatementContext context) {
     Table table = context.createBinder().resolveTable(new QualifiedName(null, tableName, 0));
     Optional<Load> load = LoadCommands.beginLoad(context, transaction, table);
+    if (load.isEmpty() && LoadCommands.hasStaleLabel(context)) {
+      throw context.getSession().labelGuard().createStaleLabelError();
+    }
     open = load.map(begun -> new OpenLoad(transaction, begun)).orElse(null);
     Services services = context.getSession().getServices();
     return Result.ofStrings(

@@ -1,14 +1,12 @@
 package dev.trivet.session;
 
 import dev.trivet.catalog.Table;
-import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.copy.CopyFormat;
 import dev.trivet.copy.RecordConverter;
 import dev.trivet.expression.TextFormat;
-import dev.trivet.io.Futures;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.BoundInsert;
 import dev.trivet.sql.binder.BoundQuery;
@@ -30,7 +28,8 @@ record LoadCommands(StatementContext context, QueryRecord record) {
 
   /** Begins a load, unless the session's load label is already committed. */
   static Optional<Load> beginLoad(StatementContext context, Transaction transaction, Table table) {
-    String label = context.getSession().settings().getValue(SettingDefinitions.LOAD_LABEL);
+    String label = context.getSession().settings().getLoadLabel();
+    context.getSession().labelGuard().recordLabel(label);
     if (!label.isEmpty() && transaction.skipLoadIfCommitted(label, context.getSnapshot())) {
       context
           .getSession()
@@ -67,8 +66,9 @@ record LoadCommands(StatementContext context, QueryRecord record) {
     int[] fieldIndexes = findFieldIndexes(table, fieldNames);
     record.publish();
     Optional<Load> load = beginLoad(context, transaction, table);
-    InputStream input = context.getSession().client().beginCopyIn(fieldNames.size());
-    if (load.isEmpty()) {
+    InputStream input =
+        context.getSession().client().beginCopyIn(fieldNames.size(), format.binary());
+    if (load.isEmpty() && !hasStaleLabel(context)) {
       discardInput(input);
       return Result.ofTag("COPY 0");
     }
@@ -79,35 +79,55 @@ record LoadCommands(StatementContext context, QueryRecord record) {
             table.layout().columns(),
             fieldIndexes,
             fieldNames.size(),
-            type -> new TextFormat(type, zone)::parse);
-    return Result.ofTag("COPY " + writeRows(load.get(), rows));
+            type -> format.createParser(new TextFormat(type, zone)));
+    return Result.ofTag("COPY " + loadRows(load, table, rows));
+  }
+
+  /** Returns whether the load label remains from an earlier transaction that committed it. */
+  static boolean hasStaleLabel(StatementContext context) {
+    SessionState session = context.getSession();
+    return session.labelGuard().isStale(session.settings().getLoadLabel());
   }
 
   private long loadQuery(Transaction transaction, Table table, BoundQuery query) {
     Optional<Load> load = beginLoad(context, transaction, table);
-    if (load.isEmpty()) {
+    if (load.isEmpty() && !hasStaleLabel(context)) {
       return 0;
     }
     try (BatchReader rows = new QueryCommands(context, record).runQuery(query)) {
-      return writeRows(load.get(), rows);
+      return loadRows(load, table, rows);
     }
   }
 
-  /** If this throws, the rollback of the transaction aborts the load. */
-  private long writeRows(Load load, BatchReader rows) {
-    LoadWriter writer =
-        new LoadWriter(
-            context.getSession().getServices().transport(), load.getTarget(), WRITE_BUFFER_BYTES);
-    long rowCount = 0;
-    for (Batch batch; (batch = rows.read()) != null; ) {
-      Futures.checkInterrupted();
-      writer.accept(batch);
-      rowCount += batch.rowCount();
-      record.setRowCount(rowCount);
+  /** Returns the count of rows written. Without a {@code load}, they must repeat an earlier one. */
+  private long loadRows(Optional<Load> load, Table table, BatchReader rows) {
+    if (load.isPresent()) {
+      return writeRows(load.get(), table, rows);
     }
+    context.getSession().labelGuard().requireRepetition(LoadChecksum.compute(table, rows, _ -> {}));
+    return 0;
+  }
+
+  /** If this throws, the rollback of the transaction aborts the load. */
+  private long writeRows(Load load, Table table, BatchReader rows) {
+    SessionState session = context.getSession();
+    LoadWriter writer =
+        new LoadWriter(session.getServices().transport(), load.getTarget(), WRITE_BUFFER_BYTES);
+    record.setRowCount(0);
+    LoadChecksum checksum =
+        LoadChecksum.compute(
+            table,
+            rows,
+            batch -> {
+              writer.accept(batch);
+              record.setRowCount(record.getRowCount() + batch.rowCount());
+            });
     writer.finish();
     load.finish(writer.getSummary());
-    return rowCount;
+    if (!session.settings().getLoadLabel().isEmpty()) {
+      session.labelGuard().recordLoad(checksum);
+    }
+    return checksum.rowCount();
   }
 
   private static int[] findFieldIndexes(Table table, List<String> fieldNames) {

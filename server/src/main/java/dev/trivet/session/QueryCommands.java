@@ -7,7 +7,7 @@ import dev.trivet.coordinator.query.QueryRequest;
 import dev.trivet.coordinator.query.QueryResult;
 import dev.trivet.coordinator.query.QueryRunner;
 import dev.trivet.copy.CopyFormat;
-import dev.trivet.copy.RecordFormatter;
+import dev.trivet.copy.RecordWriter;
 import dev.trivet.expression.TextFormat;
 import dev.trivet.node.ExecutionOptions;
 import dev.trivet.optimizer.OptimizedPlan;
@@ -20,11 +20,15 @@ import dev.trivet.sql.binder.Binder;
 import dev.trivet.sql.binder.BoundQuery;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The statements that run a query and return its rows or its plan. */
 record QueryCommands(StatementContext context, QueryRecord record) {
+  /** The SQLSTATE classes of cardinality violations and data exceptions. */
+  private static final String VALUE_ERROR_CODES = "2[12]...";
+
   static List<ResultColumn> getColumns(BoundQuery query) {
     return IntStream.range(0, query.names().size())
         .mapToObj(i -> ResultColumn.of(query.names().get(i), query.resultColumns().get(i).type()))
@@ -36,6 +40,20 @@ record QueryCommands(StatementContext context, QueryRecord record) {
         new ResultColumn("QUERY PLAN", DataType.TEXT, explain.json() ? PgType.JSON : PgType.TEXT));
   }
 
+  Result select(Query query) {
+    context.getAssignments().allowInSelectList(query);
+    RowCursor rows = openCursor(query);
+    try {
+      if (record.getRowCount() > 0) {
+        context.getAssignments().applyAssignments(context.getSession());
+      }
+    } catch (RuntimeException error) {
+      rows.close();
+      throw error;
+    }
+    return new Result(Result.SELECT, rows);
+  }
+
   RowCursor openCursor(Query query) {
     record.publish();
     BoundQuery bound = context.createBinder().bindQuery(query);
@@ -45,7 +63,7 @@ record QueryCommands(StatementContext context, QueryRecord record) {
   /** Runs a query to its end. No error of the query can follow the result's first row. */
   QueryResult runQuery(BoundQuery query) {
     record.publish();
-    QueryResult result = getRunner().run(createRequest(query));
+    QueryResult result = runWithGuardedRetry(query);
     record.setRowCount(result.getRowCount());
     return result;
   }
@@ -66,18 +84,38 @@ record QueryCommands(StatementContext context, QueryRecord record) {
     ZoneId zone = context.getSession().settings().getZone();
     try (RowCursor rows = openCursor(copy.query())) {
       List<ResultColumn> columns = rows.getColumns();
-      RecordFormatter formatter =
-          new RecordFormatter(
-              format,
+      client.beginCopyOut(columns.size(), format.binary());
+      RecordWriter writer =
+          format.openWriter(
+              columns.stream().map(ResultColumn::name).toList(),
               columns.stream().map(column -> new TextFormat(column.type(), zone)).toList(),
               client::sendCopyData);
-      client.beginCopyOut(columns.size());
-      if (format.header()) {
-        formatter.writeHeader(columns.stream().map(ResultColumn::name).toList());
-      }
-      long rowCount = rows.transferRows(Long.MAX_VALUE, formatter::writeRows);
+      long rowCount = rows.transferRows(Long.MAX_VALUE, writer::writeRows);
+      writer.finish();
       client.endCopyOut();
       return Result.ofTag("COPY " + rowCount);
+    }
+  }
+
+  /** After an error that a value caused, runs the plan that evaluates no unneeded row, if any. */
+  private QueryResult runWithGuardedRetry(BoundQuery query) {
+    try {
+      return getRunner().run(createRequest(query));
+    } catch (TrivetException error) {
+      if (query.guardedQuery() == null
+          || !error.getSqlState().getCode().matches(VALUE_ERROR_CODES)) {
+        throw error;
+      }
+      return getRunner().run(createRequest(bindGuarded(query.guardedQuery(), error)));
+    }
+  }
+
+  private static BoundQuery bindGuarded(
+      Supplier<BoundQuery> guardedQuery, TrivetException valueError) {
+    try {
+      return guardedQuery.get();
+    } catch (TrivetException error) {
+      throw error.getSqlState() == SqlState.STATEMENT_TOO_COMPLEX ? valueError : error;
     }
   }
 

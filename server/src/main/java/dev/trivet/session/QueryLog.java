@@ -7,17 +7,24 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 
 /** The running and the most recent queries and loads of one coordinator. Thread-safe. */
 public final class QueryLog {
   private static final int HISTORY_LENGTH = 200;
   private static final int PLAN_HISTORY_LENGTH = 30;
 
+  private final LongUnaryOperator idFactory;
   private final Set<QueryRecord> active = new HashSet<>();
   private final List<QueryRecord> history = new ArrayList<>();
   private final Map<QueryRecord.State, Long> endedCounts = new EnumMap<>(QueryRecord.State.class);
   private double endedSeconds;
-  private long lastQueryId;
+  private long addedCount;
+
+  /** {@code idFactory} maps a record's 1-based sequence number to its identifier. */
+  QueryLog(LongUnaryOperator idFactory) {
+    this.idFactory = idFactory;
+  }
 
   /** Returns the records in order of their start. */
   public synchronized List<QueryRecord> getRecords() {
@@ -38,7 +45,7 @@ public final class QueryLog {
   }
 
   synchronized void addRecord(QueryRecord record) {
-    record.setId(++lastQueryId);
+    record.setId(idFactory.applyAsLong(++addedCount));
     active.add(record);
   }
 

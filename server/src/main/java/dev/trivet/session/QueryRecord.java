@@ -1,18 +1,18 @@
 package dev.trivet.session;
 
-import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.query.QueryProgress;
 import dev.trivet.sql.parser.ParsedStatement;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a statement, which other threads may observe and cancel. */
 public final class QueryRecord {
-  private static final int MAX_TEXT_LENGTH = 20_000;
+  public static final int MAX_TEXT_LENGTH = 20_000;
 
   /** The stages of a query. It ends in one of the last three. */
   public enum State {
@@ -31,6 +31,7 @@ public final class QueryRecord {
   private record Outcome(Instant endTime, State state, @Nullable String error) {}
 
   private final QueryLog log;
+  private final String coordinatorId;
   private final int processId;
   private final String userName;
   private final String text;
@@ -43,6 +44,7 @@ public final class QueryRecord {
 
   QueryRecord(SessionState session, ParsedStatement statement, Runnable canceller) {
     log = session.manager().getQueryLog();
+    coordinatorId = session.getServices().transport().getNodeId();
     processId = session.processId();
     userName = session.getUserName();
     text = statement.text().substring(0, Math.min(MAX_TEXT_LENGTH, statement.text().length()));
@@ -53,20 +55,21 @@ public final class QueryRecord {
     return id;
   }
 
-  public int getProcessId() {
-    return processId;
-  }
-
-  public String getUserName() {
-    return userName;
-  }
-
-  public String getText() {
-    return text;
-  }
-
-  public Instant getStartTime() {
-    return startTime;
+  /** Returns the present state, with at most {@code maxTextLength} characters of the SQL text. */
+  public QueryStatus getStatus(int maxTextLength) {
+    Outcome ended = outcome;
+    return new QueryStatus(
+        id,
+        coordinatorId,
+        processId,
+        userName,
+        getState().toString(),
+        ChronoUnit.MICROS.between(Instant.EPOCH, startTime),
+        getElapsedSeconds(),
+        progress.getPlan().map(plan -> plan.prediction().seconds()).orElse(null),
+        rowCount,
+        text.substring(0, Math.min(maxTextLength, text.length())),
+        ended == null ? null : ended.error());
   }
 
   public QueryProgress getProgress() {
@@ -92,14 +95,8 @@ public final class QueryRecord {
     return Duration.between(startTime, endTime).toNanos() / 1e9;
   }
 
-  public @Nullable String getError() {
-    Outcome ended = outcome;
-    return ended == null ? null : ended.error();
-  }
-
-  /** Returns whether {@code user} may see and cancel this query. */
-  public boolean isVisibleTo(User user) {
-    return user.superuser() || user.name().equals(userName);
+  boolean isVisibleTo(ClusterQueries.Requester requester) {
+    return requester.superuser() || requester.userName().equals(userName);
   }
 
   /** Cancels this execution if it is still running. */

@@ -54,6 +54,9 @@ record SchemaCommands(StatementContext context) {
   /** Only checks the names: each load leaves statistics, and no table has dead rows. */
   Result analyzeTables(Statement.Analyze analyze) {
     analyze.tables().forEach(context.createBinder()::resolveTable);
+    if (analyze.command().equals("CREATE INDEX")) {
+      sendNotice("no index was created: scans skip pages by the table's SORTED BY column");
+    }
     return Result.ofTag(analyze.command());
   }
 

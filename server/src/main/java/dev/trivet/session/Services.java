@@ -15,4 +15,18 @@ public record Services(
     QueryRunner queryRunner,
     Membership membership,
     Transport transport,
-    List<NodeAddress> coordinators) {}
+    List<NodeAddress> coordinators) {
+  /** Returns this coordinator's identifier number {@code sequence}, which no other one assigns. */
+  long createUniqueId(long sequence) {
+    return sequence * coordinators.size() + getSortedIds().indexOf(transport.getNodeId());
+  }
+
+  /** Returns the coordinator whose {@link #createUniqueId} can return {@code id}. */
+  String findOwnerId(long id) {
+    return getSortedIds().get(Math.floorMod(id, coordinators.size()));
+  }
+
+  private List<String> getSortedIds() {
+    return coordinators.stream().map(NodeAddress::nodeId).sorted().toList();
+  }
+}

@@ -8,6 +8,7 @@ import dev.trivet.plan.Expression.Constant;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.ParsedStatement;
 import dev.trivet.sql.parser.SqlParser;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,13 @@ public final class Session implements AutoCloseable {
 
   public TransactionStatus getTransactionStatus() {
     return state.transaction().getStatus();
+  }
+
+  /** Returns how long to wait for the client's next message. Zero means no limit. */
+  public Duration getIdleTimeout() {
+    return state.transaction().isOpen()
+        ? state.settings().getIdleTransactionTimeout()
+        : Duration.ZERO;
   }
 
   public ZoneId getZone() {

@@ -101,6 +101,9 @@ record SessionCommands(SessionState session) {
     } else {
       session.settings().setValue(setting, value, local);
     }
+    if (setting.equals(SettingDefinitions.LOAD_LABEL) && value != null) {
+      session.labelGuard().renewLabel(value);
+    }
   }
 
   private Result showSettings(Statement.Show show) {

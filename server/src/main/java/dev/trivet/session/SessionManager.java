@@ -23,16 +23,19 @@ public final class SessionManager implements AutoCloseable {
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(100);
 
   private final Services services;
-  private final QueryLog queryLog = new QueryLog();
+  private final QueryLog queryLog;
+  private final ClusterQueries clusterQueries;
   private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
   private final SecureRandom random = new SecureRandom();
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, Thread.ofVirtual().name("statement-timer").factory());
   private volatile boolean draining;
-  private int lastProcessId;
+  private int openedSessionCount;
 
   public SessionManager(Services services) {
     this.services = services;
+    queryLog = new QueryLog(services::createUniqueId);
+    clusterQueries = new ClusterQueries(services, queryLog);
     timer.setRemoveOnCancelPolicy(true);
   }
 
@@ -42,6 +45,10 @@ public final class SessionManager implements AutoCloseable {
 
   public QueryLog getQueryLog() {
     return queryLog;
+  }
+
+  public ClusterQueries getClusterQueries() {
+    return clusterQueries;
   }
 
   public int getSessionCount() {
@@ -118,9 +125,10 @@ public final class SessionManager implements AutoCloseable {
           SqlState.TOO_MANY_CONNECTIONS,
           "too many clients: the limit is " + MAX_SESSION_COUNT + " on each coordinator");
     }
+    int processId = (int) services.createUniqueId(++openedSessionCount);
     Session session =
-        new Session(SessionState.create(this, ++lastProcessId, settings, client), random.nextInt());
-    sessions.put(lastProcessId, session);
+        new Session(SessionState.create(this, processId, settings, client), random.nextInt());
+    sessions.put(processId, session);
     return session;
   }
 }

@@ -7,14 +7,21 @@ record SessionState(
     Client client,
     Settings settings,
     NamedObjects objects,
-    TransactionState transaction) {
+    TransactionState transaction,
+    LoadLabelGuard labelGuard) {
   static SessionState create(
       SessionManager manager, int processId, Settings settings, Client client) {
     NamedObjects objects = new NamedObjects();
+    LoadLabelGuard labelGuard = new LoadLabelGuard();
     TransactionState transaction =
         new TransactionState(
-            manager.getServices().transactions(), settings, objects::endTransaction);
-    return new SessionState(manager, processId, client, settings, objects, transaction);
+            manager.getServices().transactions(),
+            settings,
+            committed -> {
+              objects.endTransaction(committed);
+              labelGuard.endTransaction(committed, settings.getLoadLabel());
+            });
+    return new SessionState(manager, processId, client, settings, objects, transaction, labelGuard);
   }
 
   Services getServices() {

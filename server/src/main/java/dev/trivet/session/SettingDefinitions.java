@@ -25,6 +25,11 @@ final class SettingDefinitions {
 
   static final Setting STATEMENT_TIMEOUT =
       new Setting("statement_timeout", "30min", SettingValues::normalizeDuration);
+
+  /** Unlike in PostgreSQL it is on by default, because an open transaction keeps files on disk. */
+  static final Setting IDLE_TRANSACTION_TIMEOUT =
+      new Setting("idle_in_transaction_session_timeout", "1h", SettingValues::normalizeDuration);
+
   static final Setting TIME_ZONE =
       new Setting("TimeZone", "UTC", SettingValues::normalizeZone).withReporting();
   static final Setting APPLICATION_NAME = defineText("application_name", "").withReporting();
@@ -71,7 +76,12 @@ final class SettingDefinitions {
     SortedMap<String, Setting> settings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     Stream.of(
             Stream.of(STATEMENT_TIMEOUT, TIME_ZONE, APPLICATION_NAME, SESSION_USER, SUPERUSER),
-            Stream.of(DEFAULT_ISOLATION, ISOLATION, DEFAULT_READ_ONLY, READ_ONLY),
+            Stream.of(
+                IDLE_TRANSACTION_TIMEOUT,
+                DEFAULT_ISOLATION,
+                ISOLATION,
+                DEFAULT_READ_ONLY,
+                READ_ONLY),
             Stream.of(LOAD_LABEL, BUFFER_CACHE, BATCH_ROW_COUNT, QUERY_MEMORY_BYTES),
             PlannerSettings.NAMES.stream().map(SettingDefinitions::definePlannerSetting),
             defineFixedSettings(),
@@ -100,8 +110,7 @@ final class SettingDefinitions {
         defineFixed("DateStyle", "ISO, MDY", "iso|mdy|iso, *mdy").withReporting(),
         defineFixed("IntervalStyle", "postgres", "postgres").withReporting(),
         defineFixed("standard_conforming_strings", "on", "on|true").withReporting(),
-        defineFixed("search_path", "public", "(\"?(\\$user|pg_catalog|public)\"?(, *|$)){1,3}"),
-        defineFixed("idle_in_transaction_session_timeout", "0", "0"));
+        defineFixed("search_path", "public", "(\"?(\\$user|pg_catalog|public)\"?(, *|$)){1,3}"));
   }
 
   /** Settings that clients send as a matter of course, and that change no result here. */

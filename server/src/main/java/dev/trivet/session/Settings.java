@@ -45,8 +45,12 @@ final class Settings {
   /** Sets a value for the session, or if {@code local} for the transaction. Null resets it. */
   void setValue(Setting setting, @Nullable String value, boolean local) {
     localValues.remove(setting);
-    (local ? localValues : sessionValues)
-        .put(setting, value == null ? getResetValue(setting) : normalizeValue(setting, value));
+    (local ? localValues : sessionValues).put(setting, resolveValue(setting, value));
+  }
+
+  /** Returns what SHOW would print after {@link #setValue}. */
+  String resolveValue(Setting setting, @Nullable String value) {
+    return value == null ? getResetValue(setting) : normalizeValue(setting, value);
   }
 
   void resetAll() {
@@ -78,6 +82,15 @@ final class Settings {
 
   Duration getStatementTimeout() {
     return SettingValues.parseDuration(getValue(SettingDefinitions.STATEMENT_TIMEOUT));
+  }
+
+  Duration getIdleTransactionTimeout() {
+    return SettingValues.parseDuration(getValue(SettingDefinitions.IDLE_TRANSACTION_TIMEOUT));
+  }
+
+  /** Returns the empty string if no label is set. */
+  String getLoadLabel() {
+    return getValue(SettingDefinitions.LOAD_LABEL);
   }
 
   ZoneId getZone() {

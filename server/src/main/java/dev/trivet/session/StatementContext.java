@@ -6,6 +6,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.pgcatalog.PgCatalog;
+import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.Binder;
 import dev.trivet.sql.binder.Parameters;
 import dev.trivet.sql.binder.SessionContext;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class StatementContext implements SessionContext, AutoCloseable {
   private final SessionState session;
   private final Parameters parameters;
+  private final SettingAssignments assignments = new SettingAssignments();
   private @Nullable CatalogSnapshot snapshot;
 
   StatementContext(SessionState session, Parameters parameters) {
@@ -44,6 +46,10 @@ final class StatementContext implements SessionContext, AutoCloseable {
     return getSnapshot()
         .findUser(getUserName())
         .orElseThrow(() -> UserCommands.createUnknownUser(getUserName()));
+  }
+
+  SettingAssignments getAssignments() {
+    return assignments;
   }
 
   Binder createBinder() {
@@ -93,6 +99,14 @@ final class StatementContext implements SessionContext, AutoCloseable {
   @Override
   public Optional<String> findSetting(String name) {
     return SettingDefinitions.findSetting(name).map(session.settings()::getValue);
+  }
+
+  @Override
+  public String assignSetting(Statement.SetSetting assignment, int position) {
+    assignments.addAssignment(assignment, position);
+    return session
+        .settings()
+        .resolveValue(SettingDefinitions.getSetting(assignment.name()), assignment.value());
   }
 
   @Override

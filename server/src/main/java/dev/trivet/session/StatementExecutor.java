@@ -93,12 +93,14 @@ final class StatementExecutor {
     SchemaCommands schema = new SchemaCommands(context);
     UserCommands users = new UserCommands(context);
     return switch (parsed.statement()) {
-      case Statement.Select select -> new Result(Result.SELECT, queries.openCursor(select.query()));
+      case Statement.Select select -> queries.select(select.query());
       case Statement.Explain explain -> queries.explain(explain);
       case Statement.CopyTo copy -> queries.copyTo(copy);
       case Statement.Insert insert -> loads.insert(insert);
       case Statement.CopyFrom copy -> loads.copyFrom(copy);
       case Statement.CreateTableAs create -> loads.createTableAs(create);
+      case Statement.Call call when CancelProcedure.isCalledBy(call) ->
+          new CancelProcedure(call, context).cancelQuery();
       case Statement.Call call -> directLoads.callProcedure(call, context);
       case Statement.CreateTable create -> schema.createTable(create);
       case Statement.CreateView create -> schema.createView(create);
@@ -121,13 +123,20 @@ final class StatementExecutor {
   private @Nullable List<ResultColumn> describeColumns(
       Statement statement, StatementContext context) {
     return switch (statement) {
-      case Statement.Select select -> describeQuery(select.query(), context);
+      case Statement.Select select -> {
+        context.getAssignments().allowInSelectList(select.query());
+        yield describeQuery(select.query(), context);
+      }
       case Statement.Explain explain -> {
         describeColumns(explain.statement(), context);
         yield QueryCommands.getExplainColumns(explain);
       }
       case Statement.Show show -> SessionCommands.getShowColumns(show);
       case Statement.Fetch fetch -> describeFetch(fetch);
+      case Statement.Call call when CancelProcedure.isCalledBy(call) -> {
+        new CancelProcedure(call, context).bindQueryId();
+        yield null;
+      }
       case Statement.Call call -> DirectLoads.describeCall(call, context);
       case Statement.Execute execute -> session.objects().getStatement(execute.name()).columns();
       default -> {

@@ -21,9 +21,9 @@ import dev.trivet.storage.ColumnStatistics;
 import dev.trivet.storage.StoredLoad;
 import dev.trivet.storage.TableLayout;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -45,8 +45,8 @@ record SystemTables(StatementContext context) implements CatalogSource {
   }
 
   @Override
-  public Map<String, String> getSettings() {
-    return context.getSession().settings().getValues(_ -> true);
+  public Stream<CatalogRow> getSettingRows() {
+    return SettingDefinitions.getAll().stream().map(this::describeSetting);
   }
 
   @Override
@@ -67,14 +67,26 @@ record SystemTables(StatementContext context) implements CatalogSource {
                   .map(SystemTables::describeWorker));
       case "worker_usage" -> WorkerUsageTable.readRows(session.getServices());
       case "queries" ->
-          session.manager().getQueryLog().getRecords().stream()
-              .filter(query -> query.isVisibleTo(user))
+          session
+              .manager()
+              .getClusterQueries()
+              .listQueries(user, QueryRecord.MAX_TEXT_LENGTH)
+              .stream()
               .map(SystemTables::describeQuery);
       case "loads" -> getSnapshot().getLoadRecords().stream().map(SystemTables::describeLoad);
       case "tables" -> getSnapshot().getTables().stream().map(SystemTables::describeTable);
       case "columns" -> getSnapshot().getTables().stream().flatMap(SystemTables::describeColumns);
       default -> throw new IllegalArgumentException("no system table " + tableName);
     };
+  }
+
+  private CatalogRow describeSetting(Setting setting) {
+    String value = context.getSession().settings().getValue(setting);
+    return new CatalogRow()
+        .setValue("name", setting.name())
+        .setValue("setting", value)
+        .setValue("boot_val", setting.defaultValue())
+        .setValue("source", value.equals(setting.defaultValue()) ? "default" : "session");
   }
 
   private static Stream<CatalogRow> describeCoordinators(Services services) {
@@ -115,17 +127,18 @@ record SystemTables(StatementContext context) implements CatalogSource {
         .setValue("link_bytes_per_second", worker.rates().linkBytesPerSecond());
   }
 
-  private static CatalogRow describeQuery(QueryRecord query) {
+  private static CatalogRow describeQuery(QueryStatus query) {
     return new CatalogRow()
-        .setValue("query_id", query.getId())
-        .setValue("pid", query.getProcessId())
-        .setValue("user_name", query.getUserName())
-        .setValue("state", query.getState())
-        .setValue("start_time", query.getStartTime())
-        .setValue("elapsed_seconds", query.getElapsedSeconds())
-        .setValue("row_count", query.getRowCount())
-        .setValue("query", query.getText())
-        .setValue("error", query.getError());
+        .setValue("query_id", query.id())
+        .setValue("pid", query.processId())
+        .setValue("user_name", query.user())
+        .setValue("state", query.state())
+        .setValue("start_time", Instant.EPOCH.plus(query.startMicros(), ChronoUnit.MICROS))
+        .setValue("elapsed_seconds", query.elapsedSeconds())
+        .setValue("row_count", query.rowCount())
+        .setValue("query", query.text())
+        .setValue("error", query.error())
+        .setValue("coordinator_id", query.coordinatorId());
   }
 
   private static CatalogRow describeLoad(LoadRecord load) {

@@ -7,6 +7,7 @@ import dev.trivet.plan.Fragment;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.QueryStatistics;
 import dev.trivet.session.QueryRecord;
+import dev.trivet.session.QueryStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,18 +23,11 @@ import tools.jackson.databind.json.JsonMapper;
  * @param plan the output of EXPLAIN (ANALYZE, FORMAT JSON), or null if there is no plan
  * @param segmentInputs for each of the plan's segments, the indexes of the segments that it reads
  */
-record QueryDetail(
-    QuerySummary summary,
-    String text,
-    @Nullable String error,
-    @Nullable JsonNode plan,
-    List<List<Integer>> segmentInputs) {
+record QueryDetail(QueryStatus status, @Nullable JsonNode plan, List<List<Integer>> segmentInputs) {
   static QueryDetail of(QueryRecord query) {
     OptimizedPlan plan = query.getProgress().getPlan().orElse(null);
     return new QueryDetail(
-        QuerySummary.of(query),
-        query.getText(),
-        query.getError(),
+        query.getStatus(QueryRecord.MAX_TEXT_LENGTH),
         plan == null ? null : explainPlan(plan, query.getProgress().getStatistics().orElse(null)),
         plan == null ? List.of() : findInputs(plan));
   }

@@ -12,12 +12,13 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.PasswordVerifier;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.session.QueryRecord;
+import dev.trivet.io.Request;
+import dev.trivet.session.ClusterQueries;
+import dev.trivet.session.ClusterQueries.Requester;
 import dev.trivet.session.SessionManager;
 import dev.trivet.session.WorkerSample;
 import java.io.IOException;
 import java.util.Base64;
-import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,10 +31,28 @@ final class Router implements HttpHandler {
   private static final String BASIC_PREFIX = "Basic ";
   private static final Response NOT_FOUND = Response.ofText(HTTP_NOT_FOUND, "not found");
 
+  private static final int MAX_LISTED_TEXT_LENGTH = 300;
+
+  /** The reply is null if the requester can see no such query. */
+  record GetQueryDetail(Requester requester, long queryId)
+      implements Request<@Nullable QueryDetail> {}
+
   private final SessionManager sessions;
+  private final ClusterQueries queries;
 
   Router(SessionManager sessions) {
     this.sessions = sessions;
+    queries = sessions.getClusterQueries();
+    sessions
+        .getServices()
+        .transport()
+        .register(
+            GetQueryDetail.class,
+            request ->
+                queries
+                    .findLocalQuery(request.requester(), request.queryId())
+                    .map(QueryDetail::of)
+                    .orElse(null));
   }
 
   @Override
@@ -67,7 +86,7 @@ final class Router implements HttpHandler {
       case "GET /metrics" -> new Metrics(sessions).scrape();
       case "GET /api/nodes" -> Response.ofJson(WorkerSample.sampleAll(sessions.getServices()));
       case "GET /api/queries" ->
-          Response.ofJson(getQueries(user).reversed().stream().map(QuerySummary::of).toList());
+          Response.ofJson(queries.listQueries(user, MAX_LISTED_TEXT_LENGTH).reversed());
       default -> routeQuery(QUERY_REQUEST.matcher(request), user);
     };
   }
@@ -78,21 +97,16 @@ final class Router implements HttpHandler {
       return NOT_FOUND;
     }
     long queryId = Long.parseLong(request.group(2));
-    for (QueryRecord query : getQueries(user)) {
-      if (query.getId() == queryId) {
-        if (request.group(1).equals("DELETE")) {
-          query.cancel();
-        }
-        return Response.ofJson(QueryDetail.of(query));
+    try {
+      if (request.group(1).equals("DELETE")) {
+        queries.cancelQuery(user, queryId);
       }
+      QueryDetail detail =
+          queries.callOwner(queryId, new GetQueryDetail(Requester.of(user), queryId));
+      return detail == null ? NOT_FOUND : Response.ofJson(detail);
+    } catch (TrivetException error) {
+      return Response.ofText(HTTP_UNAVAILABLE, error.getMessage());
     }
-    return NOT_FOUND;
-  }
-
-  private List<QueryRecord> getQueries(User user) {
-    return sessions.getQueryLog().getRecords().stream()
-        .filter(query -> query.isVisibleTo(user))
-        .toList();
   }
 
   /** Returns whether a new session could run a query now, which takes a quorum. */

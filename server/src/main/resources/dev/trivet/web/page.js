@@ -108,16 +108,16 @@ function renderSegment(detail, index, visited) {
 
 function renderDetail(detail) {
   if (!detail) return [createElement("span", { className: "muted" }, "No query to show.")];
-  const { summary, plan } = detail;
+  const { status, plan } = detail;
   const predicted = plan ? `, predicted ${formatSeconds(plan.predicted_seconds)}` : "";
-  const cancel = createElement("button", { id: `cancel-${summary.id}` }, "Cancel");
-  cancel.onclick = () => fetchJson(`/api/queries/${summary.id}`, "DELETE");
+  const cancel = createElement("button", { id: `cancel-${status.id}` }, "Cancel");
+  cancel.onclick = () => fetchJson(`/api/queries/${status.id}`, "DELETE");
   return [
-    isActive(summary) && cancel,
-    createElement("h2", {}, `Query ${summary.id} `,
-      createElement("small", {}, `${summary.state}, ${formatSeconds(summary.elapsedSeconds)}${predicted}`)),
-    createElement("pre", {}, detail.text),
-    detail.error && createElement("p", { className: "error" }, detail.error),
+    isActive(status) && cancel,
+    createElement("h2", {}, `Query ${status.id} `,
+      createElement("small", {}, `on ${status.coordinatorId}, ${status.state}, ${formatSeconds(status.elapsedSeconds)}${predicted}`)),
+    createElement("pre", {}, status.text),
+    status.error && createElement("p", { className: "error" }, status.error),
     plan?.segments.length && createElement("ul", { className: "tree" },
       renderSegment(detail, plan.segments.length - 1, new Set())),
   ].filter(Boolean);

@@ -60,8 +60,8 @@ class CopyFormatTest {
 
   @Test
   void rejectsUnsupportedOptions() {
-    assertThatThrownBy(() -> CopyFormat.parse(Map.of("format", "binary")))
-        .hasMessage("COPY format \"binary\" is not supported");
+    assertThatThrownBy(() -> CopyFormat.parse(Map.of("format", "json")))
+        .hasMessage("COPY format \"json\" is not supported");
     assertThatThrownBy(() -> CopyFormat.parse(Map.of("delimiter", "ab")))
         .hasMessageContaining("single one-byte character");
   }

@@ -42,7 +42,8 @@ final class CsvSource implements RecordReader, AutoCloseable {
               ? new BufferedInputStream(new GZIPInputStream(buffered, BUFFER_BYTES))
               : buffered;
       Charset charset = isStart ? consumeByteOrderMark(input, options.charset()) : UTF_8;
-      CopyFormat format = new CopyFormat(true, delimiter, '"', options.nullText(), false, charset);
+      CopyFormat format =
+          new CopyFormat(CopyFormat.Kind.CSV, delimiter, '"', options.nullText(), false, charset);
       records = new CsvRecordReader(input, format, range.precedingLineCount());
     } catch (IOException | RuntimeException error) {
       stored.close();

@@ -56,6 +56,8 @@ final class LoadSession implements AutoCloseable {
 
   /** Returns nothing if the request's label is already committed. */
   Optional<LoadTicket> beginLoad() throws SQLException {
+    // The session is idle for as long as the rows take to reach the workers.
+    executeSql("SET LOCAL idle_in_transaction_session_timeout = 0");
     if (request.label() != null) {
       String label = connection.unwrap(PGConnection.class).escapeLiteral(request.label());
       executeSql("SET LOCAL trivet.load_label = '" + label + "'");

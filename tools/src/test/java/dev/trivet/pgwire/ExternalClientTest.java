@@ -23,6 +23,8 @@ class ExternalClientTest extends SqlClientTestBase {
     assertThat(runPsql("\\dt+ shelf")).contains("0 bytes");
     assertThat(runPsql("\\d shelf")).contains("id|integer||not null|", "price|numeric(9,2)|||");
     assertThat(runPsql("\\d+ shelf_view")).contains("id|integer");
+    assertThat(runPsql("\\dconfig")).contains("application_name|psql").doesNotContain("jit");
+    assertThat(runPsql("\\dconfig+ trivet.*")).contains("trivet.strategy|balanced");
     assertThat(runPsql("\\du")).contains("trivet|Superuser");
     assertThat(runPsql("\\dn+")).contains("public|trivet");
   }
@@ -63,7 +65,7 @@ class ExternalClientTest extends SqlClientTestBase {
             System.getenv().getOrDefault("TRIVET_TEST_PYTHON", "/usr/bin/python3"),
             "src/test/python/python_clients.py");
     python.environment().put("TRIVET_URL", cluster.getUrl());
-    assertThat(Programs.runProgram(python)).contains("Ran 6 tests");
+    assertThat(Programs.runProgram(python)).contains("Ran 7 tests");
   }
 
   private String runPsql(String command) throws IOException, InterruptedException {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @ExtendWith(SharedCluster.class)
 public abstract class SqlClientTestBase {
   /** A trillion comparisons: it ends only by cancellation. */
-  protected static final String ENDLESS_QUERY =
+  public static final String ENDLESS_QUERY =
       """
       SELECT count(*) FROM generate_series(1, 10000) a, generate_series(1, 10000) b,
         generate_series(1, 10000) c WHERE (a + b + c) % 7 = 3\

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
+import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +53,27 @@ class CopyTest extends SqlClientTestBase {
   }
 
   @Test
+  void readsBinaryFormatAndRejectsMalformedData() throws SQLException, IOException {
+    String values = "VALUES (1, 'é', -1.25, DATE '2024-02-29'), (NULL, '', NULL, NULL)";
+    client.execute("CREATE TABLE binary_rows (id int, note text, price decimal(5,2), day date)");
+    ByteArrayOutputStream exported = new ByteArrayOutputStream();
+    client.getCopyManager().copyOut("COPY (" + values + ") TO STDOUT BINARY", exported);
+    byte[] data = exported.toByteArray();
+    copyBinaryRows(data);
+    client.assertRows(
+        "SELECT * FROM binary_rows ORDER BY id", "1|é|-1.25|2024-02-29", "null||null|null");
+    SqlClient.assertFailure(
+        () -> copyBinaryRows(Arrays.copyOf(data, 30)), "22P04", "ends inside record 1");
+    SqlClient.assertFailure(
+        () -> copyBinaryRows(Arrays.copyOf(data, data.length + 1)), "22P04", "trailer");
+    SqlClient.assertFailure(() -> copyBinaryRows("1,a\n".getBytes(UTF_8)), "22P04", "signature");
+    int firstLengthOffset = 21;
+    ByteBuffer.wrap(data).putInt(firstLengthOffset, Integer.MAX_VALUE);
+    SqlClient.assertFailure(() -> copyBinaryRows(data), "54000", "exceeds the limit");
+    client.assertRows("SELECT count(*) FROM binary_rows", "2");
+  }
+
+  @Test
   void locatesErrorsAndLoadsNothing() throws SQLException {
     client.execute("CREATE TABLE rejected (id int NOT NULL, note text)");
     assertCopyError(
@@ -79,5 +103,11 @@ class CopyTest extends SqlClientTestBase {
                     new ByteArrayInputStream(latin1Text.getBytes(ISO_8859_1))),
         sqlState,
         messageParts);
+  }
+
+  private void copyBinaryRows(byte[] data) throws SQLException, IOException {
+    client
+        .getCopyManager()
+        .copyIn("COPY binary_rows FROM STDIN (FORMAT binary)", new ByteArrayInputStream(data));
   }
 }

@@ -5,19 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.cli.TrivetCommand;
 import dev.trivet.cluster.ClusterNode;
 import dev.trivet.cluster.FreePorts;
+import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.loader.FileLoader;
 import dev.trivet.loader.LoadRequest;
 import dev.trivet.loader.SqlUrl;
 import dev.trivet.pgwire.Programs;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.pgwire.SqlClientTestBase;
 import java.io.OutputStream;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -29,6 +38,7 @@ class ProcessClusterTest {
   private static final long COORDINATOR_HEAP_BYTES = 512 << 20;
 
   @TempDir Path directory;
+  private final AtomicInteger tableCount = new AtomicInteger();
   private LocalCluster cluster;
 
   @BeforeEach
@@ -132,6 +142,105 @@ class ProcessClusterTest {
     assertThat(resultBytes)
         .isEqualTo(10_000_000L * lineBytes)
         .isGreaterThan(2 * COORDINATOR_HEAP_BYTES);
+  }
+
+  @Test
+  @Tag("external")
+  void listsAndCancelsQueriesOfAnotherCoordinator() throws Exception {
+    try (SqlClient runner = connectTo(cluster.getNode("coordinator-1"));
+        SqlClient observer = connectTo(cluster.getNode("coordinator-2"))) {
+      Future<?> canceled =
+          CompletableFuture.runAsync(
+              () -> runner.assertError(SqlClientTestBase.ENDLESS_QUERY, "57014"),
+              Thread::startVirtualThread);
+      String idQuery = "SELECT query_id FROM system.queries WHERE coordinator_id = 'coordinator-1'";
+      InProcessCluster.waitUntil("the query runs", () -> !observer.selectRows(idQuery).isEmpty());
+      observer.execute("CALL trivet.cancel_query(" + observer.selectRows(idQuery).getFirst() + ")");
+      canceled.get();
+      observer.assertRows(
+          "SELECT state FROM system.queries WHERE query_id = (" + idQuery + ")", "canceled");
+      observer.assertError("CALL trivet.cancel_query(-1)", "42704");
+    }
+  }
+
+  @Test
+  @Tag("external")
+  void finishesOpenTransactionAfterSigterm() throws Exception {
+    ClusterNode coordinator = cluster.getNode("coordinator-0");
+    try (SqlClient writer = connectTo(coordinator)) {
+      writer.execute("BEGIN; CREATE TABLE drained AS SELECT 1 AS id");
+      coordinator.findProcess().orElseThrow().destroy();
+      InProcessCluster.waitUntil("new sessions are refused", () -> refusesSessions(coordinator));
+      writer.execute("INSERT INTO drained VALUES (2)");
+      writer.execute("COMMIT");
+      assertThat(coordinator.awaitExit(Duration.ofMinutes(1))).isTrue();
+    }
+    try (SqlClient reader = connectClient()) {
+      reader.assertRows("SELECT sum(id) FROM drained", "3");
+    }
+  }
+
+  @Test
+  @Tag("external")
+  void failsNoStatementOnOtherCoordinatorsDuringRollingRestart() throws Exception {
+    for (ClusterNode node : cluster.getNodes()) {
+      Future<?> restart =
+          CompletableFuture.runAsync(() -> restartNode(node), Thread::startVirtualThread);
+      try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+        List<Callable<Integer>> workloads = new ArrayList<>();
+        for (ClusterNode coordinator : cluster.getCoordinators()) {
+          if (!coordinator.equals(node)) {
+            workloads.add(() -> loadAndJoinUntil(restart, coordinator));
+          }
+        }
+        for (Future<Integer> loadCount : clients.invokeAll(workloads)) {
+          assertThat(loadCount.get()).isPositive();
+        }
+      } finally {
+        restart.get();
+      }
+    }
+  }
+
+  private void restartNode(ClusterNode node) {
+    node.findProcess().orElseThrow().destroy();
+    assertThat(node.awaitExit(Duration.ofMinutes(1))).isTrue();
+    cluster.startNode(node.getNodeId());
+    cluster.awaitReady();
+  }
+
+  /** Returns the number of loads, each of which a join must see at once. */
+  private int loadAndJoinUntil(Future<?> restart, ClusterNode coordinator) throws SQLException {
+    String table = "rolling_" + tableCount.incrementAndGet();
+    int loadCount = 0;
+    try (SqlClient client = connectTo(coordinator)) {
+      client.execute("CREATE TABLE " + table + " (id int) DISTRIBUTED RANDOMLY");
+      do {
+        client.execute(
+            "INSERT INTO "
+                + table
+                + " SELECT i + "
+                + 1000 * loadCount++
+                + " FROM generate_series(1, 1000) i");
+        client.assertRows(
+            "SELECT count(*) FROM %s a JOIN %<s b USING (id)".formatted(table),
+            Integer.toString(1000 * loadCount));
+      } while (!restart.isDone());
+    }
+    return loadCount;
+  }
+
+  private boolean refusesSessions(ClusterNode coordinator) {
+    try (SqlClient _ = connectTo(coordinator)) {
+      return false;
+    } catch (SQLException error) {
+      return "57P03".equals(error.getSQLState());
+    }
+  }
+
+  private SqlClient connectTo(ClusterNode coordinator) throws SQLException {
+    String url = cluster.getUrl().replaceFirst("@.*/", "@127.0.0.1:" + coordinator.sqlPort() + "/");
+    return new SqlClient(SqlUrl.parse(url).connect());
   }
 
   private SqlClient connectClient() throws SQLException {

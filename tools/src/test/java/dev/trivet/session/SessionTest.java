@@ -7,6 +7,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -173,5 +174,24 @@ class SessionTest extends SqlClientTestBase {
         """
             .formatted(expression, processId);
     InProcessCluster.waitUntil(sql, () -> client.selectRows(sql).equals(List.of(expected)));
+  }
+
+  @Test
+  void assignsSettingsWithSetConfig() throws SQLException {
+    client.assertRows("SELECT set_config('statement_timeout', '60000', false)", "1min");
+    client.assertRows("SELECT set_config('statement_timeout', '2min', true)", "2min");
+    client.assertRows("SELECT set_config('statement_timeout', '3min', false) WHERE false");
+    client.assertRows(
+        "SELECT current_setting(name) FROM pg_settings WHERE name = 'statement_timeout'", "1min");
+    client.assertError("SELECT set_config('statement_timeout', 'soon', false)", "22023");
+    client.assertError("SELECT CASE WHEN false THEN set_config('jit', 'on', false) END", "0A000");
+  }
+
+  @Test
+  void reportsThatCreateIndexHasNoEffect() throws SQLException {
+    try (Statement statement = client.connection().createStatement()) {
+      statement.execute("CREATE TABLE unindexed (id int); CREATE INDEX ON unindexed (id)");
+      assertThat(statement.getWarnings().getMessage()).contains("no index was created");
+    }
   }
 }

@@ -1,8 +1,13 @@
 package dev.trivet.session;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.pgwire.SqlClientTestBase;
+import java.io.StringReader;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TransactionTest extends SqlClientTestBase {
@@ -78,6 +83,42 @@ class TransactionTest extends SqlClientTestBase {
     client.assertRows("SELECT count(*) FROM labeled", "1");
     client.assertRows(
         "SELECT state, row_count FROM system.loads WHERE label = 'labeled-1'", "committed|1");
+  }
+
+  @Test
+  void refusesDifferentLoadUnderLabelThatRemainsSet() throws SQLException {
+    client.execute("CREATE TABLE stale_label (id int); SET trivet.load_label = 'stale_label-1'");
+    client.execute("INSERT INTO stale_label VALUES (1), (2)");
+    assertThatThrownBy(
+            () ->
+                client
+                    .getCopyManager()
+                    .copyIn("COPY stale_label FROM STDIN", new StringReader("3\n")))
+        .hasMessageContaining("is still \"stale_label-1\"");
+    client.assertError("INSERT INTO stale_label VALUES (1), (3)", "55000", "RESET");
+    client.assertError("CREATE TABLE stale_label_copy AS TABLE stale_label", "55000");
+    client.assertError("BEGIN; CALL trivet.begin_load('stale_label')", "55000");
+    client.execute("ROLLBACK");
+    client.execute("INSERT INTO stale_label VALUES (2), (1)");
+    client.execute("SET trivet.load_label = 'stale_label-1'; INSERT INTO stale_label VALUES (9)");
+    client.assertError("INSERT INTO stale_label VALUES (4)", "55000");
+    client.execute("RESET trivet.load_label; INSERT INTO stale_label VALUES (5)");
+    client.assertRows("SELECT id FROM stale_label ORDER BY id", "1", "2", "5");
+  }
+
+  @Test
+  void rollsBackAndDisconnectsAfterIdleTimeout() throws SQLException {
+    client.execute("CREATE TABLE idle_rows (id int)");
+    client.assertRows("SHOW idle_in_transaction_session_timeout", "1h");
+    try (SqlClient idle = connectWith("&preferQueryMode=simple")) {
+      idle.execute("SET idle_in_transaction_session_timeout = 1");
+      idle.execute("BEGIN; INSERT INTO idle_rows VALUES (1)");
+      String stateQuery = "SELECT state FROM system.loads WHERE table_name = 'idle_rows'";
+      InProcessCluster.waitUntil(
+          "the load is aborted", () -> client.selectRows(stateQuery).equals(List.of("aborted")));
+      assertThatThrownBy(() -> idle.execute("COMMIT")).isInstanceOf(SQLException.class);
+    }
+    client.assertRows("SELECT count(*) FROM idle_rows", "0");
   }
 
   @Test

@@ -15,12 +15,17 @@ final class BindContext {
   private final SessionContext session;
   private final Parameters parameters;
   private final Typing typing;
-  private final PlanContext plans = new PlanContext();
+  private final PlanContext plans;
   private final Set<String> relationNames = new HashSet<>();
   private int nestingDepth;
   private boolean readsCatalog;
 
-  BindContext(CatalogSnapshot snapshot, SessionContext session, Parameters parameters) {
+  BindContext(
+      CatalogSnapshot snapshot,
+      SessionContext session,
+      Parameters parameters,
+      boolean guardsSubqueries) {
+    plans = new PlanContext(guardsSubqueries);
     this.snapshot = snapshot;
     this.session = session;
     this.parameters = parameters;

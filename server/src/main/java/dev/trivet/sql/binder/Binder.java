@@ -12,13 +12,18 @@ import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.planner.PlanProperties;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Binds one statement. */
 public final class Binder {
   private final BindContext context;
 
   public Binder(CatalogSnapshot snapshot, SessionContext session, Parameters parameters) {
-    context = new BindContext(snapshot, session, parameters);
+    this(new BindContext(snapshot, session, parameters, false));
+  }
+
+  private Binder(BindContext context) {
+    this.context = context;
   }
 
   public BoundQuery bindQuery(Query query) {
@@ -28,13 +33,16 @@ public final class Binder {
         && !(root instanceof PlanNode.Sort sort && sort.keys().equals(relation.order()))) {
       root = new PlanNode.Sort(root, relation.order(), 0, PlanNode.Sort.NO_LIMIT);
     }
-    return createBoundQuery(root, relation);
+    return createBoundQuery(root, relation, () -> createGuardedBinder().bindQuery(query));
   }
 
   public BoundInsert bindInsert(Statement.Insert insert) {
     Table table = resolveTable(insert.table());
     Relation rows = new InsertBinder(context, table, insert).bindRows();
-    return new BoundInsert(table, createBoundQuery(rows.plan(), rows));
+    return new BoundInsert(
+        table,
+        createBoundQuery(
+            rows.plan(), rows, () -> createGuardedBinder().bindInsert(insert).query()));
   }
 
   /** Returns the stored table that a statement changes. */
@@ -55,13 +63,21 @@ public final class Binder {
         syntax.position());
   }
 
-  private BoundQuery createBoundQuery(PlanNode root, Relation relation) {
+  private Binder createGuardedBinder() {
+    return new Binder(
+        new BindContext(
+            context.getSnapshot(), context.getSession(), context.getParameters(), true));
+  }
+
+  private BoundQuery createBoundQuery(
+      PlanNode root, Relation relation, Supplier<BoundQuery> guardedQuery) {
     PlanProperties.checkDepth(root);
     return new BoundQuery(
         root,
         relation.columns(),
         relation.names(),
         context.getPlans().getAllocator(),
-        Set.copyOf(context.getRelationNames()));
+        Set.copyOf(context.getRelationNames()),
+        context.getPlans().hasUnguardedSubquery() ? guardedQuery : null);
   }
 }

@@ -5,6 +5,8 @@ import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.PlanNode;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A logical plan without subqueries.
@@ -13,10 +15,13 @@ import java.util.Set;
  * @param resultColumns the client's columns: distinct outputs of {@code root}
  * @param names the client's name for each result column
  * @param relationNames the tables and views that the text names directly, on which a view depends
+ * @param guardedQuery if a subquery of {@code root} can raise an error on a row that no outer row
+ *     needs, binds a slower plan in which it cannot
  */
 public record BoundQuery(
     PlanNode root,
     List<Column> resultColumns,
     List<String> names,
     ColumnAllocator allocator,
-    Set<String> relationNames) {}
+    Set<String> relationNames,
+    @Nullable Supplier<BoundQuery> guardedQuery) {}

@@ -1,5 +1,7 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.Statement;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -32,6 +34,11 @@ public interface SessionContext {
 
   /** Returns the value that SHOW gives for {@code name}, if there is such a setting. */
   Optional<String> findSetting(String name);
+
+  /** Records a call of {@code set_config} at {@code position}, and returns its result. */
+  default String assignSetting(Statement.SetSetting assignment, int position) {
+    throw SqlException.unsupported("set_config", position);
+  }
 
   VirtualTables getVirtualTables();
 }

@@ -4,12 +4,16 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
 import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.Statement;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the functions that read the session, as constants, so every attempt of a query agrees. */
 final class SessionFunctions {
@@ -36,7 +40,12 @@ final class SessionFunctions {
           case "current_schemas/1" ->
               createText(first.equals(Constant.TRUE) ? "{pg_catalog,public}" : "{public}");
           case "pg_typeof/1" -> createText(getTypeName(first.type()));
-          case "current_setting/1" -> getSetting(first, Constant.FALSE, position);
+          // With a column as its argument, it is a catalog function that reads pg_settings.
+          case "current_setting/1" ->
+              Expressions.findColumns(first).isEmpty()
+                  ? getSetting(first, Constant.FALSE, position)
+                  : null;
+          case "set_config/3" -> assignSetting(arguments, position);
           case "current_setting/2" -> getSetting(first, arguments.getLast(), position);
           default -> null;
         });
@@ -84,6 +93,25 @@ final class SessionFunctions {
           position);
     }
     return value.map(SessionFunctions::createText).orElse(Constant.ofNull(DataType.TEXT));
+  }
+
+  private Expression assignSetting(List<Expression> arguments, int position) {
+    String name = evaluateText(arguments.get(0), position);
+    String value = evaluateText(arguments.get(1), position);
+    Constant local =
+        expressions.evaluate(typing.castToBoolean(arguments.get(2), "set_config"), position);
+    // A parameter is NULL while its statement is described.
+    return name == null
+        ? Constant.ofNull(DataType.TEXT)
+        : createText(
+            session.assignSetting(
+                new Statement.SetSetting(name, value, local.equals(Constant.TRUE), false),
+                position));
+  }
+
+  private @Nullable String evaluateText(Expression value, int position) {
+    Constant text = expressions.evaluate(typing.castImplicitly(value, DataType.TEXT), position);
+    return Objects.toString(text.bytesValue(), null);
   }
 
   private static DataType getAgeType(Expression argument) {

@@ -1,6 +1,5 @@
 package dev.trivet.sql.planner;
 
-import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -12,14 +11,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Chooses how to decorrelate a subquery from the plan of {@code outer}, and builds its domain. */
 final class Decorrelator {
-  /**
-   * Each guarded subquery can double the outer plan, so above this size it is evaluated for all
-   * rows and its errors are raised even if no row takes its CASE branch.
-   */
-  private static final int MAX_GUARDED_NODE_COUNT = 100;
 
   private final PlanBuilder outer;
   private final PlanContext context;
@@ -29,8 +24,7 @@ final class Decorrelator {
   Decorrelator(PlanBuilder outer, Expression guard) {
     this.outer = outer;
     this.context = outer.getContext();
-    // A second evaluation of a volatile guard would select other rows.
-    this.guard = ExpressionProperties.isVolatile(guard) ? Constant.TRUE : guard;
+    this.guard = guard;
   }
 
   Expression getGuard() {
@@ -49,10 +43,9 @@ final class Decorrelator {
   private Decorrelated decorrelate(
       PlanNode plan, Function<PredicatePullUp, Optional<Decorrelated>> pull) {
     Set<Column> correlated = PlanProperties.findReadColumns(plan, outer.getPlan().outputs());
-    boolean guardsErrors =
-        !guard.equals(Constant.TRUE)
-            && PlanProperties.canFail(plan)
-            && Plans.listNodes(outer.getPlan()).size() <= MAX_GUARDED_NODE_COUNT;
+    boolean canRaiseSpuriousError =
+        (!guard.equals(Constant.TRUE) || !correlated.isEmpty()) && PlanProperties.canFail(plan);
+    boolean guardsErrors = canRaiseSpuriousError && context.requestGuard();
     Optional<Decorrelated> pulled =
         guardsErrors ? Optional.empty() : pull.apply(new PredicatePullUp(context, correlated));
     return pulled.orElseGet(() -> pushDomain(plan, List.copyOf(correlated), guardsErrors));
@@ -78,15 +71,38 @@ final class Decorrelator {
         .decorrelate(plan);
   }
 
-  /** Skips the top operators that neither remove a row nor define one of {@code needed}. */
+  /**
+   * Omits the operators that neither remove a row nor define one of {@code needed}. Otherwise each
+   * subquery's domain would copy the domains of all earlier ones, and double the plan.
+   */
   private static PlanNode findDomainSource(PlanNode plan, List<Column> needed) {
-    boolean keepsRows =
-        plan instanceof PlanNode.Project
-            || plan instanceof PlanNode.Window
-            || (plan instanceof PlanNode.Join join
-                && Set.of(JoinType.LEFT, JoinType.SINGLE, JoinType.MARK).contains(join.type()));
-    return keepsRows && plan.children().getFirst().outputs().containsAll(needed)
-        ? findDomainSource(plan.children().getFirst(), needed)
-        : plan;
+    if (!keepsInputRows(plan)) {
+      return plan;
+    }
+    PlanNode input = plan.children().getFirst();
+    if (input.outputs().containsAll(needed)) {
+      return findDomainSource(input, needed);
+    }
+    if (!(plan instanceof PlanNode.Join join)) {
+      return plan;
+    }
+    List<Column> leftColumns =
+        Stream.concat(needed.stream(), Expressions.findColumns(join.residual()).stream())
+            .filter(input.outputs()::contains)
+            .toList();
+    return Plans.rejoin(join, findDomainSource(input, leftColumns), join.right(), join.residual());
+  }
+
+  private static boolean keepsInputRows(PlanNode plan) {
+    return switch (plan) {
+      case PlanNode.Project _, PlanNode.Window _ -> true;
+      case PlanNode.Join join when join.type() == JoinType.INNER ->
+          join.residual().equals(Constant.TRUE)
+              && join.right() instanceof PlanNode.Aggregate aggregate
+              && aggregate.keys().isEmpty();
+      case PlanNode.Join join ->
+          Set.of(JoinType.LEFT, JoinType.SINGLE, JoinType.MARK).contains(join.type());
+      default -> false;
+    };
   }
 }

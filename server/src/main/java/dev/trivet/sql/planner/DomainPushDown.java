@@ -2,6 +2,7 @@ package dev.trivet.sql.planner;
 
 import static dev.trivet.sql.planner.Plans.concatenate;
 
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -13,8 +14,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -83,7 +86,9 @@ final class DomainPushDown {
     List<Column> keys = input.keys();
     return switch (node) {
       case PlanNode.Filter filter ->
-          new Pushed(new PlanNode.Filter(plan, rewrite(filter.predicate(), keys)), keys);
+          new Pushed(
+              new PlanNode.Filter(plan, guardPredicate(rewrite(filter.predicate(), keys), keys)),
+              keys);
       case PlanNode.Project project ->
           new Pushed(
               new PlanNode.Project(
@@ -112,6 +117,26 @@ final class DomainPushDown {
       case PlanNode.Shared _ -> input;
       default -> throw new IllegalArgumentException("not a logical plan: " + node);
     };
+  }
+
+  /**
+   * Moves the conjuncts that can fail into a CASE on the others. It reads a key, so that the
+   * optimizer cannot push it below the join with the domain.
+   */
+  private Expression guardPredicate(Expression predicate, List<Column> keys) {
+    if (!guardsErrors || !ExpressionProperties.canFail(predicate)) {
+      return predicate;
+    }
+    Map<Boolean, List<Expression>> conjuncts =
+        Expressions.splitConjuncts(predicate).stream()
+            .collect(Collectors.partitioningBy(ExpressionProperties::canFail));
+    List<Expression> infallible = Objects.requireNonNull(conjuncts.get(false));
+    Expression readsKey = Conditions.isNotDistinct(keys.getFirst(), keys.getFirst());
+    Expression guarded =
+        Conditions.nullUnless(
+            Expressions.combineConjuncts(concatenate(infallible, List.of(readsKey))),
+            Expressions.combineConjuncts(Objects.requireNonNull(conjuncts.get(true))));
+    return Expressions.combineConjuncts(concatenate(infallible, List.of(guarded)));
   }
 
   private Pushed expand(Pushed input, List<Column> outputs, List<List<Expression>> rows) {

@@ -1,5 +1,6 @@
 package dev.trivet.sql.planner;
 
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -140,7 +141,8 @@ public final class PlanBuilder {
         List<Expression> results = new ArrayList<>();
         for (Expression condition : choice.conditions()) {
           Expression reached = createGuard(guard, conditions, Constant.TRUE);
-          Expression replaced = replacePlaceholders(condition, reached, values);
+          Expression replaced =
+              evaluateOnce(replacePlaceholders(condition, reached, values), reached);
           Expression taken = createGuard(guard, conditions, replaced);
           results.add(replacePlaceholders(choice.results().get(results.size()), taken, values));
           conditions.add(replaced);
@@ -154,7 +156,7 @@ public final class PlanBuilder {
         List<Expression> present = new ArrayList<>();
         for (Expression argument : coalesce.arguments()) {
           Expression reached = createGuard(guard, present, Constant.TRUE);
-          arguments.add(replacePlaceholders(argument, reached, values));
+          arguments.add(evaluateOnce(replacePlaceholders(argument, reached, values), reached));
           present.add(Conditions.negate(Conditions.isNull(arguments.getLast())));
         }
         yield new Expression.Coalesce(arguments);
@@ -162,6 +164,14 @@ public final class PlanBuilder {
       default ->
           Expressions.mapChildren(expression, child -> replacePlaceholders(child, guard, values));
     };
+  }
+
+  /** Stores a volatile {@code value} in a column, because guards evaluate their operands again. */
+  Expression evaluateOnce(Expression value, Expression guard) {
+    if (!ExpressionProperties.isVolatile(value)) {
+      return value;
+    }
+    return addColumn(guard.equals(Constant.TRUE) ? value : Conditions.nullUnless(guard, value));
   }
 
   private Expression joinSubquery(

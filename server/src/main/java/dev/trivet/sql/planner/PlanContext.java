@@ -23,9 +23,30 @@ public final class PlanContext {
   private final Map<Column, Subquery> subqueries = new HashMap<>();
   private final Set<Column> joinedPlaceholders = new HashSet<>();
   private final Set<Integer> usedSharedIds = new HashSet<>();
+  private final boolean guardsSubqueries;
+  private boolean hasUnguardedSubquery;
   private int sharedCount;
   private int tableCount;
   private int copiedNodeCount;
+
+  /** See {@link #requestGuard} for {@code guardsSubqueries}. */
+  public PlanContext(boolean guardsSubqueries) {
+    this.guardsSubqueries = guardsSubqueries;
+  }
+
+  /**
+   * Returns whether to evaluate a subquery that can fail on only the rows that outer rows need.
+   * That takes another copy of the outer plan, so a statement runs without guards first.
+   */
+  boolean requestGuard() {
+    hasUnguardedSubquery = !guardsSubqueries;
+    return guardsSubqueries;
+  }
+
+  /** Returns whether the plan can raise an error on a row that the statement does not need. */
+  public boolean hasUnguardedSubquery() {
+    return hasUnguardedSubquery;
+  }
 
   public ColumnAllocator getAllocator() {
     return allocator;

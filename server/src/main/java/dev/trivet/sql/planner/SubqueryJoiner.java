@@ -1,7 +1,6 @@
 package dev.trivet.sql.planner;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -33,7 +32,7 @@ final class SubqueryJoiner {
     }
     if (plan.equals(Plans.SINGLE_ROW)) {
       // Here the value is an operand that the binder repeats, and must be computed only once.
-      return ExpressionProperties.isVolatile(value) ? outer.addColumn(applyGuard(value)) : value;
+      return outer.evaluateOnce(value, decorrelator.getGuard());
     }
     if (plan instanceof PlanNode.Aggregate aggregate && aggregate.keys().isEmpty()) {
       return Expressions.substitute(value, joinKeylessAggregate(aggregate));
@@ -89,10 +88,5 @@ final class SubqueryJoiner {
   private void join(JoinType type, Decorrelated inner, Expression condition) {
     outer.setPlan(
         Plans.join(type, outer.getPlan(), inner.plan(), inner.getConditionWith(condition)));
-  }
-
-  private Expression applyGuard(Expression value) {
-    Expression guard = decorrelator.getGuard();
-    return guard.equals(Constant.TRUE) ? value : Conditions.nullUnless(guard, value);
   }
 }

@@ -1,5 +1,6 @@
-package dev.trivet.pgwire;
+package dev.trivet.copy;
 
+import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Decimals;
@@ -16,16 +17,30 @@ import dev.trivet.plan.Expression.Constant;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.LocalDate;
+import java.util.List;
 
 /** Converts the values of one type to and from the protocol's text or binary form. */
-record ValueCodec(TextFormat textFormat, boolean binary) {
+public record ValueCodec(TextFormat textFormat, boolean binary) {
   /** Binary dates and timestamps count from 2000-01-01. */
   private static final long EPOCH_DAYS = LocalDate.of(2000, 1, 1).toEpochDay();
 
   private static final long EPOCH_MICROSECONDS = EPOCH_DAYS * Interval.MICROSECONDS_PER_DAY;
 
-  /** Writes a non-NULL row, without its length. */
-  void write(Vector vector, int row, ByteBuf output) {
+  /** Writes the column count, then each value after its length, which is -1 for NULL. */
+  public static void writeRow(List<ValueCodec> codecs, Batch batch, int row, ByteBuf output) {
+    output.writeShort(codecs.size());
+    for (int column = 0; column < codecs.size(); column++) {
+      Vector vector = batch.getColumn(column);
+      int lengthIndex = output.writerIndex();
+      output.writeInt(-1);
+      if (!vector.isNull(row)) {
+        codecs.get(column).writeValue(vector, row, output);
+        output.setInt(lengthIndex, output.writerIndex() - lengthIndex - Integer.BYTES);
+      }
+    }
+  }
+
+  private void writeValue(Vector vector, int row, ByteBuf output) {
     if (usesText()) {
       output.writeBytes(textFormat.formatBytes(vector, row));
       return;
@@ -49,7 +64,7 @@ record ValueCodec(TextFormat textFormat, boolean binary) {
     }
   }
 
-  Constant read(byte[] data) {
+  public Constant read(byte[] data) {
     DataType type = textFormat.type();
     if (usesText()) {
       VectorBuilder builder = VectorBuilder.create(type);

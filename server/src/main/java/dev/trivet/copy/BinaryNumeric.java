@@ -1,4 +1,4 @@
-package dev.trivet.pgwire;
+package dev.trivet.copy;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
