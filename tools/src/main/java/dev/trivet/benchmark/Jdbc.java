@@ -19,7 +19,8 @@ public final class Jdbc {
   }
 
   /** Turns the buffer cache off, as every benchmark does, and then applies {@code settings}. */
-  static void applySettings(Connection trivet, Map<String, String> settings) throws SQLException {
+  public static void applySettings(Connection trivet, Map<String, String> settings)
+      throws SQLException {
     execute(trivet, "SET trivet.buffer_cache = off");
     for (Map.Entry<String, String> setting : settings.entrySet()) {
       execute(trivet, "SET " + setting.getKey() + " = " + quoteLiteral(setting.getValue()));

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The runs of one query on one engine. After an error or a wrong answer it runs no more. */
-final class QueryTimer {
+public final class QueryTimer {
   private final Query query;
   private final AnswerVerifier verifier;
   private final Connection connection;
@@ -21,7 +21,7 @@ final class QueryTimer {
   private @Nullable String failure;
 
   /** {@code cpuClock} gives the CPU time of the engine's processes. */
-  QueryTimer(
+  public QueryTimer(
       Query query, AnswerVerifier verifier, Connection connection, Supplier<Duration> cpuClock) {
     this.query = query;
     this.verifier = verifier;
@@ -30,7 +30,7 @@ final class QueryTimer {
   }
 
   /** Runs the query to its last row, and then verifies the answer. */
-  void run(boolean isWarmup) {
+  public void run(boolean isWarmup) {
     if (failure != null) {
       return;
     }
@@ -54,7 +54,7 @@ final class QueryTimer {
     }
   }
 
-  @Nullable String getFailure() {
+  public @Nullable String getFailure() {
     return failure;
   }
 
@@ -63,11 +63,11 @@ final class QueryTimer {
   }
 
   /** Returns the median of the timed runs. A failure counts as an infinite wait. */
-  double getMedianSeconds() {
+  public double getMedianSeconds() {
     return failure == null ? Statistics.computeMedian(seconds) : Double.POSITIVE_INFINITY;
   }
 
-  double getWorstSeconds() {
+  public double getWorstSeconds() {
     return seconds.stream().max(Double::compare).orElse(Double.NaN);
   }
 

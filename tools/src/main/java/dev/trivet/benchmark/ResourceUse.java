@@ -14,9 +14,9 @@ import tools.jackson.databind.json.JsonMapper;
  * @param cpuSkew the busiest node's CPU time over the mean
  * @param diskSkew the same for the busy time of each node's busiest disk
  */
-record ResourceUse(
+public record ResourceUse(
     double diskBytes, double networkBytes, double cpuSeconds, double cpuSkew, double diskSkew) {
-  static ResourceUse measure(Connection connection, String sql) throws SQLException {
+  public static ResourceUse measure(Connection connection, String sql) throws SQLException {
     String json = Jdbc.queryStrings(connection, "EXPLAIN (ANALYZE, FORMAT JSON) " + sql).getFirst();
     JsonNode nodes = JsonMapper.shared().readTree(json).required("nodes");
     DoubleSummaryStatistics cpu = summarize(nodes, "cpu_seconds");

@@ -20,7 +20,7 @@ public final class SiltmarkWorkload implements Workload {
 
   private final double scaleFactor;
   private final long seed;
-  private final Path queryDirectory;
+  private final List<Query> queries;
   private final String generator =
       WorkloadFiles.readText(WorkloadFiles.findDirectory().resolve("generate.sql"));
 
@@ -29,9 +29,18 @@ public final class SiltmarkWorkload implements Workload {
   }
 
   public SiltmarkWorkload(double scaleFactor, long seed, Path queryDirectory) {
+    this(
+        scaleFactor,
+        seed,
+        WorkloadFiles.listFiles(queryDirectory, ".sql").stream()
+            .map(file -> new Query(WorkloadFiles.getBaseName(file), WorkloadFiles.readText(file)))
+            .toList());
+  }
+
+  public SiltmarkWorkload(double scaleFactor, long seed, List<Query> queries) {
     this.scaleFactor = scaleFactor;
     this.seed = seed;
-    this.queryDirectory = queryDirectory;
+    this.queries = queries;
   }
 
   @Override
@@ -51,9 +60,7 @@ public final class SiltmarkWorkload implements Workload {
 
   @Override
   public List<Query> getQueries() {
-    return WorkloadFiles.listFiles(queryDirectory, ".sql").stream()
-        .map(file -> new Query(WorkloadFiles.getBaseName(file), WorkloadFiles.readText(file)))
-        .toList();
+    return queries;
   }
 
   @Override

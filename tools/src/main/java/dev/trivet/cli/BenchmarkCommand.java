@@ -2,8 +2,6 @@ package dev.trivet.cli;
 
 import dev.trivet.benchmark.Dataset;
 import dev.trivet.benchmark.FileCache;
-import dev.trivet.benchmark.ShapeBenchmark;
-import dev.trivet.benchmark.ShapeVariant;
 import dev.trivet.benchmark.SiltmarkWorkload;
 import dev.trivet.benchmark.SpillWorkload;
 import dev.trivet.benchmark.WorkloadFiles;
@@ -14,7 +12,6 @@ import dev.trivet.columnar.TrivetException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +24,7 @@ import picocli.CommandLine.Spec;
     name = "benchmark",
     description = "Generate data, load it, time queries and verify their answers against DuckDB.",
     subcommands = {
+      ShapesCommand.class,
       ResourcesCommand.class,
       DifferentialCommand.class,
       SqlLogicTestCommand.class,
@@ -87,30 +85,6 @@ final class BenchmarkCommand {
     }
   }
 
-  static final class ShapeOptions {
-    private static final double MAX_CUTOFF = 1000;
-
-    @Option(
-        names = "--variants",
-        split = ",",
-        paramLabel = "NAME",
-        description = "Any of ${COMPLETION-CANDIDATES}. Default: all.")
-    List<ShapeVariant> variants = List.of(ShapeVariant.values());
-
-    @Option(
-        names = "--cutoff",
-        paramLabel = "FACTOR",
-        description =
-            "Stop a variant after FACTOR times the default's time; 0 for never. Default: ${DEFAULT-VALUE}.")
-    double cutoff = 2;
-
-    @Option(
-        names = "--results",
-        paramLabel = "FILE",
-        description = "Append the results to FILE, and skip the queries that it already has.")
-    @Nullable Path resultsFile;
-  }
-
   @Command(
       name = "generate",
       description = "Only generate Siltmark's Parquet files, and print their directory.",
@@ -130,26 +104,6 @@ final class BenchmarkCommand {
   int runSiltmark(@Mixin BenchmarkOptions options, @Mixin SiltmarkOptions siltmark)
       throws IOException, SQLException {
     return options.run(siltmark.createWorkload());
-  }
-
-  @Command(
-      name = "shapes",
-      description =
-          "Compare the planner's choice with forced strategies and settings, on Siltmark's joins.",
-      footer =
-          EXAMPLE
-              + "shapes --profile single-disk-40 --scale-factor 30 --queries q02,q07 --variants materialize_all --cutoff 0")
-  int runShapes(
-      @Mixin BenchmarkOptions options, @Mixin SiltmarkOptions siltmark, @Mixin ShapeOptions shapes)
-      throws IOException, SQLException {
-    if (!(shapes.cutoff == 0 || (shapes.cutoff >= 1 && shapes.cutoff <= ShapeOptions.MAX_CUTOFF))) {
-      throw new TrivetException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "--cutoff must be 0, or from 1 to 1000, not " + shapes.cutoff);
-    }
-    return options.runShapes(
-        siltmark.createWorkload(),
-        base -> new ShapeBenchmark(base, shapes.variants, shapes.cutoff, shapes.resultsFile));
   }
 
   @Command(

@@ -69,7 +69,8 @@ class WorkloadsTest {
   void shapesCommandSkipsEqualPlansAndResumes() {
     String[] command = {
       "shapes",
-      "--variants=right_deep,segmented_by_memory,published",
+      "--variants=right_deep,segmented_by_memory,published,plan_for_flash-40,no_replication",
+      "--charts=" + clusterDirectory,
       "--cutoff=0",
       "--results=" + clusterDirectory.resolve("shapes.txt")
     };
@@ -78,9 +79,14 @@ class WorkloadsTest {
       assertThat(first)
           .containsPattern("q01 +segmented_by_memory +same_plan")
           .containsPattern("q09 +published +measured")
-          .contains("regret: ");
-      assertThat(runBenchmark(cluster, 0, command).lines().filter(line -> line.startsWith("q0")))
-          .containsExactlyElementsOf(first.lines().filter(line -> line.startsWith("q0")).toList());
+          .contains("regret: ", "the mean link delivered");
+      assertThat(clusterDirectory.resolve("small-5-keyed-q01.svg"))
+          .content()
+          .contains("published: 1-disk workers");
+      assertThat(
+              runBenchmark(cluster, 0, command).lines().filter(line -> line.startsWith("small-5/")))
+          .containsExactlyElementsOf(
+              first.lines().filter(line -> line.startsWith("small-5/")).toList());
     }
   }
 

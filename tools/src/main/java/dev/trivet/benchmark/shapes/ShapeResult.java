@@ -1,4 +1,4 @@
-package dev.trivet.benchmark;
+package dev.trivet.benchmark.shapes;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -8,34 +8,23 @@ import java.util.Locale;
 /**
  * One query under one variant: a line of the report, and of the file that lets a run resume.
  *
- * @param diskSkew the busiest worker's disk time over the mean
+ * @param caseName the profile, the layout and the query
+ * @param boundaries each segment's join count and boundary
  */
 record ShapeResult(
-    String queryName,
-    ShapeVariant variant,
+    String caseName,
+    String variantName,
     Outcome outcome,
     double predictedSeconds,
     double medianSeconds,
     double worstSeconds,
-    double diskMegabytes,
-    double networkMegabytes,
-    double diskSkew,
     String boundaries) {
   static final String HEADER =
       String.format(
-          "%-8s %-20s %-9s %11s %9s %9s %9s %10s %9s %s",
-          "query",
-          "variant",
-          "outcome",
-          "predicted_s",
-          "median_s",
-          "worst_s",
-          "disk_mb",
-          "network_mb",
-          "disk_skew",
-          "segments");
+          "%-32s %-28s %-9s %11s %9s %9s %s",
+          "case", "variant", "outcome", "predicted_s", "median_s", "worst_s", "segments");
 
-  private static final int FIELD_COUNT = 10;
+  private static final int FIELD_COUNT = 7;
 
   /** How the times were obtained. */
   enum Outcome {
@@ -51,19 +40,14 @@ record ShapeResult(
   static ShapeResult parse(String line) {
     List<String> fields = List.of(line.strip().split(" +", FIELD_COUNT));
     try {
-      double[] numbers =
-          fields.subList(3, FIELD_COUNT - 1).stream().mapToDouble(Double::parseDouble).toArray();
       return new ShapeResult(
           fields.get(0),
-          ShapeVariant.valueOf(fields.get(1).toUpperCase(Locale.ROOT)),
+          fields.get(1),
           Outcome.valueOf(fields.get(2).toUpperCase(Locale.ROOT)),
-          numbers[0],
-          numbers[1],
-          numbers[2],
-          numbers[3],
-          numbers[4],
-          numbers[5],
-          fields.get(FIELD_COUNT - 1));
+          Double.parseDouble(fields.get(3)),
+          Double.parseDouble(fields.get(4)),
+          Double.parseDouble(fields.get(5)),
+          fields.get(6));
     } catch (IllegalArgumentException | IndexOutOfBoundsException error) {
       throw new TrivetException(
           SqlState.BAD_COPY_FILE_FORMAT, "not a line of a shapes results file: " + line, error);
@@ -73,32 +57,24 @@ record ShapeResult(
   String format() {
     return String.format(
         Locale.ROOT,
-        "%-8s %-20s %-9s %11.2f %9.3f %9.3f %9.0f %10.0f %9.2f %s",
-        queryName,
-        variant,
+        "%-32s %-28s %-9s %11.2f %9.3f %9.3f %s",
+        caseName,
+        variantName,
         outcome.name().toLowerCase(Locale.ROOT),
         predictedSeconds,
         medianSeconds,
         worstSeconds,
-        diskMegabytes,
-        networkMegabytes,
-        diskSkew,
         boundaries);
+  }
+
+  boolean isDefault() {
+    return variantName.equals(ShapeVariant.DEFAULT.name());
   }
 
   /** Returns this result for {@code other}, a variant with the same plan. */
   ShapeResult copyFor(ShapeVariant other) {
     Outcome copied = outcome == Outcome.MEASURED ? Outcome.SAME_PLAN : outcome;
     return new ShapeResult(
-        queryName,
-        other,
-        copied,
-        predictedSeconds,
-        medianSeconds,
-        worstSeconds,
-        diskMegabytes,
-        networkMegabytes,
-        diskSkew,
-        boundaries);
+        caseName, other.name(), copied, predictedSeconds, medianSeconds, worstSeconds, boundaries);
   }
 }
