@@ -43,10 +43,7 @@ public record Dataset(Workload workload, Path directory) {
 
   /** Returns DuckDB's answer on the same files. */
   public Answer getReferenceAnswer(Query query) throws IOException, SQLException {
-    Path file =
-        directory
-            .resolve("answers")
-            .resolve(query.name() + "-" + FileCache.computeDigest(query.sql()) + ".json");
+    Path file = getCacheFile(query, ".json");
     FileCache.createOnce(
         file,
         partial -> {
@@ -55,6 +52,12 @@ public record Dataset(Workload workload, Path directory) {
           }
         });
     return JsonMapper.shared().readValue(file, Answer.class);
+  }
+
+  /** Returns the path at which a result of {@code query} is cached. */
+  Path getCacheFile(Query query, String extension) {
+    String digest = FileCache.computeDigest(query.sql());
+    return directory.resolve("answers").resolve(query.name() + "-" + digest + extension);
   }
 
   /**

@@ -59,13 +59,6 @@ public record DatasetLoader(String url, Dataset dataset, Layout layout) {
         .sum();
   }
 
-  /** Records that rows were added, so that no later run takes the tables for the dataset. */
-  static void markModified(Connection connection) throws SQLException {
-    Jdbc.execute(
-        connection,
-        "TRUNCATE benchmark_dataset; INSERT INTO benchmark_dataset VALUES ('a modified dataset')");
-  }
-
   private String getDescription() {
     return dataset.getName() + " in the " + layout.name().toLowerCase(Locale.ROOT) + " layout";
   }

@@ -1,209 +1,127 @@
 package dev.trivet.benchmark;
 
+import dev.trivet.benchmark.TrafficClient.Outcome;
+import dev.trivet.benchmark.TrafficPattern.Arrival;
 import dev.trivet.benchmark.Workload.Query;
-import dev.trivet.io.Futures;
-import dev.trivet.loader.SqlUrl;
+import dev.trivet.benchmark.chart.Chart;
+import dev.trivet.benchmark.chart.UtilizationSampler;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.sql.Connection;
+import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Measures the waits of Poisson query arrivals while new sales are loaded. */
+/** Measures the waits of concurrent queries while new sales are loaded. */
 public final class LoadBenchmark {
-  private static final int CONNECTION_COUNT = 100;
-  private static final double LOAD_INTERVAL_HOURS = 0.25;
+  private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
+
+  /** The customer's limit on the 95th percentile, which defines the highest rate. */
+  private static final double MAX_PROJECTED_WAIT_SECONDS = 180;
 
   /**
-   * The traffic.
+   * The runs and their settings.
    *
-   * @param queriesPerHour the projected rate; the measured one is {@code timeFactor} times as high
-   * @param warmupCount untimed passes over the queries
+   * @param patterns one run each, in sequence
+   * @param warmupCount untimed passes over the queries before the first run
+   * @param chartFile where to plot the workers' utilization, or null
    */
   public record Options(
-      double queriesPerHour,
-      int arrivalCount,
-      long seed,
+      List<TrafficPattern> patterns,
+      int connectionCount,
       double timeFactor,
       int warmupCount,
-      Map<String, String> settings) {}
+      Map<String, String> settings,
+      @Nullable Path chartFile) {}
 
-  private record Arrival(double hours, Query query) {}
-
-  /** A query read a snapshot with from {@code minLoadCount} to {@code maxLoadCount} new loads. */
-  private record Outcome(
-      Query query,
-      double waitSeconds,
-      @Nullable Answer answer,
-      String error,
-      int minLoadCount,
-      int maxLoadCount) {}
-
-  private final Options options;
-  private final List<Query> queries;
   private final NewSales newSales;
-  private final List<Arrival> arrivals = new ArrayList<>();
-  private final BlockingQueue<Connection> connections = new ArrayBlockingQueue<>(CONNECTION_COUNT);
-  private final AtomicInteger startedLoadCount = new AtomicInteger();
-  private final AtomicInteger acknowledgedLoadCount = new AtomicInteger();
-  private final List<Outcome> outcomes = new ArrayList<>();
+  private final List<Query> queries;
+  private final Options options;
+  private final PrintWriter output;
+  private final List<TrafficReport> reports = new ArrayList<>();
+  private int loadCount;
 
-  /** Draws the arrivals and generates the loads. */
   public LoadBenchmark(
-      SiltmarkWorkload workload, Dataset dataset, List<Query> queries, Options options)
-      throws IOException, SQLException {
-    this.options = options;
+      NewSales newSales, List<Query> queries, Options options, PrintWriter output) {
+    this.newSales = newSales;
     this.queries = queries;
-    newSales = new NewSales(workload, dataset);
+    this.options = options;
+    this.output = output;
+  }
+
+  /** Sends the traffic, and prints a preliminary line after each run. */
+  public void run(String url) throws IOException, SQLException {
     QueryMix mix = new QueryMix(queries);
-    Random random = new Random(options.seed());
-    double hours = 0;
-    for (int i = 0; i < options.arrivalCount(); i++) {
-      hours += random.nextExponential() / options.queriesPerHour();
-      arrivals.add(new Arrival(hours, mix.draw(random)));
-    }
-    for (int i = 0; getLoadHours(i) <= hours; i++) {
-      newSales.generate(i);
-    }
-  }
-
-  /** Sends the traffic. Afterwards the cluster holds more than its dataset, and says so. */
-  public void run(String url) throws SQLException {
-    try {
-      for (int i = 0; i < CONNECTION_COUNT; i++) {
-        Connection connection = SqlUrl.parse(url).connect();
-        connections.add(connection);
-        Jdbc.applySettings(connection, options.settings());
+    try (TrafficClient client =
+        new TrafficClient(url, newSales, options.connectionCount, options.settings)) {
+      for (int pass = 0; pass < options.warmupCount; pass++) {
+        queries.forEach(query -> client.runQuery(query, System.nanoTime()));
       }
-      for (int pass = 0; pass < options.warmupCount(); pass++) {
-        queries.forEach(query -> runQuery(query, System.nanoTime()));
-      }
-      DatasetLoader.markModified(connections.element());
-      sendArrivals(url);
-    } finally {
-      for (Connection connection : connections) {
-        connection.close();
-      }
-    }
-  }
-
-  /** Verifies every answer, prints the waits, and returns whether all answers were right. */
-  public boolean printReport(PrintWriter output) throws IOException, SQLException {
-    List<Double> waits = new ArrayList<>();
-    for (Outcome outcome : outcomes) {
-      String failure = findFailure(outcome);
-      waits.add(failure == null ? outcome.waitSeconds() : Double.POSITIVE_INFINITY);
-      if (failure != null) {
-        output.printf("%s failed: %s%n", outcome.query().name(), failure);
-      }
-    }
-    output.printf("%-6s %5s %9s %9s %9s%n", "query", "count", "median_s", "p95_s", "worst_s");
-    for (Query query : queries) {
-      List<Double> own = new ArrayList<>();
-      for (int i = 0; i < waits.size(); i++) {
-        if (outcomes.get(i).query().name().equals(query.name())) {
-          own.add(waits.get(i));
+      for (TrafficPattern pattern : options.patterns) {
+        List<Arrival> arrivals = pattern.drawArrivals(mix);
+        client.prepareLoads(arrivals);
+        try (UtilizationSampler sampler = new UtilizationSampler(url, SAMPLE_INTERVAL)) {
+          TrafficClient.Results results = client.sendArrivals(arrivals, options.timeFactor);
+          reports.add(
+              new TrafficReport(pattern, results, sampler.finishTrace(), options.timeFactor));
         }
+        output.println("before verification: " + reports.getLast().formatSummary());
       }
-      printWaits(output, query.name(), own);
+      loadCount = client.getLoadCount();
     }
-    printWaits(output, "all", waits);
-    double percentile = Statistics.computePercentile(waits, 0.95);
-    output.printf(
-        "95th percentile at %.0f queries an hour with %d loads: %.2f s measured, %.0f s projected%n",
-        options.queriesPerHour(),
-        acknowledgedLoadCount.get(),
-        percentile,
-        percentile * options.timeFactor());
-    return waits.stream().allMatch(Double::isFinite);
+    if (options.chartFile != null) {
+      Chart.writeSvg(
+          options.chartFile, reports.stream().flatMap(TrafficReport::createCharts).toList());
+    }
   }
 
-  private void sendArrivals(String url) {
-    OpenLoopDriver driver = new OpenLoopDriver();
-    List<CompletableFuture<Outcome>> results = new ArrayList<>();
-    CompletableFuture<Integer> lastLoad = CompletableFuture.completedFuture(0);
-    int nextLoad = 0;
-    for (Arrival arrival : arrivals) {
-      for (; getLoadHours(nextLoad) <= arrival.hours(); nextLoad++) {
-        CompletableFuture<Integer> previous = lastLoad;
-        lastLoad = driver.startAt(toSeconds(getLoadHours(nextLoad)), _ -> runLoad(url, previous));
+  /** Verifies every answer and prints the waits. Returns whether no query failed but by refusal. */
+  public boolean printReport() throws IOException, SQLException {
+    boolean isCorrect = true;
+    try (SnapshotReference reference = new SnapshotReference(newSales, loadCount)) {
+      for (TrafficReport report : reports) {
+        isCorrect &= verifyAnswers(report, reference);
+        report.printDetails(output);
       }
-      results.add(
-          driver.startAt(
-              toSeconds(arrival.hours()), dueNanos -> runQuery(arrival.query(), dueNanos)));
     }
-    outcomes.addAll(Futures.awaitAll(results));
-    Futures.await(lastLoad);
-  }
-
-  /** Loads commit in order, so a count identifies a snapshot. */
-  private int runLoad(String url, CompletableFuture<Integer> previous) {
-    int loadIndex = Futures.await(previous);
-    startedLoadCount.incrementAndGet();
-    newSales.load(url, loadIndex);
-    return acknowledgedLoadCount.incrementAndGet();
-  }
-
-  private Outcome runQuery(Query query, long dueNanos) {
-    Connection connection = takeConnection();
-    int minLoadCount = acknowledgedLoadCount.get();
-    try {
-      Answer answer = Answer.fetch(connection, query.sql());
-      double waitSeconds = (System.nanoTime() - dueNanos) / 1e9;
-      return new Outcome(query, waitSeconds, answer, "", minLoadCount, startedLoadCount.get());
-    } catch (SQLException error) {
-      return new Outcome(query, 0, null, error.getSQLState() + " " + error.getMessage(), 0, 0);
-    } finally {
-      connections.add(connection);
+    reports.forEach(report -> output.println(report.formatSummary()));
+    if (reports.size() > 1) {
+      printHighestRate();
     }
+    return isCorrect;
   }
 
-  private Connection takeConnection() {
-    try {
-      return connections.take();
-    } catch (InterruptedException e) {
-      throw Futures.restoreInterrupt(e);
+  private boolean verifyAnswers(TrafficReport report, SnapshotReference reference)
+      throws IOException, SQLException {
+    boolean isCorrect = true;
+    List<Outcome> outcomes = report.getOutcomes();
+    for (int index = 0; index < outcomes.size(); index++) {
+      Outcome outcome = outcomes.get(index);
+      Optional<String> failure = reference.findFailure(outcome);
+      if (failure.isPresent() && !outcome.isRefused()) {
+        output.printf("%s failed: %s%n", outcome.query().name(), failure.get());
+        report.markFailed(index);
+        isCorrect = false;
+      }
     }
+    return isCorrect;
   }
 
-  private @Nullable String findFailure(Outcome outcome) throws IOException, SQLException {
-    String failure = outcome.error();
-    Answer answer = outcome.answer();
-    for (int count = outcome.minLoadCount();
-        answer != null && failure != null && count <= outcome.maxLoadCount();
-        count++) {
-      Answer expected = newSales.getReferenceAnswer(outcome.query(), count);
-      failure =
-          new AnswerVerifier(outcome.query().sql(), expected).findDifference(answer).orElse(null);
-    }
-    return failure;
-  }
-
-  private double toSeconds(double projectedHours) {
-    return projectedHours * 3600 / options.timeFactor();
-  }
-
-  private static double getLoadHours(int loadIndex) {
-    return (loadIndex + 1) * LOAD_INTERVAL_HOURS;
-  }
-
-  private static void printWaits(PrintWriter output, String name, List<Double> waits) {
-    if (!waits.isEmpty()) {
-      output.printf(
-          "%-6s %5d %9.2f %9.2f %9.2f%n",
-          name,
-          waits.size(),
-          Statistics.computeMedian(waits),
-          Statistics.computePercentile(waits, 0.95),
-          Statistics.computePercentile(waits, 1));
-    }
+  private void printHighestRate() {
+    reports.stream()
+        .filter(report -> report.computeProjectedPercentile() < MAX_PROJECTED_WAIT_SECONDS)
+        .map(TrafficReport::getPattern)
+        .filter(TrafficPattern.Poisson.class::isInstance)
+        .mapToDouble(pattern -> ((TrafficPattern.Poisson) pattern).queriesPerHour())
+        .max()
+        .ifPresent(
+            rate ->
+                output.printf(
+                    "highest rate with a 95th percentile under %.0f s projected: %.0f an hour%n",
+                    MAX_PROJECTED_WAIT_SECONDS, rate));
   }
 }

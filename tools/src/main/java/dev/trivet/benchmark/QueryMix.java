@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Random;
 
 /** The weighted query variants of {@code workload/variants.tsv}. */
-final class QueryMix {
+public final class QueryMix {
   /** Each variant as many times as its weight. */
   private final List<Query> draws = new ArrayList<>();
 
-  QueryMix(List<Query> queries) {
+  public QueryMix(List<Query> queries) {
     String table = WorkloadFiles.readText(WorkloadFiles.findDirectory().resolve("variants.tsv"));
     for (Query query : queries) {
       table
@@ -21,7 +21,11 @@ final class QueryMix {
     }
   }
 
-  Query draw(Random random) {
+  public List<Query> getVariants() {
+    return draws.stream().distinct().toList();
+  }
+
+  public Query draw(Random random) {
     return draws.get(random.nextInt(draws.size()));
   }
 

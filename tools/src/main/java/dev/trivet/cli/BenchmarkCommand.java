@@ -114,24 +114,9 @@ final class BenchmarkCommand {
       @Mixin BenchmarkOptions options,
       @Mixin ScaleOption scale,
       @Mixin SeedOption seed,
-      @Option(
-              names = "--rate",
-              defaultValue = "40",
-              paramLabel = "N",
-              description = "Queries per projected hour. Default: ${DEFAULT-VALUE}.")
-          double queriesPerHour,
-      @Option(
-              names = "--arrivals",
-              defaultValue = "400",
-              paramLabel = "N",
-              description = "The number of queries. Default: ${DEFAULT-VALUE}.")
-          int arrivalCount)
+      @Mixin TrafficOptions traffic)
       throws IOException, SQLException {
-    return options.runTraffic(
-        new SiltmarkWorkload(scale.getValue(), seed.value),
-        queriesPerHour,
-        arrivalCount,
-        seed.value);
+    return options.runTraffic(new SiltmarkWorkload(scale.getValue(), seed.value), traffic);
   }
 
   @Command(

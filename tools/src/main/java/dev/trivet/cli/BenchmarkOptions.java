@@ -6,6 +6,7 @@ import dev.trivet.benchmark.DatasetLoader.Layout;
 import dev.trivet.benchmark.FileCache;
 import dev.trivet.benchmark.LoadBenchmark;
 import dev.trivet.benchmark.ManagedCluster;
+import dev.trivet.benchmark.NewSales;
 import dev.trivet.benchmark.QueryBenchmark;
 import dev.trivet.benchmark.SiltmarkWorkload;
 import dev.trivet.benchmark.StorageReport;
@@ -156,33 +157,23 @@ final class BenchmarkOptions {
   }
 
   /** Measures waits under traffic, and returns the exit status. */
-  int runTraffic(SiltmarkWorkload workload, double queriesPerHour, int arrivalCount, long seed)
+  int runTraffic(SiltmarkWorkload workload, TrafficOptions traffic)
       throws IOException, SQLException {
-    if (!(queriesPerHour >= 1) || arrivalCount < 1 || arrivalCount > 500 * queriesPerHour) {
-      throw new ParameterException(
-          spec.commandLine(), "--rate must be at least 1, and --arrivals from 1 to 500 times it");
-    }
-    Dataset dataset = prepareDataset(workload);
+    LoadBenchmark.Options options =
+        traffic.createOptions((double) readProfile().timeFactor(), warmupCount, runCount, settings);
+    validate();
+    List<Workload.Query> queries = selectQueries(workload);
+    Dataset dataset = Dataset.prepare(workload, cacheDirectory);
     LoadBenchmark benchmark =
-        new LoadBenchmark(
-            workload,
-            dataset,
-            selectQueries(workload),
-            new LoadBenchmark.Options(
-                queriesPerHour,
-                arrivalCount,
-                seed,
-                (double) readProfile().timeFactor(),
-                warmupCount,
-                settings));
-    runOnCluster(
+        new LoadBenchmark(new NewSales(workload, dataset), queries, options, getOutput());
+    runOnModifiedCluster(
         dataset,
         (clusterUrl, _) -> {
           benchmark.run(clusterUrl);
           return true;
         });
-    // The reference answers are computed once the cluster has given its memory back.
-    return benchmark.printReport(getOutput()) ? 0 : 1;
+    // The reference answers are computed once the cluster has released its memory.
+    return benchmark.printReport() ? 0 : 1;
   }
 
   private interface Measurement {
@@ -194,6 +185,17 @@ final class BenchmarkOptions {
   }
 
   private boolean runOnCluster(Dataset dataset, Measurement measurement)
+      throws IOException, SQLException {
+    return runOnModifiedCluster(
+        dataset,
+        (clusterUrl, cpuClock) -> {
+          NewSales.checkNoneLoaded(clusterUrl);
+          return measurement.run(clusterUrl, cpuClock);
+        });
+  }
+
+  /** Accepts a cluster to which {@code benchmark load} has added sales. */
+  private boolean runOnModifiedCluster(Dataset dataset, Measurement measurement)
       throws IOException, SQLException {
     if (url != null) {
       load(url, dataset, _ -> {});

@@ -99,6 +99,13 @@ class WorkloadsTest {
           .matches("(?s).*\ngeometric mean: [0-9.]+ s measured \\([0-9.]+ s projected\\)\n");
       assertThat(runCommand(cluster, "keyed", 0)).doesNotContain("loaded");
       assertThat(runCommand(cluster, "random", 1)).contains("in the keyed layout, not");
+
+      for (int run = 0; run < 2; run++) {
+        assertThat(runBenchmark(cluster, 0, "load", "--rate=3", "--arrivals=4", "--connections=2"))
+            .containsPattern("all +4 ")
+            .containsPattern("loads +[1-9]");
+      }
+      assertThat(runCommand(cluster, "keyed", 1)).contains("has added sales to this cluster");
     }
   }
 
