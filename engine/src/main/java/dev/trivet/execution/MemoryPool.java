@@ -2,6 +2,9 @@ package dev.trivet.execution;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryPool {
   private static final double SPILLABLE_FRACTION = 0.8;
 
+  /** Background work may enter the headroom a little, so that a small load rarely waits. */
+  private static final double BACKGROUND_FRACTION = 0.85;
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
+  private final AtomicLong awaitedBytes = new AtomicLong();
   private final MemoryPool root;
   private final long spillableLimitBytes;
   private final long limitBytes;
@@ -23,6 +32,7 @@ public final class MemoryPool {
   // Guarded by root.
   private long usedBytes;
   private long peakBytes;
+  private long grantedBytes;
 
   public MemoryPool(long limitBytes) {
     this.root = this;
@@ -58,6 +68,30 @@ public final class MemoryPool {
     return new Reservation();
   }
 
+  /**
+   * Reserves a working set of background work, at most half the pool. It waits until queries have
+   * released enough, and meanwhile they spill as if it were reserved. If no query holds memory and
+   * it still does not fit, waiting cannot help, and the reservation is empty.
+   */
+  public MemoryReservation awaitReservation(long workingBytes) {
+    long bytes = Math.min(workingBytes, limitBytes / 2);
+    long maxBytes = (long) (limitBytes * BACKGROUND_FRACTION);
+    Reservation reservation = new Reservation();
+    root.awaitedBytes.addAndGet(bytes);
+    try {
+      boolean mayWait = true;
+      while (!reservation.resizeWithin(bytes, maxBytes, maxBytes) && mayWait) {
+        Clock.getSystemClock().sleep(POLL_INTERVAL);
+        synchronized (root) {
+          mayWait = root.grantedBytes > 0;
+        }
+      }
+      return reservation;
+    } finally {
+      root.awaitedBytes.addAndGet(-bytes);
+    }
+  }
+
   public long getUsedBytes() {
     synchronized (root) {
       return usedBytes;
@@ -77,6 +111,7 @@ public final class MemoryPool {
   public void releaseAll() {
     synchronized (root) {
       root.addBytes(-usedBytes);
+      root.grantedBytes -= usedBytes;
       usedBytes = 0;
     }
   }
@@ -91,7 +126,8 @@ public final class MemoryPool {
 
     @Override
     public boolean tryResize(long newBytes) {
-      return resizeWithin(newBytes, spillableLimitBytes, root.spillableLimitBytes);
+      return resizeWithin(
+          newBytes, spillableLimitBytes, root.spillableLimitBytes - root.awaitedBytes.get());
     }
 
     @Override
@@ -144,6 +180,7 @@ public final class MemoryPool {
         root.addBytes(deltaBytes);
         if (isGrant) {
           addBytes(deltaBytes);
+          root.grantedBytes += deltaBytes;
         }
         bytes = newBytes;
         return 0;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -117,6 +119,18 @@ public final class Disk {
               })
           .forEach(path -> delete(root.relativize(path).toString()));
     }
+  }
+
+  /** Returns the size of every file on the disk. One that is deleted meanwhile counts as empty. */
+  public LongStream listFileSizes() {
+    return listSizesBelow(root.toFile());
+  }
+
+  private static LongStream listSizesBelow(File file) {
+    File[] children = file.listFiles();
+    return children == null
+        ? LongStream.of(file.length())
+        : Stream.of(children).flatMapToLong(Disk::listSizesBelow);
   }
 
   /** Renames a file atomically, in place of any file named {@code newName}. */

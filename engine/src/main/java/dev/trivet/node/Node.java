@@ -52,6 +52,7 @@ public final class Node implements AutoCloseable {
       transport = addService(openTransport());
       new IoControl(transport, disks, config.faultInjection())
           .setThrottled(config.throttles().enabled());
+      transport.register(NodeFootprint.MeasureFootprint.class, _ -> NodeFootprint.measure(disks));
     } catch (RuntimeException e) {
       closeServices();
       throw e;

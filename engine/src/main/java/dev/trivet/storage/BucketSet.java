@@ -17,6 +17,10 @@ public record BucketSet(Bytes bitmap) {
         && (data[bucket / Byte.SIZE] & (1 << (bucket % Byte.SIZE))) != 0;
   }
 
+  public int size() {
+    return BitSet.valueOf(bitmap.data()).cardinality();
+  }
+
   /** Returns the buckets in ascending order. */
   public IntStream stream() {
     return BitSet.valueOf(bitmap.data()).stream();

@@ -1,23 +1,18 @@
 package dev.trivet.storage;
 
 import dev.trivet.columnar.ByteStringVector;
-import dev.trivet.columnar.Bytes;
-import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
-import dev.trivet.columnar.encoding.DictionaryBuilder;
 import dev.trivet.storage.ColumnStatistics.FrequentValue;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.datasketches.frequencies.ErrorType;
 import org.apache.datasketches.frequencies.FrequentLongsSketch;
 import org.apache.datasketches.hll.HllSketch;
 
-/** Computes the {@link ColumnStatistics} of one writer's rows. */
+/** Computes the {@link ColumnStatistics} of one writer's rows, except the domain. */
 final class ColumnCollector {
   private static final int RECENT_VALUE_COUNT = 1024;
   private static final int FREQUENCY_MAP_SIZE = 1024;
@@ -25,25 +20,18 @@ final class ColumnCollector {
   /** The frequency sketch sees about this many rows of each large batch. */
   private static final int FREQUENCY_SAMPLE_ROW_COUNT = 4096;
 
-  private final DataType type;
   private final HllSketch distinctSketch = DistinctCount.createSketch();
   private final FrequentLongsSketch frequencySketch = new FrequentLongsSketch(FREQUENCY_MAP_SIZE);
-  private final DictionaryBuilder strings =
-      new DictionaryBuilder(Domain.MAX_VALUE_COUNT, Domain.MAX_VALUE_BYTES);
 
   /**
    * A direct-mapped cache of values in the sketch; a hit is several times faster than an update.
    */
   private final long[] recentValues = new long[RECENT_VALUE_COUNT];
 
-  private boolean hasTooManyStrings;
-  private long minimum = Long.MAX_VALUE;
-  private long maximum = Long.MIN_VALUE;
   private long nullCount;
   private long valueBytes;
 
-  ColumnCollector(DataType type) {
-    this.type = type;
+  ColumnCollector() {
     recentValues[0] = 1; // An empty slot must hold a value that belongs to another slot.
   }
 
@@ -63,7 +51,7 @@ final class ColumnCollector {
             Arrays.stream(frequencySketch.getFrequentItems(ErrorType.NO_FALSE_POSITIVES))
                 .map(row -> new FrequentValue(row.getItem(), row.getLowerBound())));
     return new ColumnStatistics(
-        buildDomain().withNullable(nullCount > 0),
+        Domain.ANY,
         nullCount,
         DistinctCount.of(distinctSketch),
         frequentValues,
@@ -78,8 +66,7 @@ final class ColumnCollector {
       if (longs.isNull(row)) {
         nullCount++;
       } else {
-        minimum = Math.min(minimum, values[row]);
-        maximum = Math.max(maximum, values[row]);
+
         addDistinct(values[row]);
       }
     }
@@ -103,7 +90,6 @@ final class ColumnCollector {
       } else {
         valueBytes += bytes.getEnd(row) - bytes.getStart(row);
         addDistinct(KeyHasher.hashBytes(bytes.data(), bytes.getStart(row), bytes.getEnd(row)));
-        hasTooManyStrings = hasTooManyStrings || strings.add(bytes, row) == DictionaryBuilder.FULL;
       }
     }
   }
@@ -114,23 +100,5 @@ final class ColumnCollector {
       recentValues[slot] = value;
       distinctSketch.update(value);
     }
-  }
-
-  private Domain buildDomain() {
-    if (type.isOrderedLong()) {
-      return minimum > maximum
-          ? Domain.ofRange(false, 0, 0)
-          : Domain.ofRange(false, minimum, maximum);
-    }
-    if (type.isLong() || hasTooManyStrings) {
-      return Domain.ANY;
-    }
-    Dictionary dictionary = strings.build();
-    return Domain.ofValues(
-        false,
-        IntStream.range(0, dictionary.size())
-            .mapToObj(code -> new Bytes(dictionary.entries().copyValue(code)))
-            .sorted()
-            .toList());
   }
 }

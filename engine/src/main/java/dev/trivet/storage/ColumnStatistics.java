@@ -1,7 +1,9 @@
 package dev.trivet.storage;
 
-import dev.trivet.columnar.Bytes;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What loads observed in one column.
  *
- * @param domain exact: it contains every value
+ * @param domain contains every value; it is unbounded until the workers have sealed the rows
  * @param frequentValues the most frequent values of a long column, by descending estimated count
  * @param valueBytes the total length of a byte string column's values, and otherwise 0
  * @param storedBytes the encoded size of one replica
@@ -32,11 +34,8 @@ public record ColumnStatistics(
   public record FrequentValue(long value, long rowCount) {}
 
   /** Returns the statistics of a column without rows. */
-  static ColumnStatistics createEmpty(boolean isOrderedLong, boolean isLong) {
-    Domain domain =
-        isOrderedLong
-            ? Domain.ofRange(false, 0, 0)
-            : isLong ? Domain.ANY.withNullable(false) : Domain.ofValues(false, List.<Bytes>of());
+  static ColumnStatistics createEmpty(DataType type) {
+    Domain domain = ObservedDomain.createEmpty(type).domain();
     return new ColumnStatistics(domain, 0, DistinctCount.EMPTY, List.of(), 0, 0, null);
   }
 
@@ -45,9 +44,22 @@ public record ColumnStatistics(
     return domain.values() != null ? domain.values().size() : distinct.estimate();
   }
 
-  ColumnStatistics withStorage(long newStoredBytes, @Nullable Integer newReferenceIndex) {
+  ColumnStatistics withStorage(
+      ObservedDomain observed, long newStoredBytes, @Nullable Integer newReferenceIndex) {
+    // Later merges tell a placeholder range by the distinct count, which a writer has supplied.
+    if (observed.hasValues() && distinct.estimate() == 0) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the write summary has a distinct count of 0 for a column with values");
+    }
     return new ColumnStatistics(
-        domain, nullCount, distinct, frequentValues, valueBytes, newStoredBytes, newReferenceIndex);
+        observed.domain(),
+        nullCount,
+        distinct,
+        frequentValues,
+        valueBytes,
+        newStoredBytes,
+        newReferenceIndex);
   }
 
   ColumnStatistics merge(ColumnStatistics other) {
@@ -55,7 +67,7 @@ public record ColumnStatistics(
     Stream.concat(frequentValues.stream(), other.frequentValues.stream())
         .forEach(frequent -> rowCounts.merge(frequent.value, frequent.rowCount, Long::sum));
     return new ColumnStatistics(
-        mergeDomain(other),
+        getObservedDomain().merge(other.getObservedDomain()).domain(),
         nullCount + other.nullCount,
         distinct.merge(other.distinct),
         selectMostFrequent(
@@ -73,14 +85,7 @@ public record ColumnStatistics(
         .toList();
   }
 
-  /** The range of a column without values is a placeholder, which must not widen the other. */
-  private Domain mergeDomain(ColumnStatistics other) {
-    boolean nullable = domain.nullable() || other.domain.nullable();
-    if (distinct.estimate() == 0) {
-      return other.domain.withNullable(nullable);
-    }
-    return other.distinct.estimate() == 0
-        ? domain.withNullable(nullable)
-        : domain.union(other.domain);
+  private ObservedDomain getObservedDomain() {
+    return new ObservedDomain(domain, distinct.estimate() != 0);
   }
 }

@@ -12,10 +12,12 @@ import dev.trivet.storage.StorageMessages.SealedSections;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Turns staged rows into durable sections.
@@ -27,28 +29,21 @@ import java.util.concurrent.Semaphore;
 final class LoadSealer {
   private static final int MAX_ROW_GROUP_ROW_COUNT = 200_000;
   private static final int MAX_ROW_GROUP_INPUT_BYTES = 6 << 20;
-  private static final long MEMORY_BYTES_PER_ENCODER = 48_000_000;
 
   private record RowGroupInput(int bucket, List<StagedBatch> batches, boolean endsSection) {}
 
+  private record Encoding(CompletableFuture<EncodedRowGroup> result, Runnable releaseSlot) {}
+
   private final StagingArea staging;
   private final SectionStore store;
-  private final StorageMemory memory;
+  private final EncoderSlots encoders;
   private final IoAccount account;
-  private final int encoderCount;
-  private final Semaphore encoders;
 
-  LoadSealer(StagingArea staging, SectionStore store, StorageMemory memory, IoAccount account) {
+  LoadSealer(StagingArea staging, SectionStore store, EncoderSlots encoders, IoAccount account) {
     this.staging = staging;
     this.store = store;
-    this.memory = memory;
+    this.encoders = encoders;
     this.account = account;
-    encoderCount =
-        Math.clamp(
-            memory.getWorkerBytes() / MEMORY_BYTES_PER_ENCODER,
-            1,
-            Runtime.getRuntime().availableProcessors());
-    encoders = new Semaphore(encoderCount, true);
   }
 
   boolean isSealed(long loadId, int[] buckets) {
@@ -57,6 +52,10 @@ final class LoadSealer {
 
   SealedSections seal(SealLoad request) {
     long loadId = request.loadId();
+    // The rows of a repeated request are no longer staged, so its domains are unknown.
+    AtomicReference<List<ObservedDomain>> domains =
+        new AtomicReference<>(
+            Collections.nCopies(request.layout().columns().size(), ObservedDomain.UNKNOWN));
     if (!isSealed(loadId, request.buckets())) {
       StagedLoad load = staging.openLoad(loadId);
       List<RowGroupInput> inputs = new ArrayList<>();
@@ -65,10 +64,15 @@ final class LoadSealer {
         checkRowCount(loadId, request.buckets()[i], batches, request.rowCounts()[i]);
         cutRowGroups(request.buckets()[i], batches, inputs);
       }
-      store.writeFile(loadId, account, file -> writeSections(request.layout(), load, inputs, file));
+      store.writeFile(
+          loadId,
+          account,
+          file -> domains.set(writeSections(request.layout(), load, inputs, file)));
     }
     staging.closeLoad(loadId);
-    return store.summarizeSections(loadId, Arrays.stream(request.buckets()));
+    return new SealedSections(
+        store.summarizeSections(loadId, Arrays.stream(request.buckets())),
+        Objects.requireNonNull(domains.get()));
   }
 
   private static void checkRowCount(
@@ -104,41 +108,56 @@ final class LoadSealer {
     }
   }
 
-  /** Encodes several row groups at once and writes them in order. */
-  private void writeSections(
+  /** Encodes several row groups at once, writes them in order, and returns their domains. */
+  private List<ObservedDomain> writeSections(
       TableLayout layout, StagedLoad load, List<RowGroupInput> inputs, SectionFile file) {
-    Deque<CompletableFuture<EncodedRowGroup>> pending = new ArrayDeque<>();
+    Deque<RowGroupInput> unstarted = new ArrayDeque<>(inputs);
+    Deque<Encoding> pending = new ArrayDeque<>();
     ByteOutput index = new ByteOutput();
-    int startedCount = 0;
-    for (RowGroupInput input : inputs) {
-      while (startedCount < inputs.size() && pending.size() < encoderCount) {
-        List<StagedBatch> batches = inputs.get(startedCount++).batches;
-        pending.add(Futures.supplyAsync(() -> encodeRowGroup(layout, load, batches)));
+    List<ObservedDomain> domains = List.of();
+    try {
+      for (RowGroupInput input : inputs) {
+        startEncodings(layout, load, unstarted, pending);
+        EncodedRowGroup rowGroup = Futures.await(pending.element().result);
+        file.appendData(rowGroup.data().getData(), rowGroup.data().getSize());
+        pending.remove().releaseSlot.run();
+        domains = ObservedDomain.mergeColumns(domains, rowGroup.domains());
+        index.writeBytes(rowGroup.indexEntry(), 0, rowGroup.indexEntry().length);
+        if (input.endsSection) {
+          file.endSection(input.bucket, new SectionIndex(index.toByteArray()));
+          index.clear();
+        }
       }
-      EncodedRowGroup rowGroup = Futures.await(pending.remove());
-      file.appendData(rowGroup.data().getData(), rowGroup.data().getSize());
-      index.writeBytes(rowGroup.indexEntry(), 0, rowGroup.indexEntry().length);
-      if (input.endsSection) {
-        file.endSection(input.bucket, new SectionIndex(index.toByteArray()));
-        index.clear();
+      return domains;
+    } finally {
+      for (Encoding encoding : pending) {
+        var _ = encoding.result.whenComplete((_, _) -> encoding.releaseSlot.run());
       }
     }
   }
 
-  /** Proceeds even if the pool is full: a load must not fail because queries are running. */
-  private EncodedRowGroup encodeRowGroup(
-      TableLayout layout, StagedLoad load, List<StagedBatch> batches) {
-    int rowCount = (int) countRows(batches);
-    long workingBytes =
-        (long) rowCount * RowGroupEncoder.BYTES_PER_ROW
-            + 2 * batches.stream().mapToLong(batch -> batch.length).sum();
-    encoders.acquireUninterruptibly();
-    memory.addBytes(workingBytes);
-    try {
-      return new RowGroupEncoder(layout, load.readBatches(batches), rowCount).encode();
-    } finally {
-      memory.addBytes(-workingBytes);
-      encoders.release();
+  /** Moves row groups from {@code unstarted} to {@code pending} while encoders are free. */
+  private void startEncodings(
+      TableLayout layout,
+      StagedLoad load,
+      Deque<RowGroupInput> unstarted,
+      Deque<Encoding> pending) {
+    while (!unstarted.isEmpty()) {
+      List<StagedBatch> batches = unstarted.element().batches;
+      int rowCount = (int) countRows(batches);
+      long workingBytes =
+          (long) rowCount * RowGroupEncoder.BYTES_PER_ROW
+              + 2 * batches.stream().mapToLong(batch -> batch.length).sum();
+      Runnable releaseSlot = encoders.acquireSlot(workingBytes, pending.isEmpty());
+      if (releaseSlot == null) {
+        return;
+      }
+      unstarted.remove();
+      pending.add(
+          new Encoding(
+              Futures.supplyAsync(
+                  () -> new RowGroupEncoder(layout, load.readBatches(batches), rowCount).encode()),
+              releaseSlot));
     }
   }
 

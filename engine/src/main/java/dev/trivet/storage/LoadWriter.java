@@ -15,7 +15,6 @@ import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.BucketPartitioner.Partitions;
-import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,8 +76,7 @@ public final class LoadWriter implements BatchSink {
   @Override
   public void accept(Batch batch) {
     for (int column = 0; column < types.size(); column++) {
-      checkNotNull(
-          target.layout().columns().get(column), batch.getColumn(column), batch.rowCount());
+      checkNotNull(column, batch.getColumn(column), batch.rowCount());
       bufferedBytes += measureBytes(batch.getColumn(column), batch.rowCount());
     }
     bufferedBytes += (long) batch.rowCount() * ROW_OVERHEAD_BYTES;
@@ -104,14 +102,11 @@ public final class LoadWriter implements BatchSink {
     return new WriteSummary(bucketRowCounts, listFailures(), statistics.build());
   }
 
-  private void checkNotNull(ColumnLayout column, Vector vector, int rowCount) {
-    boolean[] nulls = vector.nulls();
-    for (int row = 0; column.notNull() && nulls != null && row < rowCount; row++) {
+  private void checkNotNull(int column, Vector vector, int rowCount) {
+    boolean[] nulls = target.layout().columns().get(column).notNull() ? vector.nulls() : null;
+    for (int row = 0; nulls != null && row < rowCount; row++) {
       if (nulls[row]) {
-        throw new TrivetException(
-            SqlState.NOT_NULL_VIOLATION,
-            "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
-                .formatted(column.name(), target.tableName()));
+        target.checkNullable(column);
       }
     }
   }

@@ -23,8 +23,8 @@ final class RowGroupEncoder {
   /** The working memory, beside the input and the output. */
   static final int BYTES_PER_ROW = 48;
 
-  /** A row group's chunks, and its entry in the section's index. */
-  record EncodedRowGroup(ByteOutput data, byte[] indexEntry) {}
+  /** A row group's chunks, its entry in the section's index, and its columns' domains. */
+  record EncodedRowGroup(ByteOutput data, byte[] indexEntry, List<ObservedDomain> domains) {}
 
   private final TableLayout layout;
   private final List<byte[]> batches;
@@ -35,6 +35,7 @@ final class RowGroupEncoder {
   private final VectorBuilder longBuilder = VectorBuilder.create(DataType.BIGINT);
   private final ReferenceFinder referenceFinder;
   private final ByteOutput data = new ByteOutput();
+  private final List<ObservedDomain> domains = new ArrayList<>();
 
   /** Creates an encoder of the {@code rowCount} rows of {@code batches}, in BatchCodec's form. */
   RowGroupEncoder(TableLayout layout, List<byte[]> batches, int rowCount) {
@@ -55,7 +56,7 @@ final class RowGroupEncoder {
     }
     ByteOutput indexEntry = new ByteOutput();
     RowGroupIndex.write(rowCount, chunks, indexEntry);
-    return new EncodedRowGroup(data, indexEntry.toByteArray());
+    return new EncodedRowGroup(data, indexEntry.toByteArray(), domains);
   }
 
   /** The order only serves compression and page skipping, so string keys are left out. */
@@ -75,6 +76,7 @@ final class RowGroupEncoder {
   private ChunkIndex encodeColumn(int column) {
     int start = data.getSize();
     Vector vector = readSorted(column, gatherer);
+    domains.add(ObservedDomain.compute(getType(column), vector, rowCount));
     if (vector instanceof LongVector longs && getType(column).isOrderedLong()) {
       return encodeOrderedLongs(column, longs);
     }

@@ -48,8 +48,8 @@ final class SectionCopier {
     if (!missing.isEmpty()) {
       store.writeFile(loadId, account, file -> writeSections(loadId, missing, file));
     }
-    return store.summarizeSections(
-        loadId, request.sections().stream().mapToInt(SectionSource::bucket));
+    IntStream buckets = request.sections().stream().mapToInt(SectionSource::bucket);
+    return new SealedSections(store.summarizeSections(loadId, buckets), List.of());
   }
 
   /** Fetches ahead, because each read of a small section mostly waits behind queries. */

@@ -4,7 +4,6 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.IoAccount;
 import dev.trivet.storage.StorageMessages.LoadInventory;
-import dev.trivet.storage.StorageMessages.SealedSections;
 import dev.trivet.storage.StorageMessages.SectionSummary;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -132,14 +131,12 @@ final class SectionStore {
   }
 
   /** Describes those of {@code buckets} that have a section. */
-  SealedSections summarizeSections(long loadId, IntStream buckets) {
-    List<SectionSummary> summaries =
-        buckets
-            .mapToObj(bucket -> findSection(loadId, bucket))
-            .filter(Objects::nonNull)
-            .map(section -> section.index().summarize(section.bucket()))
-            .toList();
-    return new SealedSections(summaries);
+  List<SectionSummary> summarizeSections(long loadId, IntStream buckets) {
+    return buckets
+        .mapToObj(bucket -> findSection(loadId, bucket))
+        .filter(Objects::nonNull)
+        .map(section -> section.index().summarize(section.bucket()))
+        .toList();
   }
 
   void deleteSections(long loadId, IntPredicate buckets) {

@@ -33,7 +33,7 @@ final class StatisticsCollector {
         types.stream().filter(DataType::isString).count()
             * TableStatistics.getSampleRowLimit(types);
     maxSampleValueBytes = (int) (MAX_SAMPLE_TEXT_BYTES / Math.max(textValueCount, 1));
-    columns = types.stream().map(ColumnCollector::new).toList();
+    columns = types.stream().map(_ -> new ColumnCollector()).toList();
     sample = new BatchBuilder(types).build();
   }
 

@@ -19,6 +19,7 @@ import dev.trivet.storage.StorageMessages.ListInventory;
 import dev.trivet.storage.StorageMessages.SealLoad;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 
 /** A worker's table data: it serves scans and the requests of {@link StorageMessages}. */
@@ -33,12 +34,14 @@ public final class Storage implements AutoCloseable {
    *
    * @param memoryBytes the size of the worker's memory pool
    * @param resizeReservation sets storage's share of the pool, or returns false if it has no room
+   * @param awaitMemory waits until it has reserved an encoder's bytes, and returns their release
    */
   public Storage(
       Transport transport,
       List<Disk> disks,
       long memoryBytes,
       LongPredicate resizeReservation,
+      LongFunction<Runnable> awaitMemory,
       BufferCache cache) {
     DiskSet diskSet = new DiskSet(disks);
     StorageMemory memory = new StorageMemory(memoryBytes, resizeReservation);
@@ -48,7 +51,8 @@ public final class Storage implements AutoCloseable {
     staging = new StagingArea(diskSet, memory, loadAccount);
     ReplicaReader replicas = new ReplicaReader(transport, store);
     scanResources = new ReadAhead.Resources(store, replicas, cache, new AtomicLong());
-    LoadSealer sealer = new LoadSealer(staging, store, memory, loadAccount);
+    LoadSealer sealer =
+        new LoadSealer(staging, store, new EncoderSlots(memoryBytes, awaitMemory), loadAccount);
     transport.registerForTokens(AppendRows.class, this::appendRows);
     transport.register(SealLoad.class, sealer::seal);
     transport.register(

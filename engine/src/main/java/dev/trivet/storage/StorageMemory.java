@@ -2,7 +2,7 @@ package dev.trivet.storage;
 
 import java.util.function.LongPredicate;
 
-/** Reports the memory of indexes, staged rows and encoders to the worker's pool. */
+/** Reports the memory of indexes and staged rows to the worker's pool. */
 final class StorageMemory {
   private final long workerBytes;
   private final LongPredicate resizeReservation;

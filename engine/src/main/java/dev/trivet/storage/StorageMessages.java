@@ -31,8 +31,12 @@ public final class StorageMessages {
   /** The nodes from which a bucket's section may be read, in order of preference. */
   public record SectionSource(int bucket, List<String> nodeIds) {}
 
-  /** Sections that are durable on the replying worker. */
-  public record SealedSections(List<SectionSummary> sections) {}
+  /**
+   * Sections that are durable on the replying worker.
+   *
+   * @param domains for each column, over all {@code sections}; empty in the reply to a copy
+   */
+  public record SealedSections(List<SectionSummary> sections, List<ObservedDomain> domains) {}
 
   /**
    * One stored section.

@@ -5,8 +5,8 @@ import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.encoding.BatchCodec;
+import dev.trivet.storage.StorageMessages.SealedSections;
 import dev.trivet.storage.StorageMessages.SectionSummary;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -41,9 +41,7 @@ public record TableStatistics(
     return new TableStatistics(
         types,
         0,
-        types.stream()
-            .map(type -> ColumnStatistics.createEmpty(type.isOrderedLong(), type.isLong()))
-            .toList(),
+        types.stream().map(ColumnStatistics::createEmpty).toList(),
         DistinctCount.EMPTY,
         new Bytes(BatchCodec.encode(types, new BatchBuilder(types).build())));
   }
@@ -53,11 +51,14 @@ public record TableStatistics(
     return BatchCodec.decode(types, sample.data());
   }
 
-  /** Returns these statistics with the storage of {@code sections}, one replica of each. */
-  public TableStatistics withSections(Collection<SectionSummary> sections) {
+  /** Returns these statistics with the domains and sizes that the workers report. */
+  public TableStatistics withSections(SealedSections sealed) {
+    if (sealed.sections().isEmpty()) {
+      return createEmpty(types);
+    }
     List<ColumnStatistics> stored =
         IntStream.range(0, columns.size())
-            .mapToObj(column -> describeStorage(column, sections))
+            .mapToObj(column -> describeStorage(column, sealed))
             .toList();
     return new TableStatistics(types, rowCount, stored, distinctKeys, sample);
   }
@@ -90,15 +91,18 @@ public record TableStatistics(
         new Bytes(BatchCodec.encode(types, mergedSample)));
   }
 
-  private ColumnStatistics describeStorage(int column, Collection<SectionSummary> sections) {
+  private ColumnStatistics describeStorage(int column, SealedSections sealed) {
+    List<SectionSummary> sections = sealed.sections();
     int[] references =
         sections.stream()
             .mapToInt(section -> section.referenceIndexes()[column])
             .sorted()
             .toArray();
-    int median = references.length == 0 ? -1 : references[references.length / 2];
+    int median = references[references.length / 2];
     long bytes = sections.stream().mapToLong(section -> section.columnBytes()[column]).sum();
-    return columns.get(column).withStorage(bytes, median < 0 ? null : median);
+    return columns
+        .get(column)
+        .withStorage(sealed.domains().get(column), bytes, median < 0 ? null : median);
   }
 
   /** Draws without replacement: each row comes from a side in proportion to its undrawn rows. */

@@ -41,6 +41,7 @@ public final class Worker implements AutoCloseable {
                 node.getDisks(),
                 config.memoryBytes(),
                 memoryPool.createReservation()::tryResize,
+                bytes -> memoryPool.awaitReservation(bytes)::close,
                 cache));
     fragments =
         node.addService(

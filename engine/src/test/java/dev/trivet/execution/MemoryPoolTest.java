@@ -3,7 +3,10 @@ package dev.trivet.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.trivet.io.Futures;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class MemoryPoolTest {
   private final MemoryPool pool = new MemoryPool(1000);
@@ -35,5 +38,29 @@ class MemoryPoolTest {
     pool.setReclaimer(bytes -> cache.resize(cache.getBytes() - bytes));
     assertThat(pool.createReservation().tryResize(500)).isTrue();
     assertThat(cache.getBytes()).isEqualTo(300);
+  }
+
+  @Test
+  @Timeout(30)
+  void backgroundWorkWaitsForQueriesAndMakesThemSpill() {
+    MemoryReservation query = pool.createGrant(800).createReservation();
+    query.resize(700);
+    CompletableFuture<MemoryReservation> encoder =
+        Futures.supplyAsync(() -> pool.awaitReservation(400));
+    while (query.tryResize(701)) {
+      query.resize(700);
+    }
+    assertThat(encoder).isNotDone();
+
+    query.resize(450);
+    assertThat(Futures.await(encoder).getBytes()).isEqualTo(400);
+    assertThat(pool.takePeakBytes()).isEqualTo(850);
+  }
+
+  @Test
+  @Timeout(30)
+  void backgroundWorkDoesNotWaitForMemoryThatNoQueryHolds() {
+    pool.createReservation().resize(700);
+    assertThat(pool.awaitReservation(400).getBytes()).isZero();
   }
 }

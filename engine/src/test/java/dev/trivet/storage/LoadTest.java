@@ -92,9 +92,11 @@ class LoadTest {
 
   @Test
   void mergedStatisticsDescribeAllRows() {
-    WriteSummary summary = writeConcurrently(cluster.createTarget(LAYOUT), 4, 20_000);
+    LoadTarget target = cluster.createTarget(LAYOUT);
+    WriteSummary summary = writeConcurrently(target, 4, 20_000);
     TableStatistics statistics =
-        Serialization.fromBytes(Serialization.toBytes(summary), WriteSummary.class).statistics();
+        sealStatistics(
+            target, Serialization.fromBytes(Serialization.toBytes(summary), WriteSummary.class));
     List<ColumnStatistics> columns = statistics.columns();
     assertThat(statistics.rowCount()).isEqualTo(80_000);
     assertThat(columns.get(EventTable.ID).domain()).isEqualTo(Domain.ofRange(false, 0, 79_999));
@@ -118,8 +120,7 @@ class LoadTest {
   void statisticsCountTheColumnToWhichAScannedOneRefers() {
     LoadTarget target = cluster.createTarget(LAYOUT);
     WriteSummary summary = cluster.writeRows(target, EventTable.createRows(0, 20_000));
-    TableStatistics statistics =
-        summary.statistics().withSections(cluster.sealLoad("a", target, summary).sections());
+    TableStatistics statistics = sealStatistics(target, summary);
     assertThat(statistics.getScanBytes(IntStream.of(EventTable.VARIANT)))
         .isEqualTo(statistics.getScanBytes(IntStream.of(EventTable.VARIANT, EventTable.ITEM)))
         .isGreaterThan(statistics.getScanBytes(IntStream.of(EventTable.ITEM)));
@@ -138,10 +139,12 @@ class LoadTest {
   @Test
   void aLoadOfOnlyNullsDoesNotWidenTheDomain() {
     LoadTarget target = cluster.createTarget(createSingleColumnLayout(DataType.BIGINT));
+    LoadTarget nextTarget = cluster.createTarget(target.layout());
     Batch nulls = new Batch(1, new LongVector(new long[1], new boolean[] {true}));
     Batch values = new Batch(2, new LongVector(new long[] {70, 90}, null));
     TableStatistics statistics =
-        cluster.writeRows(target, nulls).merge(cluster.writeRows(target, values)).statistics();
+        sealStatistics(target, cluster.writeRows(target, nulls))
+            .merge(sealStatistics(nextTarget, cluster.writeRows(nextTarget, values)));
     assertThat(statistics.columns().getFirst().domain()).isEqualTo(Domain.ofRange(true, 70, 90));
     assertThat(statistics.decodeSample().rowCount()).isEqualTo(3);
   }
@@ -243,6 +246,10 @@ class LoadTest {
     StoredLoad compacted = new StoredLoad(99, 9301, BucketSet.of(Arrays.stream(buckets)), 1, 0);
     assertThat(countRows(cluster.scanRows("b", createFullScan(createVersion(LAYOUT, compacted)))))
         .isEqualTo(countRows(cluster.scanRows("a", createFullScan(source))));
+  }
+
+  private TableStatistics sealStatistics(LoadTarget target, WriteSummary summary) {
+    return summary.statistics().withSections(cluster.sealLoad("a", target, summary));
   }
 
   private WriteSummary writeConcurrently(LoadTarget target, int writerCount, int rowCount) {

@@ -104,6 +104,7 @@ final class StorageCluster implements AutoCloseable {
                 reservedBytes.set(bytes);
                 return bytes <= MEMORY_BYTES;
               },
+              _ -> () -> {},
               new BufferCache(Clock.getSystemClock(), bytes -> bytes <= MEMORY_BYTES));
       nodes.put(nodeId, new Node(transport, disks, storage, reservedBytes));
     } catch (RuntimeException e) {

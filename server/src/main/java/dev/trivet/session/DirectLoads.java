@@ -12,6 +12,7 @@ import dev.trivet.io.Serialization;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.storage.LoadWriter;
+import dev.trivet.storage.TableStatistics;
 import dev.trivet.storage.WriteSummary;
 import java.util.Base64;
 import java.util.List;
@@ -94,10 +95,23 @@ final class DirectLoads {
 
   private static WriteSummary decodeSummary(byte[] encoded) {
     try {
-      return Serialization.fromBytes(Base64.getDecoder().decode(encoded), WriteSummary.class);
+      WriteSummary summary =
+          Serialization.fromBytes(Base64.getDecoder().decode(encoded), WriteSummary.class);
+      checkStatistics(summary.statistics());
+      return summary;
     } catch (IllegalArgumentException error) {
       throw new TrivetException(
           SqlState.INVALID_PARAMETER_VALUE, "the load summary is not Base64", error);
+    }
+  }
+
+  /** A malformed sample or sketch in the catalog would fail the table's later loads and plans. */
+  private static void checkStatistics(TableStatistics statistics) {
+    try {
+      TableStatistics _ = statistics.merge(statistics);
+    } catch (RuntimeException error) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE, "the load summary has malformed statistics", error);
     }
   }
 

@@ -120,4 +120,12 @@ final class StatementContext implements SessionContext, AutoCloseable {
       snapshot.close();
     }
   }
+
+  void requireSuperuser(String command) {
+    if (!getUser().superuser()) {
+      throw new TrivetException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for " + command + ": it needs a superuser");
+    }
+  }
 }

@@ -101,6 +101,8 @@ final class StatementExecutor {
       case Statement.CreateTableAs create -> loads.createTableAs(create);
       case Statement.Call call when CancelProcedure.isCalledBy(call) ->
           new CancelProcedure(call, context).cancelQuery();
+      case Statement.Call call when ClusterProcedures.isDefined(call) ->
+          new ClusterProcedures(context).callProcedure(call);
       case Statement.Call call -> directLoads.callProcedure(call, context);
       case Statement.CreateTable create -> schema.createTable(create);
       case Statement.CreateView create -> schema.createView(create);
@@ -137,6 +139,8 @@ final class StatementExecutor {
         new CancelProcedure(call, context).bindQueryId();
         yield null;
       }
+      case Statement.Call call when ClusterProcedures.isDefined(call) ->
+          new ClusterProcedures(context).describeCall();
       case Statement.Call call -> DirectLoads.describeCall(call, context);
       case Statement.Execute execute -> session.objects().getStatement(execute.name()).columns();
       default -> {

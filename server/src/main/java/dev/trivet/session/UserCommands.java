@@ -63,10 +63,8 @@ record UserCommands(StatementContext context) {
   }
 
   private Transaction beginWrite(String command, boolean needsSuperuser) {
-    if (needsSuperuser && !context.getUser().superuser()) {
-      throw new TrivetException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied for " + command + ": it needs a superuser");
+    if (needsSuperuser) {
+      context.requireSuperuser(command);
     }
     return context.getSession().transaction().beginWrite(command);
   }

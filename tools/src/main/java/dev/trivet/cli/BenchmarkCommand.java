@@ -12,6 +12,7 @@ import dev.trivet.columnar.TrivetException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -117,6 +118,30 @@ final class BenchmarkCommand {
       @Mixin TrafficOptions traffic)
       throws IOException, SQLException {
     return options.runTraffic(new SiltmarkWorkload(scale.getValue(), seed.value), traffic);
+  }
+
+  @Command(
+      name = "age",
+      description =
+          "Compare query times and the nodes' footprints before and after many small loads.",
+      footer = EXAMPLE + "age --profile siltmark-240 --scale-factor 30 --warmups 3")
+  int runAge(
+      @Mixin BenchmarkOptions options,
+      @Mixin SiltmarkOptions siltmark,
+      @Option(
+              names = "--loads",
+              defaultValue = "5000",
+              paramLabel = "N",
+              description = "The number of small loads. Default: ${DEFAULT-VALUE}.")
+          int loadCount,
+      @Option(
+              names = "--minutes",
+              defaultValue = "60",
+              paramLabel = "N",
+              description = "The time over which they arrive. Default: ${DEFAULT-VALUE}.")
+          int minutes)
+      throws IOException, SQLException {
+    return options.runAge(siltmark.createWorkload(), loadCount, Duration.ofMinutes(minutes));
   }
 
   @Command(

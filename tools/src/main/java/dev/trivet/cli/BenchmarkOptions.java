@@ -1,5 +1,6 @@
 package dev.trivet.cli;
 
+import dev.trivet.benchmark.AgeBenchmark;
 import dev.trivet.benchmark.Dataset;
 import dev.trivet.benchmark.DatasetLoader;
 import dev.trivet.benchmark.DatasetLoader.Layout;
@@ -145,6 +146,17 @@ final class BenchmarkOptions {
             base.dataset(), (clusterUrl, _) -> factory.apply(base).run(clusterUrl, getOutput()))
         ? 0
         : 1;
+  }
+
+  /** Times the queries before and after small loads, and returns the exit status. */
+  int runAge(Workload workload, int loadCount, Duration duration) throws IOException, SQLException {
+    if (loadCount < 2 || loadCount > 100_000 || duration.isNegative()) {
+      throw new ParameterException(
+          spec.commandLine(), "--loads must be from 2 to 100000, and --minutes at least 0");
+    }
+    QueryBenchmark base = createQueryBenchmark(workload);
+    AgeBenchmark benchmark = new AgeBenchmark(base, loadCount, duration, getOutput());
+    return runOnCluster(base.dataset(), (clusterUrl, _) -> benchmark.run(clusterUrl)) ? 0 : 1;
   }
 
   private QueryBenchmark createQueryBenchmark(Workload workload) throws IOException, SQLException {

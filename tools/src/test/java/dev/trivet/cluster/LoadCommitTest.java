@@ -7,11 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
+import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.NetworkFault;
+import dev.trivet.storage.ColumnStatistics;
+import dev.trivet.storage.DistinctCount;
+import dev.trivet.storage.TableStatistics;
 import dev.trivet.storage.WriteSummary;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -47,6 +52,30 @@ class LoadCommitTest extends LoadFixture {
     waitForExactlyTwoCopies();
     assertLoads(0, 1);
     assertThat(getLoadStates(COORDINATOR)).containsExactly(COMMITTED, COMMITTED, ABORTED);
+  }
+
+  @Test
+  void workersEstablishTheDomainWhateverTheWriterClaims() {
+    startClusterWithTable(InProcessOptions.ofWorkers(3));
+    try (Transaction transaction = beginTransaction(COORDINATOR)) {
+      Load load = transaction.beginLoad(tableId, null);
+      WriteSummary summary = writeRows(COORDINATOR, load, 2);
+      Load otherLoad = transaction.beginLoad(tableId, null);
+      WriteSummary otherSummary = writeRows(COORDINATOR, otherLoad, 0);
+      ColumnStatistics column = summary.statistics().columns().getFirst();
+      assertFails(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "distinct count of 0",
+          () ->
+              otherLoad.finish(
+                  claimColumn(otherSummary, new DistinctCount(0, column.distinct().sketch()))));
+      load.finish(claimColumn(summary, column.distinct()));
+      transaction.commit();
+    }
+    try (CatalogSnapshot snapshot = openSnapshot(COORDINATOR)) {
+      assertThat(snapshot.getTable(tableId).statistics().columns().getFirst().domain())
+          .isEqualTo(Domain.ofRange(false, 2000, 2999));
+    }
   }
 
   @Test
@@ -199,5 +228,21 @@ class LoadCommitTest extends LoadFixture {
       enterStep.accept(Step.COMMIT);
       transaction.commit();
     }
+  }
+
+  /** Returns {@code summary} with the claim that every value is 7. */
+  private static WriteSummary claimColumn(WriteSummary summary, DistinctCount distinct) {
+    TableStatistics actual = summary.statistics();
+    ColumnStatistics column =
+        new ColumnStatistics(Domain.ofRange(false, 7, 7), 0, distinct, List.of(), 0, 0, null);
+    return new WriteSummary(
+        summary.bucketRowCounts(),
+        summary.failedNodes(),
+        new TableStatistics(
+            actual.types(),
+            actual.rowCount(),
+            List.of(column),
+            actual.distinctKeys(),
+            actual.sample()));
   }
 }

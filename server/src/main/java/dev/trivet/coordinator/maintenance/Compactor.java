@@ -24,8 +24,14 @@ final class Compactor {
   static final int MIN_SOURCE_COUNT = 8;
   private static final int MAX_SOURCE_COUNT = 64;
 
-  /** Loads whose sections are larger than this, on average, gain little from a merge. */
-  private static final long MAX_SECTION_BYTES = 64 << 10;
+  /**
+   * A load with larger sections, on average, stays as it is. This bounds a table's load count,
+   * which every plan carries, by its size and not by its age.
+   */
+  private static final long MAX_SECTION_BYTES = 2 << 20;
+
+  /** Bounds the time and the temporary space of one merge. */
+  private static final long MAX_MERGED_SECTION_BYTES = MIN_SOURCE_COUNT * MAX_SECTION_BYTES;
 
   private final Catalog catalog;
   private final Transactions transactions;
@@ -44,20 +50,23 @@ final class Compactor {
   static List<StoredLoad> chooseSources(List<StoredLoad> loads) {
     List<StoredLoad> small =
         loads.stream()
-            .filter(
-                load -> load.storedBytes() <= MAX_SECTION_BYTES * load.buckets().stream().count())
+            .filter(load -> getSectionBytes(load) <= MAX_SECTION_BYTES)
             .sorted(Comparator.comparingLong(StoredLoad::rowCount))
             .limit(MAX_SOURCE_COUNT)
             .toList();
-    long rowCount = small.stream().mapToLong(StoredLoad::rowCount).sum();
     for (int count = small.size(); count >= MIN_SOURCE_COUNT; count--) {
-      long largestRowCount = small.get(count - 1).rowCount();
-      if (2 * largestRowCount <= rowCount) {
-        return small.subList(0, count);
+      List<StoredLoad> sources = small.subList(0, count);
+      if (2 * sources.getLast().rowCount() <= sources.stream().mapToLong(StoredLoad::rowCount).sum()
+          && sources.stream().mapToLong(Compactor::getSectionBytes).sum()
+              <= MAX_MERGED_SECTION_BYTES) {
+        return sources;
       }
-      rowCount -= largestRowCount;
     }
     return List.of();
+  }
+
+  private static long getSectionBytes(StoredLoad load) {
+    return load.storedBytes() / load.buckets().size();
   }
 
   /** Compacts each table at most once. The snapshot's lease keeps the sources on disk. */

@@ -12,6 +12,7 @@ import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.BucketSet;
 import dev.trivet.storage.LoadTarget;
+import dev.trivet.storage.ObservedDomain;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StorageMessages.CompactLoads;
 import dev.trivet.storage.StorageMessages.CopySections;
@@ -24,7 +25,6 @@ import dev.trivet.storage.TableVersion;
 import dev.trivet.storage.WriteSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,6 +50,7 @@ public final class LoadReplicas {
   private final LoadTarget target;
   private final List<List<String>> replicas;
   private ReplicaMap replicaMap;
+  private List<ObservedDomain> domains = List.of();
   private final Map<Integer, SectionSummary> sections = new TreeMap<>();
 
   /** For each bucket with rows, the incarnation of each worker that has synced its section. */
@@ -101,13 +102,14 @@ public final class LoadReplicas {
         sections.values().stream().mapToLong(SectionSummary::rowCount).sum(),
         BucketSet.of(sections.keySet().stream().mapToInt(Integer::intValue)),
         getReplicaMap().id(),
-        getSections().stream()
+        sections.values().stream()
             .flatMapToLong(section -> Arrays.stream(section.columnBytes()))
             .sum());
   }
 
-  Collection<SectionSummary> getSections() {
-    return sections.values();
+  /** Returns one replica of each section, and the domains of all their rows. */
+  SealedSections getSections() {
+    return new SealedSections(List.copyOf(sections.values()), domains);
   }
 
   /** Has each replica that received all its rows seal them; each checks its own row counts. */
@@ -115,6 +117,7 @@ public final class LoadReplicas {
     long[] rowCounts = summary.bucketRowCounts();
     if (rowCounts.length != replicas.size()
         || summary.getRowCount() != summary.statistics().rowCount()
+        || summary.statistics().columns().size() != target.layout().columns().size()
         || !summary.statistics().types().equals(target.layout().getTypes())) {
       throw new TrivetException(
           SqlState.INVALID_PARAMETER_VALUE,
@@ -133,6 +136,11 @@ public final class LoadReplicas {
                 target.layout(),
                 buckets,
                 Arrays.stream(buckets).mapToLong(bucket -> rowCounts[bucket]).toArray()));
+    for (int column = 0; column < domains.size(); column++) {
+      if (domains.get(column).domain().nullable()) {
+        target.checkNullable(column);
+      }
+    }
   }
 
   /** Has each replica write the rows of {@code source} as this load. */
@@ -216,6 +224,7 @@ public final class LoadReplicas {
         .responses()
         .forEach(
             (nodeId, reply) -> {
+              domains = ObservedDomain.mergeColumns(domains, reply.domains());
               for (SectionSummary section : reply.sections()) {
                 recordSection(nodeId, incarnations.getOrDefault(nodeId, 0L), section);
               }

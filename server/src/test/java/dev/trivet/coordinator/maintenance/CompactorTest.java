@@ -32,7 +32,13 @@ class CompactorTest {
 
   @Test
   void largeLoadsAreLeftAlone() {
-    assertThat(Compactor.chooseSources(Collections.nCopies(20, createLoad(1, 100_000)))).isEmpty();
+    assertThat(Compactor.chooseSources(Collections.nCopies(20, createLoad(1, 300_000)))).isEmpty();
+  }
+
+  @Test
+  void mergeOfMediumLoadsIsLimitedInSize() {
+    assertThat(Compactor.chooseSources(Collections.nCopies(20, createLoad(1, 200_000))))
+        .hasSize(10);
   }
 
   private static StoredLoad createLoad(long id, long rowCount) {
