@@ -31,7 +31,13 @@ public final class IoControl {
 
   /** A node's I/O and CPU time since its start. {@code controlBytes} were sent without a charge. */
   public record Counters(
-      List<Usage> disks, Usage sent, Usage received, long controlBytes, double cpuSeconds) {}
+      List<Usage> disks,
+      Usage sent,
+      Usage received,
+      long controlBytes,
+      double cpuSeconds,
+      long sentFrameCount,
+      int connectionCount) {}
 
   private final Transport transport;
   private final List<Disk> disks;
@@ -62,7 +68,9 @@ public final class IoControl {
         link.getSendBucket().getUsage(),
         link.getReceiveBucket().getUsage(),
         link.getControlBytes(),
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime() / 1e9);
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime() / 1e9,
+        link.getSentFrameCount(),
+        transport.countConnections());
   }
 
   private void setRates(SetRates request) {

@@ -10,6 +10,7 @@ public final class Link {
   private final TokenBucket sendBucket;
   private final TokenBucket receiveBucket;
   private final LongAdder controlBytes = new LongAdder();
+  private final LongAdder sentFrameCount = new LongAdder();
 
   /** Creates a link with the rate of each direction, or {@link TokenBucket#UNLIMITED}. */
   public Link(Clock clock, long bytesPerSecond) {
@@ -41,6 +42,10 @@ public final class Link {
     return controlBytes.sum();
   }
 
+  long getSentFrameCount() {
+    return sentFrameCount.sum();
+  }
+
   /**
    * Runs the real clock's timers on {@code executor}, which saves a thread switch; null undoes it.
    */
@@ -56,7 +61,10 @@ public final class Link {
     return clock;
   }
 
-  void addControlBytes(long bytes) {
-    controlBytes.add(bytes);
+  void countSentFrame(Frame frame) {
+    sentFrameCount.increment();
+    if (!frame.hasPayload()) {
+      controlBytes.add(frame.getWireBytes());
+    }
   }
 }

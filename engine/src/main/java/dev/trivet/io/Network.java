@@ -103,6 +103,14 @@ final class Network implements AutoCloseable {
     disconnectListeners.add(listener);
   }
 
+  /** Counts the other nodes and clients to which a connection is open. */
+  int countConnections() {
+    return (int)
+        peers.values().stream()
+            .filter(peer -> peer.isConnected() && !peer.getNodeId().equals(config.nodeId()))
+            .count();
+  }
+
   @Nullable Peer findPeer(String nodeId) {
     return peers.get(nodeId);
   }
@@ -191,9 +199,7 @@ final class Network implements AutoCloseable {
 
   /** Writes a frame without charging or counting it. */
   void writeFrame(Peer peer, Frame frame) {
-    if (!frame.hasPayload()) {
-      link.addControlBytes(frame.getWireBytes());
-    }
+    link.countSentFrame(frame);
     wire.passFrame(peer, frame, true, () -> peer.write(frame));
   }
 

@@ -231,6 +231,10 @@ public final class Transport implements AutoCloseable {
     network.close();
   }
 
+  int countConnections() {
+    return network.countConnections();
+  }
+
   static Frame checkSize(Frame frame) {
     if (frame.getWireBytes() > MAX_FRAME_BYTES) {
       throw new TrivetException(

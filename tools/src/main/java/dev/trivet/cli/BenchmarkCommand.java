@@ -29,6 +29,7 @@ import picocli.CommandLine.Spec;
       ResourcesCommand.class,
       DifferentialCommand.class,
       SqlLogicTestCommand.class,
+      ScaleCommand.class,
       FaultsCommand.class
     },
     footer = {"", "Example:", "  trivet benchmark queries --profile small-5 --scale-factor 0.1"})
@@ -78,11 +79,15 @@ final class BenchmarkCommand {
     @Nullable Path queryDirectory;
 
     SiltmarkWorkload createWorkload() {
+      return createWorkload(scale.getValue());
+    }
+
+    SiltmarkWorkload createWorkload(double scaleFactor) {
       Path queries =
           queryDirectory == null
               ? WorkloadFiles.findDirectory().resolve("queries")
               : queryDirectory;
-      return new SiltmarkWorkload(scale.getValue(), seed.value, queries);
+      return new SiltmarkWorkload(scaleFactor, seed.value, queries);
     }
   }
 

@@ -9,6 +9,8 @@ import dev.trivet.benchmark.LoadBenchmark;
 import dev.trivet.benchmark.ManagedCluster;
 import dev.trivet.benchmark.NewSales;
 import dev.trivet.benchmark.QueryBenchmark;
+import dev.trivet.benchmark.ScaleBenchmark;
+import dev.trivet.benchmark.ScaleResult;
 import dev.trivet.benchmark.SiltmarkWorkload;
 import dev.trivet.benchmark.StorageReport;
 import dev.trivet.benchmark.Workload;
@@ -159,6 +161,17 @@ final class BenchmarkOptions {
     return runOnCluster(base.dataset(), (clusterUrl, _) -> benchmark.run(clusterUrl)) ? 0 : 1;
   }
 
+  /** Measures each query on a cluster of {@code hardware}, in place of the named profile. */
+  List<ScaleResult> runScale(Workload workload, Profile hardware) throws IOException, SQLException {
+    QueryBenchmark base = createQueryBenchmark(workload);
+    try (ManagedCluster managed = startCluster(hardware)) {
+      LocalCluster cluster = managed.getCluster();
+      load(cluster.getUrl(), base.dataset(), cluster::setThrottled);
+      NewSales.checkNoneLoaded(cluster.getUrl());
+      return new ScaleBenchmark(base, cluster).run(getOutput());
+    }
+  }
+
   private QueryBenchmark createQueryBenchmark(Workload workload) throws IOException, SQLException {
     return new QueryBenchmark(
         prepareDataset(workload),
@@ -213,19 +226,23 @@ final class BenchmarkOptions {
       load(url, dataset, _ -> {});
       return measurement.run(url, () -> Duration.ZERO);
     }
-    Profile hardware = readProfile();
-    long startNanos = System.nanoTime();
-    try (ManagedCluster managed = ManagedCluster.start(directory, hardware, basePort)) {
+    try (ManagedCluster managed = startCluster(readProfile())) {
       LocalCluster cluster = managed.getCluster();
-      printStep(
-          startNanos,
-          "started " + hardware.getWorkerCount() + " workers in " + managed.getDirectory());
-      if (keepsRunning) {
-        managed.keepRunning();
-      }
       load(cluster.getUrl(), dataset, cluster::setThrottled);
       return measurement.run(cluster.getUrl(), managed::getCpuTime);
     }
+  }
+
+  private ManagedCluster startCluster(Profile hardware) throws IOException {
+    long startNanos = System.nanoTime();
+    ManagedCluster managed = ManagedCluster.start(directory, hardware, basePort);
+    printStep(
+        startNanos,
+        "started " + hardware.getWorkerCount() + " workers in " + managed.getDirectory());
+    if (keepsRunning) {
+      managed.keepRunning();
+    }
+    return managed;
   }
 
   private void validate() {

@@ -1,10 +1,13 @@
 package dev.trivet.cluster;
 
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.node.TomlTable;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The hardware that a local cluster stands in for.
@@ -49,6 +52,22 @@ public record Profile(long timeFactor, int coordinatorCount, List<WorkerGroup> w
 
   public int getWorkerCount() {
     return workerGroups.stream().mapToInt(WorkerGroup::count).sum();
+  }
+
+  /** Returns this profile with {@code workerCount} workers, in groups of the same proportions. */
+  public Profile withWorkerCount(int workerCount) {
+    if (workerCount < 1 || workerCount > MAX_WORKER_COUNT) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the worker count is " + workerCount + "; expected 1 to " + MAX_WORKER_COUNT);
+    }
+    List<WorkerGroup> workers = getWorkers();
+    List<WorkerGroup> groups =
+        IntStream.range(0, workerCount)
+            .mapToObj(index -> workers.get(index * workers.size() / workerCount))
+            .map(group -> new WorkerGroup(1, group.diskCount, group.throttles, group.memoryBytes))
+            .toList();
+    return new Profile(timeFactor, coordinatorCount, groups);
   }
 
   /** Returns the group of each worker. */
