@@ -15,4 +15,9 @@ public record LaneLayout(List<String> laneNodeIds, int[] scanLanes, int[] hashLa
   public int getLaneCount() {
     return laneNodeIds.size();
   }
+
+  /** Returns this layout with each bucket's repartitioned rows on the lane that scans it. */
+  public LaneLayout withHashingOnScanLanes() {
+    return new LaneLayout(laneNodeIds, scanLanes, scanLanes);
+  }
 }

@@ -26,6 +26,7 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.Routing;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -141,8 +142,26 @@ public final class Optimizer {
     return null;
   }
 
+  /**
+   * Repartitioned rows are spilled and stored where they arrive. If the plan does either, it is
+   * searched again with those rows divided like the scans, which moves them to the idler disks.
+   */
   private PlanSearch.Result search(PlanNode plan, PlannerSettings restrictions) {
-    CostModel model = new CostModel(assumedResources, assignLanes(TYPICAL_DEMAND));
+    LaneLayout layout = assignLanes(TYPICAL_DEMAND);
+    CostModel model = new CostModel(assumedResources, layout);
+    PlanSearch.Result result = search(plan, restrictions, model);
+    if (!result.writesToDisk()
+        || !model.hasUnevenHashLaneDisks()
+        || !settings.allows(Optimization.DISK_WEIGHTED_PARTITIONS)) {
+      return result;
+    }
+    PlanSearch.Result weighted =
+        search(
+            plan, restrictions, new CostModel(assumedResources, layout.withHashingOnScanLanes()));
+    return weighted.prediction().seconds() < result.prediction().seconds() ? weighted : result;
+  }
+
+  private PlanSearch.Result search(PlanNode plan, PlannerSettings restrictions, CostModel model) {
     return new PlanSearch(
             new SearchContext(estimator, model, restrictions, allocator, correctionCount))
         .search(plan, resultColumns);
@@ -155,9 +174,12 @@ public final class Optimizer {
         new CostModel(assumedResources, plan.layout())
             .getMedianWorkerDemand(result.prediction().getTotalWork())
             .scaleTransfers(settings.diskRateFactor(), settings.linkRateFactor());
+    LaneLayout layout = assignLanes(demand);
     return new QueryPlan(
         plan.fragments(),
-        assignLanes(demand),
+        result.writesToDisk() && Arrays.equals(plan.layout().hashLanes(), plan.layout().scanLanes())
+            ? layout.withHashingOnScanLanes()
+            : layout,
         plan.resultColumns(),
         plan.resultOrder(),
         plan.offset(),

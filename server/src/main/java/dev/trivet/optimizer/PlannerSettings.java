@@ -108,6 +108,8 @@ public record PlannerSettings(
     BUSHY_JOINS,
     /** Ending a fragment between two joins, to free the memory of its hash tables. */
     STORED_BOUNDARIES,
+    /** Repartitioning by disk rate in a plan that spills, or that stores outputs on disk. */
+    DISK_WEIGHTED_PARTITIONS,
     EAGER_AGGREGATION,
     LATE_LOOKUPS
   }

@@ -37,6 +37,33 @@ class DistributionTest {
   }
 
   @Test
+  void joinsLastOnAComputedKeyThatTheSampleShowsToBeConstant() {
+    OptimizedPlan plan =
+        KEYED.plan(
+            """
+            SELECT count(*) FROM products a JOIN customers b ON a.product_id / 1000000 = b.customer_id / 1000000
+            JOIN returns r ON r.basket_id = b.customer_id AND r.line_number = a.product_id
+            """);
+    assertThat(plan.prediction().rowCounts().values()).allMatch(rowCount -> rowCount < 1e7);
+    assertThat(findNodes(plan, Join.class))
+        .allMatch(join -> join.keys().stream().anyMatch(key -> key.left().name().matches("\\w+")));
+  }
+
+  @Test
+  void predictsSkippedPagesByAKeyThatRisesWithTheSortColumn() {
+    String sql =
+        "SELECT sum(quantity) FROM sales JOIN baskets USING (basket_id) WHERE basket_date ";
+    assertThat(KEYED.plan(sql + "< DATE '2024-04-01'").prediction().getTotalWork().diskSeconds())
+        .isLessThan(
+            0.25
+                * KEYED
+                    .plan(sql + "> DATE '2024-01-01'")
+                    .prediction()
+                    .getTotalWork()
+                    .diskSeconds());
+  }
+
+  @Test
   void repartitionsEveryJoinWhenAsked() {
     assertThat(
             findHashRoutings(

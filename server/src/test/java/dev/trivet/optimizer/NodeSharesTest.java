@@ -37,6 +37,16 @@ class NodeSharesTest {
   }
 
   @Test
+  void repartitionsByDiskRateOnlyInAPlanThatSpills() {
+    TestPlanner scarce = TestPlanner.create(32, 8, 1e7, 6e7, 12_000_000).withRandomLayout();
+    LaneLayout spilling = scarce.planQuery(2).plan().layout();
+    Map<String, Long> bucketCounts = countBuckets(spilling, spilling.hashLanes());
+    assertThat(bucketCounts.get("worker-0")).isGreaterThan(bucketCounts.get("worker-39") * 3 / 2);
+    LaneLayout resident = scarce.planQuery(10).plan().layout();
+    assertThat(Set.copyOf(countBuckets(resident, resident.hashLanes()).values())).hasSize(1);
+  }
+
+  @Test
   void ignoresMeasurementNoise() {
     SplittableRandom random = new SplittableRandom(1);
     TestPlanner noisy =

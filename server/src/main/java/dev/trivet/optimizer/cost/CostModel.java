@@ -23,6 +23,7 @@ public final class CostModel {
   /** A table this small fits in the memory that {@link #USABLE_MEMORY_FRACTION} leaves. */
   private static final double NEGLIGIBLE_MEMORY_FRACTION = 0.01;
 
+  private static final double UNEVEN_DISK_RATIO = 1.1;
   private static final double QUERY_LATENCY_SECONDS = 0.03;
   private static final double BYTES_PER_MESSAGE = 32 * 1024;
   private static final double RECEIVER_NANOS_PER_ROW = 100;
@@ -89,6 +90,11 @@ public final class CostModel {
         work.cpuSeconds() / hashLanes.cpuFactor() / findMedianRate(Worker::cpuCores);
     return new Work(diskSeconds, linkSeconds, linkSeconds, cpuSeconds + QUERY_LATENCY_SECONDS)
         .multiply(1.0 / workers.size());
+  }
+
+  /** Returns whether bytes take clearly longer on the hash lanes' disks than on the scan lanes'. */
+  public boolean hasUnevenHashLaneDisks() {
+    return hashLanes.diskSecondsPerByte() > UNEVEN_DISK_RATIO * scanLanes.diskSecondsPerByte();
   }
 
   public int getBucketCount() {

@@ -31,6 +31,10 @@ public record ColumnEstimate(
       return Math.max(0, overlap) / getLength();
     }
 
+    boolean contains(double value) {
+      return value >= minimum && value <= maximum;
+    }
+
     double getLength() {
       return maximum - minimum + 1;
     }

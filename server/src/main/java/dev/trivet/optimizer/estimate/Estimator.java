@@ -85,7 +85,8 @@ public final class Estimator {
           new JoinEstimator(
               graph,
               graph.inputs().stream().map(input -> estimate(input.node())).toList(),
-              corrections);
+              corrections,
+              this::countSampledValues);
       joins.put(root, estimator);
     }
     return estimator;
@@ -131,6 +132,12 @@ public final class Estimator {
     };
   }
 
+  private double countSampledValues(Expression expression) {
+    return scans.values().stream()
+        .mapToDouble(scan -> scan.countSampledValues(expression))
+        .reduce(Double.POSITIVE_INFINITY, Math::min);
+  }
+
   private Estimate addPackedBits(PlanNode node, Estimate estimate) {
     List<Column> outputs = node.outputs();
     List<Field> fields = domains.deriveFields(node);
@@ -151,15 +158,16 @@ public final class Estimator {
 
   private Estimate estimateFilter(Filter filter) {
     Estimate input = estimate(filter.input());
-    double selectivity = new Selectivity(input::getColumn).estimate(filter.predicate());
+    double selectivity =
+        new Selectivity(input::getColumn, this::countSampledValues).estimate(filter.predicate());
     return new Estimate(
         input.rowCount() * selectivity, input.unfilteredRowCount(), input.columns());
   }
 
   /** Estimates the rows that each of {@code projections} makes of every input row. */
-  private static Estimate project(
+  private Estimate project(
       Estimate input, List<Column> outputs, List<List<Expression>> projections) {
-    Selectivity selectivity = new Selectivity(input::getColumn);
+    Selectivity selectivity = new Selectivity(input::getColumn, this::countSampledValues);
     Map<Column, ColumnEstimate> columns = new HashMap<>();
     for (int index = 0; index < outputs.size(); index++) {
       int outputIndex = index;

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -37,7 +38,11 @@ public final class JoinEstimator {
    */
   private final double[][] compositeKeyFactors;
 
-  JoinEstimator(JoinGraph graph, List<Estimate> inputs, List<RowCountCorrection> corrections) {
+  JoinEstimator(
+      JoinGraph graph,
+      List<Estimate> inputs,
+      List<RowCountCorrection> corrections,
+      ToDoubleFunction<Expression> sampledCounts) {
     this.corrections = corrections;
     this.graph = graph;
     this.inputs = inputs;
@@ -55,7 +60,7 @@ public final class JoinEstimator {
     graph.keyClasses().forEach(keyClass -> restrictKeySpaces(keyClass, columns));
     allColumns =
         new Estimate(Estimator.MAX_ROW_COUNT, Estimator.MAX_ROW_COUNT, columns, packedBits);
-    selectivity = new Selectivity(allColumns::getColumn);
+    selectivity = new Selectivity(allColumns::getColumn, sampledCounts);
     inputFactors =
         IntStream.range(0, inputs.size()).mapToDouble(this::computeInputFactor).toArray();
     compositeKeyFactors = new double[inputs.size()][];

@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.Vector;
 import dev.trivet.expression.ExpressionCompiler;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
@@ -19,6 +22,7 @@ import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.storage.ColumnStatistics;
+import dev.trivet.storage.TableLayout;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -38,17 +42,25 @@ public final class ScanEstimator {
    */
   private static final int MIN_MATCH_COUNT = 8;
 
+  /**
+   * A sample has seen nearly all values of an expression once each has this many rows on average.
+   */
+  private static final int MIN_ROWS_PER_SAMPLED_VALUE = 4;
+
   private final Scan scan;
   private final Table table;
+  private final Batch tableSample;
   private final Batch sample;
   private final List<Column> columns;
   private final List<Expression> conjuncts;
   private final Map<Column, ColumnEstimate> unfiltered = new HashMap<>();
   private final Map<Expression, Double> selectivities = new HashMap<>();
+  private final Map<Expression, Double> sampledCounts = new HashMap<>();
 
   ScanEstimator(Scan scan, Table table, Batch tableSample) {
     this.scan = scan;
     this.table = table;
+    this.tableSample = tableSample;
     sample =
         tableSample.selectColumns(
             scan.columns().stream().mapToInt(ScanColumn::storageIndex).toArray());
@@ -80,6 +92,62 @@ public final class ScanEstimator {
   public double getPageFraction() {
     Column sortColumn = findColumn(table.layout().sortIndex());
     return sortColumn == null ? 1 : multiplySelectivities(findConjunctsOn(sortColumn));
+  }
+
+  /**
+   * Returns the fraction of the pages in which {@code column} has a value within {@code range}. It
+   * is below 1 for the sort column, and for any column that rises with it.
+   */
+  public double estimatePageFraction(Column column, ColumnEstimate.Range range) {
+    int sortIndex = table.layout().sortIndex();
+    if (sortIndex == TableLayout.UNSORTED
+        || !table.layout().getTypes().get(sortIndex).isOrderedLong()
+        || !(tableSample.getColumn(sortIndex) instanceof LongVector sortKeys)
+        || !(sample.getColumn(column.findIndex(columns)) instanceof LongVector keys)) {
+      return 1;
+    }
+    LongSummaryStatistics span =
+        IntStream.range(0, sample.rowCount())
+            .filter(row -> !keys.isNull(row) && range.contains((double) keys.values()[row]))
+            .mapToLong(row -> sortKeys.values()[row])
+            .summaryStatistics();
+    if (span.getCount() < MIN_MATCH_COUNT && !column.equals(findColumn(sortIndex))) {
+      return 1;
+    }
+    return (double)
+            Arrays.stream(sortKeys.values(), 0, sample.rowCount())
+                .filter(key -> key >= span.getMin() && key <= span.getMax())
+                .count()
+        / Math.max(1, sample.rowCount());
+  }
+
+  /**
+   * Returns the distinct values of an expression over this scan's columns, if the sample repeats
+   * them often enough to count them, and otherwise infinity.
+   */
+  double countSampledValues(Expression expression) {
+    Set<Column> read = Expressions.findColumns(expression);
+    if (read.isEmpty()
+        || !unfiltered.keySet().containsAll(read)
+        || sample.rowCount() == 0
+        || ExpressionProperties.isVolatile(expression)) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return sampledCounts.computeIfAbsent(expression, this::evaluateAndCount);
+  }
+
+  private double evaluateAndCount(Expression expression) {
+    try {
+      Vector values = ExpressionCompiler.compile(expression, columns).evaluate(sample);
+      double count =
+          countDistinctValues(new Batch(sample.rowCount(), values), 0, expression.type());
+      return isSampleComplete() || count * MIN_ROWS_PER_SAMPLED_VALUE <= sample.rowCount()
+          ? count
+          : Double.POSITIVE_INFINITY;
+    } catch (TrivetException _) {
+      // The scan's filter or a CASE may keep the failing rows from the expression.
+      return Double.POSITIVE_INFINITY;
+    }
   }
 
   Estimate estimate() {
@@ -143,7 +211,7 @@ public final class ScanEstimator {
     double distinctCount = keySpaceSize * (1 - Math.pow(1 - keptFraction, rowsPerValue));
     ColumnEstimate.Range range = stored.range();
     if (!conjuncts.isEmpty() && matchingRows != null && isSampleComplete()) {
-      distinctCount = countDistinctValues(matchingRows, column.findIndex(columns));
+      distinctCount = countDistinctValues(matchingRows, column.findIndex(columns), column.type());
     }
     if (!conjuncts.isEmpty() && range != null) {
       range =
@@ -213,8 +281,8 @@ public final class ScanEstimator {
         Math.max(stored.minimum(), minimum - gap), Math.min(stored.maximum(), maximum + gap));
   }
 
-  private double countDistinctValues(Batch rows, int index) {
-    long[] hashes = new KeyHasher(List.of(columns.get(index).type()), new int[] {index}).hash(rows);
+  private static double countDistinctValues(Batch rows, int index, DataType type) {
+    long[] hashes = new KeyHasher(List.of(type), new int[] {index}).hash(rows);
     return (double) Arrays.stream(hashes, 0, rows.rowCount()).distinct().count();
   }
 
@@ -224,7 +292,8 @@ public final class ScanEstimator {
       return (double) matches.length / sample.rowCount();
     }
     double guess =
-        new Selectivity(column -> requireNonNull(unfiltered.get(column))).estimate(conjunct);
+        new Selectivity(column -> requireNonNull(unfiltered.get(column)), this::countSampledValues)
+            .estimate(conjunct);
     double limit = matches == null ? 1 : 0.5 / Math.max(1, sample.rowCount());
     return Math.max(Math.min(guess, limit), 0.5 / getTableRowCount());
   }

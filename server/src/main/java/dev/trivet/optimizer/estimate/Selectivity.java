@@ -12,6 +12,7 @@ import dev.trivet.plan.Expression.InList;
 import dev.trivet.plan.Expression.Or;
 import dev.trivet.plan.Expressions;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the fraction of rows that satisfy a predicate, where there is no sample to test. */
@@ -24,8 +25,13 @@ final class Selectivity {
 
   private final Function<Column, ColumnEstimate> columns;
 
-  Selectivity(Function<Column, ColumnEstimate> columns) {
+  /** Gives the distinct values of an expression that a sample shows to have few; else infinity. */
+  private final ToDoubleFunction<Expression> sampledCounts;
+
+  Selectivity(
+      Function<Column, ColumnEstimate> columns, ToDoubleFunction<Expression> sampledCounts) {
     this.columns = columns;
+    this.sampledCounts = sampledCounts;
   }
 
   double estimate(Expression predicate) {
@@ -67,7 +73,8 @@ final class Selectivity {
     for (Column column : Expressions.findColumns(expression)) {
       count *= columns.apply(column).distinctCount();
     }
-    return Math.min(count, Estimator.MAX_ROW_COUNT);
+    return Math.min(
+        Math.min(count, sampledCounts.applyAsDouble(expression)), Estimator.MAX_ROW_COUNT);
   }
 
   private double estimateCall(Call call) {

@@ -51,7 +51,7 @@ final class JoinSearch {
   JoinSet search(List<Frontier> inputFrontiers) {
     List<JoinSet> inputs =
         IntStream.range(0, inputFrontiers.size())
-            .mapToObj(index -> createInputSet(index, inputFrontiers.get(index)))
+            .mapToObj(index -> addBoundaries(createInputSet(index, inputFrontiers.get(index))))
             .toList();
     List<long[]> pairs = inputs.size() <= MAX_EXHAUSTIVE_INPUT_COUNT ? enumeratePairs() : List.of();
     if (pairs.isEmpty() || pairs.size() > MAX_PAIR_COUNT) {
@@ -96,11 +96,8 @@ final class JoinSearch {
   }
 
   private boolean allowsBushyShapes() {
-    return allowsBoundaries() && context.settings().allows(Optimization.BUSHY_JOINS);
-  }
-
-  private boolean allowsBoundaries() {
-    return strategy == Strategy.MATERIALIZE_ALL || strategy == Strategy.BALANCED;
+    return (strategy == Strategy.MATERIALIZE_ALL || strategy == Strategy.BALANCED)
+        && context.settings().allows(Optimization.BUSHY_JOINS);
   }
 
   private void joinPair(JoinSet left, JoinSet right, JoinSet result) {
@@ -128,16 +125,16 @@ final class JoinSearch {
     };
   }
 
-  /** Adds the candidates that end a fragment after this set's last join. */
+  /** Adds the candidates that end a fragment after this set's last operator. */
   private JoinSet addBoundaries(JoinSet set) {
     Frontier frontier = set.frontier().trim();
-    if (set.mask() == graph.getFullMask() || !allowsBoundaries()) {
-      return set;
-    }
-    if (strategy == Strategy.MATERIALIZE_ALL) {
+    if (strategy == Strategy.MATERIALIZE_ALL
+        && set.mask() != graph.getFullMask()
+        && !set.isSingleInput()) {
       return set.withFrontier(frontier.map(candidate -> candidate.materialize(0)));
     }
-    if (!context.settings().allows(Optimization.STORED_BOUNDARIES)) {
+    if (strategy != Strategy.BALANCED
+        || !context.settings().allows(Optimization.STORED_BOUNDARIES)) {
       return set;
     }
     List<Candidate> boundaries = new ArrayList<>();

@@ -32,6 +32,7 @@ final class PlanBuilder {
   private static final double MAX_MIRROR_COST_FRACTION = 0.02;
 
   private static final double MIN_MIRRORED_SECONDS = 5;
+  private static final double FULL_MEMORY_FRACTION = 0.999;
 
   /** A broadcast is abandoned once it takes this part of the planned time, or exceeds memory. */
   private static final double MAX_BROADCAST_TIME_FRACTION = 0.25;
@@ -99,6 +100,12 @@ final class PlanBuilder {
 
   double getPeakBytes(Candidate result) {
     return Math.max(sharedPeakBytes, result.cost().getQueryPeakBytes() + sharedResidentBytes);
+  }
+
+  /** An operator spills exactly when it is planned with all the memory that is left. */
+  boolean writesToDisk(Candidate result) {
+    return getPeakBytes(result) >= FULL_MEMORY_FRACTION * context.model().getMemoryLimitBytes()
+        || fragments.stream().anyMatch(fragment -> fragment.residentFraction() < 1);
   }
 
   private ReadOutput addStoredFragment(Step.Materialize step) {

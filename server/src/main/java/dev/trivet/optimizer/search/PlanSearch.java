@@ -25,9 +25,13 @@ public final class PlanSearch {
    * The chosen plan and its prediction.
    *
    * @param corrections for each replicated join, what to assume if its build side exceeds its limit
+   * @param writesToDisk whether the plan spills, or stores a fragment's output on disk
    */
   public record Result(
-      QueryPlan plan, Prediction prediction, Map<Integer, RowCountCorrection> corrections) {}
+      QueryPlan plan,
+      Prediction prediction,
+      Map<Integer, RowCountCorrection> corrections,
+      boolean writesToDisk) {}
 
   public PlanSearch(SearchContext context) {
     this.context = context;
@@ -74,7 +78,8 @@ public final class PlanSearch {
     return new Result(
         plan,
         builder.createPrediction(result, model.getDeliverySeconds(result.size())),
-        builder.getCorrections());
+        builder.getCorrections(),
+        builder.writesToDisk(result));
   }
 
   private static @Nullable Sort findResultSort(PlanNode node) {

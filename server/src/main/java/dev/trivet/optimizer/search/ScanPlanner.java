@@ -34,7 +34,7 @@ final class ScanPlanner {
     ScanEstimator estimator = context.estimator().getScanEstimator(scan);
     Lanes lanes = context.model().getScanLanes();
     double pageFraction =
-        Math.min(1, estimator.getPageFraction() * joinPageFraction + PAGE_FRACTION_SLACK);
+        Math.min(1, Math.min(estimator.getPageFraction(), joinPageFraction) + PAGE_FRACTION_SLACK);
     double storedBytes = estimator.getStoredBytes() * pageFraction;
     double readRowCount = estimator.getTable().statistics().rowCount() * pageFraction;
     double cpuNanos =
@@ -68,27 +68,25 @@ final class ScanPlanner {
     return keys;
   }
 
-  /**
-   * Returns the part of the sort column's range that a join with a smaller, filtered input leaves.
-   */
+  /** Returns the part of the pages that the key ranges of smaller, filtered inputs leave. */
   double estimateJoinPageFraction(Scan scan, JoinEstimator joins) {
-    ScanEstimator estimator = context.estimator().getScanEstimator(scan);
-    Column sortColumn = estimator.findColumn(estimator.getTable().layout().sortIndex());
-    double fraction = 1;
-    if (sortColumn == null || !context.usesRuntimeFilters()) {
-      return fraction;
+    if (!context.usesRuntimeFilters()) {
+      return 1;
     }
+    ScanEstimator estimator = context.estimator().getScanEstimator(scan);
     JoinGraph graph = joins.getGraph();
+    double fraction = 1;
     for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
-      for (Column member :
-          keyClass.members().contains(sortColumn) ? keyClass.members() : List.<Column>of()) {
-        ColumnEstimate.Range range = joins.describe(sortColumn).range();
-        ColumnEstimate.Range memberRange = joins.describe(member).range();
-        if (range != null
-            && memberRange != null
-            && joins.estimateRowCount(graph.getMask(member))
-                < joins.estimateRowCount(graph.getMask(sortColumn))) {
-          fraction = Math.min(fraction, range.getOverlapFraction(memberRange));
+      for (Column key : keyClass.members().stream().filter(scan.outputs()::contains).toList()) {
+        for (Column member : keyClass.members()) {
+          ColumnEstimate.Range range = joins.describe(member).range();
+          double rowCount = joins.estimateRowCount(graph.getMask(member));
+          if (range != null
+              && (rowCount <= JoinCosts.MAX_GLOBAL_FILTER_KEY_COUNT
+                  || findDistributionKeys(scan).contains(key))
+              && rowCount < joins.estimateRowCount(graph.getMask(key))) {
+            fraction = Math.min(fraction, estimator.estimatePageFraction(key, range));
+          }
         }
       }
     }
