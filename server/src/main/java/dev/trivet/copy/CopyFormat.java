@@ -110,7 +110,7 @@ public record CopyFormat(
       return new BinaryRecords.Reader(input);
     }
     RecordReader records =
-        csv() ? new CsvRecordReader(input, this, 0) : new EscapedRecordReader(input, this);
+        csv() ? new CsvRecordReader(input, this, 0, false) : new EscapedRecordReader(input, this);
     if (header) {
       records.read();
     }

@@ -35,9 +35,15 @@ public final class CsvRecordReader implements RecordReader {
   private final FieldCollector collector;
   private final Iterator<TextRecord> records;
 
-  /** {@code precedingLineCount} is the number of lines of the file before {@code input}. */
-  public CsvRecordReader(InputStream input, CopyFormat format, long precedingLineCount) {
-    collector = new FieldCollector(format.nullText(), precedingLineCount);
+  /**
+   * Creates a reader.
+   *
+   * @param precedingLineCount the number of lines of the file before {@code input}
+   * @param padded whether unquoted spaces at the start of a field belong to the delimiter
+   */
+  public CsvRecordReader(
+      InputStream input, CopyFormat format, long precedingLineCount, boolean padded) {
+    collector = new FieldCollector(format.nullText(), precedingLineCount, padded);
     CharsetDecoder decoder =
         format
             .charset()
@@ -49,6 +55,7 @@ public final class CsvRecordReader implements RecordReader {
         CsvReader.builder()
             .fieldSeparator(format.delimiter())
             .quoteCharacter(format.quote())
+            .trimWhitespacesAroundQuotes(padded)
             .skipEmptyLines(false)
             .allowUnclosedQuote(false)
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
@@ -80,8 +87,10 @@ public final class CsvRecordReader implements RecordReader {
     private final CharsetEncoder encoder = UTF_8.newEncoder();
     private final char[] nullText;
     private final long precedingLineCount;
+    private final boolean padded;
 
-    FieldCollector(String nullText, long precedingLineCount) {
+    FieldCollector(String nullText, long precedingLineCount, boolean padded) {
+      this.padded = padded;
       this.precedingLineCount = precedingLineCount;
       this.nullText = nullText.toCharArray();
     }
@@ -92,8 +101,12 @@ public final class CsvRecordReader implements RecordReader {
     }
 
     @Override
-    protected void addField(char[] text, int start, int length, boolean quoted) {
-      int end = start + length;
+    protected void addField(char[] text, int offset, int length, boolean quoted) {
+      int end = offset + length;
+      int start = offset;
+      while (padded && !quoted && start < end && text[start] == ' ') {
+        start++;
+      }
       int index = start;
       while (index < end && text[index] <= MAX_ASCII) {
         record.appendByte(text[index++]);
@@ -101,7 +114,7 @@ public final class CsvRecordReader implements RecordReader {
       if (index < end) {
         appendEncoded(CharBuffer.wrap(text, index, end - index));
       }
-      if (!quoted && length == 2 && text[start] == '\\' && text[start + 1] == '.') {
+      if (!quoted && end - start == 2 && text[start] == '\\' && text[start + 1] == '.') {
         record.markEndMarker();
       }
       record.endField(!quoted && Arrays.equals(text, start, end, nullText, 0, nullText.length));

@@ -18,6 +18,7 @@ record InformationSchemaRows(CatalogSource source, List<Relation> relations) {
       case "tables" -> relations.stream().map(this::describeRelation);
       case "views" -> relations.stream().filter(Relation::isView).map(this::describeRelation);
       case "columns" -> relations.stream().flatMap(this::describeColumns);
+      case "character_sets" -> Stream.of(new CatalogRow());
       default -> Stream.empty();
     };
   }

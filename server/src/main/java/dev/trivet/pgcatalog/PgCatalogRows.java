@@ -1,6 +1,7 @@
 package dev.trivet.pgcatalog;
 
 import dev.trivet.catalog.User;
+import dev.trivet.sql.parser.SqlParser;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -27,6 +28,12 @@ record PgCatalogRows(CatalogSource source, List<Relation> relations) {
       case "pg_settings" -> source.getSettingRows();
       case "pg_tables" -> describeRelations(false, "tablename", "tableowner");
       case "pg_views" -> describeRelations(true, "viewname", "viewowner");
+      case "pg_stat_user_tables" ->
+          relations.stream()
+              .filter(relation -> relation.schema() == Schema.PUBLIC && !relation.isView())
+              .map(PgCatalogRows::describeTableSize);
+      case "pg_get_keywords" ->
+          SqlParser.listKeywords().stream().map(word -> new CatalogRow().setValue("word", word));
       default -> Stream.empty();
     };
   }
@@ -51,6 +58,13 @@ record PgCatalogRows(CatalogSource source, List<Relation> relations) {
         .setValue("reltuples", relation.rowCount())
         .setValue("relkind", relation.isView() ? "v" : "r")
         .setValue("relnatts", relation.columnCount());
+  }
+
+  private static CatalogRow describeTableSize(Relation table) {
+    return new CatalogRow()
+        .setValue("relid", table.oid())
+        .setValue("relname", table.name())
+        .setValue("n_live_tup", table.rowCount());
   }
 
   private static Stream<CatalogRow> describeAttributes(Relation relation) {

@@ -31,9 +31,9 @@ final class DirectLoads {
   private static final List<ResultColumn> TICKET_COLUMNS =
       List.of(ResultColumn.of("ticket", DataType.TEXT));
 
-  private record OpenLoad(Transaction transaction, Load load) {}
+  private record DirectLoad(Transaction transaction, Load load) {}
 
-  private @Nullable OpenLoad open;
+  private @Nullable DirectLoad open;
 
   static @Nullable List<ResultColumn> describeCall(Statement.Call call, StatementContext context) {
     bindArgument(call, context);
@@ -73,7 +73,7 @@ final class DirectLoads {
     if (load.isEmpty() && LoadCommands.hasStaleLabel(context)) {
       throw context.getSession().labelGuard().createStaleLabelError();
     }
-    open = load.map(begun -> new OpenLoad(transaction, begun)).orElse(null);
+    open = load.map(begun -> new DirectLoad(transaction, begun)).orElse(null);
     Services services = context.getSession().getServices();
     return Result.ofStrings(
         "CALL",

@@ -7,6 +7,9 @@ import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.copy.CopyFormat;
 import dev.trivet.copy.RecordConverter;
 import dev.trivet.expression.TextFormat;
+import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.ast.QueryBody;
+import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.BoundInsert;
 import dev.trivet.sql.binder.BoundQuery;
@@ -22,7 +25,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
-/** The statements that stream rows through this coordinator into a table. Each is one load. */
+/**
+ * The statements that stream rows through this coordinator into a table. Each is one load, except
+ * that consecutive INSERTs of literals in a transaction share an {@link OpenLoad}.
+ */
 record LoadCommands(StatementContext context, QueryRecord record) {
   private static final int WRITE_BUFFER_BYTES = 16 << 20;
 
@@ -43,7 +49,8 @@ record LoadCommands(StatementContext context, QueryRecord record) {
   Result insert(Statement.Insert insert) {
     Transaction transaction = context.beginWrite("INSERT");
     BoundInsert bound = context.createBinder().bindInsert(insert);
-    return Result.ofTag("INSERT 0 " + loadQuery(transaction, bound.table(), bound.query()));
+    String tag = "INSERT 0 " + loadQuery(transaction, bound.table(), bound.query());
+    return hasOnlyLiterals(insert) ? Result.ofTag(tag) : finishLoad(tag);
   }
 
   Result createTableAs(Statement.CreateTableAs create) {
@@ -54,7 +61,7 @@ record LoadCommands(StatementContext context, QueryRecord record) {
     BoundQuery query = context.createBinder().bindQuery(create.query());
     TableDefinition definition = TableDefinitions.define(create, query);
     Table table = transaction.createTable(definition.name(), definition.layout());
-    return Result.ofTag("SELECT " + loadQuery(transaction, table, query));
+    return finishLoad("SELECT " + loadQuery(transaction, table, query));
   }
 
   Result copyFrom(Statement.CopyFrom copy) {
@@ -65,7 +72,7 @@ record LoadCommands(StatementContext context, QueryRecord record) {
         copy.columnNames().isEmpty() ? table.getColumnNames() : copy.columnNames();
     int[] fieldIndexes = findFieldIndexes(table, fieldNames);
     record.publish();
-    Optional<Load> load = beginLoad(context, transaction, table);
+    Optional<OpenLoad> load = openLoad(transaction, table);
     InputStream input =
         context.getSession().client().beginCopyIn(fieldNames.size(), format.binary());
     if (load.isEmpty() && !hasStaleLabel(context)) {
@@ -80,7 +87,7 @@ record LoadCommands(StatementContext context, QueryRecord record) {
             fieldIndexes,
             fieldNames.size(),
             type -> format.createParser(new TextFormat(type, zone)));
-    return Result.ofTag("COPY " + loadRows(load, table, rows));
+    return finishLoad("COPY " + loadRows(load, table, rows));
   }
 
   /** Returns whether the load label remains from an earlier transaction that committed it. */
@@ -89,8 +96,46 @@ record LoadCommands(StatementContext context, QueryRecord record) {
     return session.labelGuard().isStale(session.settings().getLoadLabel());
   }
 
+  /** Returns whether the rows of {@code insert} cannot depend on any table. */
+  static boolean hasOnlyLiterals(Statement.Insert insert) {
+    return insert.query().body() instanceof QueryBody.ValueRows values
+        && insert.query().equals(Query.of(values))
+        && values.rows().stream().flatMap(List::stream).allMatch(LoadCommands::isLiteral);
+  }
+
+  private static boolean isLiteral(SqlExpression expression) {
+    return switch (expression) {
+      case SqlExpression.Literal _, SqlExpression.Parameter _, SqlExpression.DefaultValue _ -> true;
+      case SqlExpression.TypeCast cast -> isLiteral(cast.operand());
+      case SqlExpression.Operation operation ->
+          operation.operands().stream().allMatch(LoadCommands::isLiteral);
+      default -> false;
+    };
+  }
+
+  /** Returns nothing if the session's load label is already committed. */
+  private Optional<OpenLoad> openLoad(Transaction transaction, Table table) {
+    SessionState session = context.getSession();
+    String label = session.settings().getLoadLabel();
+    Optional<OpenLoad> open =
+        session
+            .transaction()
+            .continueLoad(table.id(), label)
+            .or(
+                () ->
+                    beginLoad(context, transaction, table)
+                        .map(load -> new OpenLoad(table.id(), label, load, createWriter(load))));
+    open.ifPresent(session.transaction()::setOpenLoad);
+    return open;
+  }
+
+  private LoadWriter createWriter(Load load) {
+    return new LoadWriter(
+        context.getSession().getServices().transport(), load.getTarget(), WRITE_BUFFER_BYTES);
+  }
+
   private long loadQuery(Transaction transaction, Table table, BoundQuery query) {
-    Optional<Load> load = beginLoad(context, transaction, table);
+    Optional<OpenLoad> load = openLoad(transaction, table);
     if (load.isEmpty() && !hasStaleLabel(context)) {
       return 0;
     }
@@ -100,19 +145,16 @@ record LoadCommands(StatementContext context, QueryRecord record) {
   }
 
   /** Returns the count of rows written. Without a {@code load}, they must repeat an earlier one. */
-  private long loadRows(Optional<Load> load, Table table, BatchReader rows) {
+  private long loadRows(Optional<OpenLoad> load, Table table, BatchReader rows) {
     if (load.isPresent()) {
-      return writeRows(load.get(), table, rows);
+      return writeRows(load.get().writer(), table, rows);
     }
     context.getSession().labelGuard().requireRepetition(LoadChecksum.compute(table, rows, _ -> {}));
     return 0;
   }
 
   /** If this throws, the rollback of the transaction aborts the load. */
-  private long writeRows(Load load, Table table, BatchReader rows) {
-    SessionState session = context.getSession();
-    LoadWriter writer =
-        new LoadWriter(session.getServices().transport(), load.getTarget(), WRITE_BUFFER_BYTES);
+  private long writeRows(LoadWriter writer, Table table, BatchReader rows) {
     record.setRowCount(0);
     LoadChecksum checksum =
         LoadChecksum.compute(
@@ -122,12 +164,17 @@ record LoadCommands(StatementContext context, QueryRecord record) {
               writer.accept(batch);
               record.setRowCount(record.getRowCount() + batch.rowCount());
             });
-    writer.finish();
-    load.finish(writer.getSummary());
+    SessionState session = context.getSession();
     if (!session.settings().getLoadLabel().isEmpty()) {
       session.labelGuard().recordLoad(checksum);
     }
     return checksum.rowCount();
+  }
+
+  /** Finishes the open load, so that the statement itself reports a failure to store its rows. */
+  private Result finishLoad(String tag) {
+    context.getSession().transaction().finishOpenLoad();
+    return Result.ofTag(tag);
   }
 
   private static int[] findFieldIndexes(Table table, List<String> fieldNames) {

@@ -108,6 +108,8 @@ final class SettingDefinitions {
         // SQL_ASCII asks for no conversion, so it gets UTF-8 bytes too.
         defineFixed("client_encoding", "UTF8", "utf-?8|unicode|sql_ascii").withReporting(),
         defineFixed("DateStyle", "ISO, MDY", "iso|mdy|iso, *mdy").withReporting(),
+        defineFixed("role", "none", "none"),
+        defineFixed("idle_session_timeout", "0", "0"),
         defineFixed("IntervalStyle", "postgres", "postgres").withReporting(),
         defineFixed("standard_conforming_strings", "on", "on|true").withReporting(),
         defineFixed("search_path", "public", "(\"?(\\$user|pg_catalog|public)\"?(, *|$)){1,3}"));
@@ -121,6 +123,9 @@ final class SettingDefinitions {
         defineText("client_min_messages", "notice"),
         defineText("bytea_output", "hex"),
         defineText("password_encryption", "scram-sha-256"),
+        defineText("synchronous_commit", "on"),
+        defineText("work_mem", "4MB"),
+        defineBoolean("row_security", "on"),
         defineBoolean("jit", "off"));
   }
 

@@ -81,10 +81,26 @@ final class StatementExecutor {
   Result execute(ParsedStatement parsed, List<Constant> parameters, QueryRecord record) {
     checkTransactionStatus(parsed.statement());
     session.transaction().ensureOpen();
+    if (needsFinishedLoads(parsed.statement())) {
+      session.transaction().finishOpenLoad();
+    }
     try (StatementContext context =
         new StatementContext(session, Parameters.ofValues(parameters))) {
       return dispatch(parsed, context, record);
     }
+  }
+
+  /** COMMIT finishes an open load itself, so that a failure ends the transaction. */
+  private static boolean needsFinishedLoads(Statement statement) {
+    return switch (statement) {
+      case Statement.Commit _,
+          Statement.Rollback _,
+          Statement.RollbackToSavepoint _,
+          Statement.Execute _ ->
+          false;
+      case Statement.Insert insert -> !LoadCommands.hasOnlyLiterals(insert);
+      default -> true;
+    };
   }
 
   private Result dispatch(ParsedStatement parsed, StatementContext context, QueryRecord record) {

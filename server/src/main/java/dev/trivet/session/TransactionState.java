@@ -12,6 +12,7 @@ import dev.trivet.coordinator.transaction.Transactions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ final class TransactionState {
     /** Begun at first use, so that SET TRANSACTION can still choose the isolation level. */
     @Nullable Transaction transaction;
 
+    @Nullable OpenLoad openLoad;
     int writeCount;
 
     Open(Settings.State initialSettings) {
@@ -95,6 +97,29 @@ final class TransactionState {
     return getTransaction();
   }
 
+  /** Returns the open load if it is of this table and label, and otherwise finishes it. */
+  Optional<OpenLoad> continueLoad(long tableId, String label) {
+    OpenLoad load = getOpen().openLoad;
+    if (load != null && (load.tableId() != tableId || !load.label().equals(label))) {
+      finishOpenLoad();
+    }
+    return Optional.ofNullable(getOpen().openLoad);
+  }
+
+  /** Keeps {@code load} until {@link #finishOpenLoad} or the end of the transaction. */
+  void setOpenLoad(OpenLoad load) {
+    getOpen().openLoad = load;
+  }
+
+  /** Must precede every statement that could observe the open load's rows. */
+  void finishOpenLoad() {
+    if (open != null && open.openLoad != null) {
+      OpenLoad load = open.openLoad;
+      open.openLoad = null;
+      load.finish();
+    }
+  }
+
   void setCharacteristic(Setting setting, @Nullable String value) {
     String previous = settings.getValue(setting);
     settings.setValue(setting, value, true);
@@ -121,6 +146,7 @@ final class TransactionState {
   /** Returns once the writes are durable. If it throws, the transaction has ended too. */
   void commit() {
     try {
+      finishOpenLoad();
       if (open != null && open.transaction != null) {
         open.transaction.commit();
       }
@@ -203,6 +229,7 @@ final class TransactionState {
     if (open != null && open.transaction != null) {
       open.transaction.rollback();
       open.transaction = null;
+      open.openLoad = null;
     }
   }
 

@@ -7,6 +7,7 @@ import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 
 /** Matches the column names of a file with a table's columns. */
 final class ColumnMatcher {
@@ -23,6 +24,14 @@ final class ColumnMatcher {
   /** Returns {@code name} in lower case, with underscores between its words. */
   static String normalizeName(String name) {
     return name.replaceAll("\\h+", " ").strip().toLowerCase(Locale.ROOT).replace(' ', '_');
+  }
+
+  /** Returns the indexes of the columns that {@link #matchFields} found no field for. */
+  static List<Integer> findAbsentColumns(int[] fieldIndexes) {
+    return IntStream.range(0, fieldIndexes.length)
+        .filter(column -> fieldIndexes[column] == RecordConverter.ABSENT)
+        .boxed()
+        .toList();
   }
 
   long countMatches(List<String> fieldNames) {

@@ -44,7 +44,9 @@ record CsvFile(Path path, FileOptions options, LoadListener listener) implements
           "%s: skipped %d rows above the header".formatted(path, header.recordIndex()));
     }
     List<CsvRange> ranges =
-        Files.size(path) > SPLIT_BYTES && CsvSource.isSplittable(path, options)
+        Files.size(path) > SPLIT_BYTES
+                && !header.isPadded()
+                && CsvSource.isSplittable(path, options)
             ? CsvRange.splitFile(path, header, SPLIT_BYTES)
             : List.of(CsvRange.ofFile(path));
     return ranges.stream()
@@ -53,6 +55,7 @@ record CsvFile(Path path, FileOptions options, LoadListener listener) implements
                 new Split(
                     path,
                     range.getSizeBytes(),
+                    ColumnMatcher.findAbsentColumns(fieldIndexes),
                     () -> openBatches(header, range, columns, fieldIndexes)))
         .toList();
   }
@@ -122,7 +125,7 @@ record CsvFile(Path path, FileOptions options, LoadListener listener) implements
     private long blankRowCount;
 
     DataRecords(CsvHeader header, CsvRange range) throws IOException {
-      source = new CsvSource(path, range, header.delimiter(), options);
+      source = new CsvSource(path, range, header.delimiter(), header.isPadded(), options);
       for (int i = 0; range.startOffset() == 0 && i <= header.recordIndex(); i++) {
         source.read();
       }

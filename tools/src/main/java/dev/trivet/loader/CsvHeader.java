@@ -28,7 +28,8 @@ record CsvHeader(char delimiter, int recordIndex, List<String> names) {
     List<CsvHeader> candidates = new ArrayList<>();
     TrivetException firstError = null;
     for (char delimiter : options.delimiter() == null ? DELIMITERS : List.of(options.delimiter())) {
-      try (CsvSource source = new CsvSource(file, CsvRange.ofFile(file), delimiter, options)) {
+      try (CsvSource source =
+          new CsvSource(file, CsvRange.ofFile(file), delimiter, false, options)) {
         TextRecord record;
         for (int i = 0; i < MAX_SEARCHED_RECORDS && (record = source.read()) != null; i++) {
           candidates.add(new CsvHeader(delimiter, i, record.getTexts()));
@@ -46,6 +47,13 @@ record CsvHeader(char delimiter, int recordIndex, List<String> names) {
     return candidates.stream()
         .filter(candidate -> score.applyAsLong(candidate) > 0)
         .reduce((best, next) -> score.applyAsLong(next) > score.applyAsLong(best) ? next : best);
+  }
+
+  /** Returns whether a space follows every delimiter, as in {@code id, name, city}. */
+  boolean isPadded() {
+    return recordIndex >= 0
+        && names.size() > 1
+        && names.stream().skip(1).allMatch(name -> name.startsWith(" "));
   }
 
   long countNamedFields() {

@@ -31,7 +31,8 @@ final class CsvSource implements RecordReader, AutoCloseable {
   private final InputStream input;
   private final RecordReader records;
 
-  CsvSource(Path file, CsvRange range, char delimiter, FileOptions options) throws IOException {
+  CsvSource(Path file, CsvRange range, char delimiter, boolean padded, FileOptions options)
+      throws IOException {
     stored = new RangeInputStream(Files.newInputStream(file), range.getSizeBytes());
     try {
       stored.skipNBytes(range.startOffset());
@@ -44,7 +45,7 @@ final class CsvSource implements RecordReader, AutoCloseable {
       Charset charset = isStart ? consumeByteOrderMark(input, options.charset()) : UTF_8;
       CopyFormat format =
           new CopyFormat(CopyFormat.Kind.CSV, delimiter, '"', options.nullText(), false, charset);
-      records = new CsvRecordReader(input, format, range.precedingLineCount());
+      records = new CsvRecordReader(input, format, range.precedingLineCount(), padded);
     } catch (IOException | RuntimeException error) {
       stored.close();
       throw error;

@@ -19,6 +19,8 @@ interface DataFile {
 
   /**
    * A part of a file that one thread reads. {@code opener} gives batches of the table's columns.
+   * They are NULL in those whose indexes are in {@code absentColumns}.
    */
-  record Split(Path file, long sizeBytes, Callable<BatchReader> opener) {}
+  record Split(
+      Path file, long sizeBytes, List<Integer> absentColumns, Callable<BatchReader> opener) {}
 }

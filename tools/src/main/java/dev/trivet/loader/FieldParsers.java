@@ -58,9 +58,21 @@ record FieldParsers(FileOptions options, char delimiter) {
       if (isStandard.test(data, start, end)) {
         format.parse(data, start, end, builder);
       } else {
-        byte[] text =
-            normalizer.apply(new String(data, start, end - start, UTF_8).strip()).getBytes(UTF_8);
+        parseNonstandard(new String(data, start, end - start, UTF_8).strip(), builder);
+      }
+    }
+
+    private void parseNonstandard(String value, VectorBuilder builder) {
+      try {
+        byte[] text = normalizer.apply(value).getBytes(UTF_8);
         format.parse(text, 0, text.length, builder);
+      } catch (TrivetException error) {
+        throw value.chars().anyMatch(Character::isDigit)
+            ? error
+            : new TrivetException(
+                error.getSqlState(),
+                error.getMessage() + "; --null names a text that stands for NULL",
+                error);
       }
     }
 

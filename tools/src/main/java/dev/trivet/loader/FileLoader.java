@@ -5,11 +5,14 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.loader.DataFile.Split;
 import dev.trivet.session.LoadTicket;
+import dev.trivet.storage.TableLayout.ColumnLayout;
 import dev.trivet.storage.WriteSummary;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.postgresql.util.PSQLException;
@@ -41,7 +44,9 @@ public final class FileLoader {
         if (ticket.isEmpty()) {
           return new LoadResult(0, files.getFileCount(), true);
         }
-        List<Split> splits = files.createSplits(ticket.get().target().layout().columns());
+        List<ColumnLayout> columns = ticket.get().target().layout().columns();
+        List<Split> splits = files.createSplits(columns);
+        reportAbsentColumns(splits, columns, listener);
         listener.reportTotal(splits.stream().mapToLong(Split::sizeBytes).sum());
         WriteSummary summary = SplitWriter.writeAll(ticket.get(), splits, request.threadCount());
         session.commitLoad(summary);
@@ -49,6 +54,20 @@ public final class FileLoader {
       }
     } catch (SQLException error) {
       throw translateError(error);
+    }
+  }
+
+  private static void reportAbsentColumns(
+      List<Split> splits, List<ColumnLayout> columns, LoadListener listener) {
+    Set<Integer> reported = new HashSet<>();
+    for (Split split : splits) {
+      for (int column : split.absentColumns()) {
+        if (reported.add(column)) {
+          listener.reportNotice(
+              "%s: column \"%s\" is missing, and is loaded as NULL"
+                  .formatted(split.file(), columns.get(column).name()));
+        }
+      }
     }
   }
 

@@ -69,15 +69,27 @@ final class InputFiles {
     return files.size();
   }
 
-  /** Returns the columns that the first file suggests. */
+  /** Returns the columns that the first file and its partition directories suggest. */
   List<ColumnLayout> inferColumns() {
-    return readFile(files.getFirst().path(), files.getFirst()::inferColumns);
+    List<ColumnLayout> stored = readFile(files.getFirst().path(), files.getFirst()::inferColumns);
+    ColumnMatcher matcher = new ColumnMatcher(stored);
+    Stream<ColumnLayout> partitionColumns =
+        PartitionValues.inferColumns(
+                files.stream().map(file -> PartitionValues.parse(file.path())).toList())
+            .stream()
+            .filter(column -> matcher.countMatches(List.of(column.name())) == 0);
+    return Stream.concat(stored.stream(), partitionColumns).toList();
   }
 
   /** Returns the largest splits first, so that the threads end at about the same time. */
   List<Split> createSplits(List<ColumnLayout> columns) {
     return files.parallelStream()
-        .flatMap(file -> readFile(file.path(), () -> file.createSplits(columns)).stream())
+        .flatMap(
+            file ->
+                readFile(
+                    file.path(),
+                    () -> PartitionValues.parse(file.path()).createSplits(file, columns))
+                    .stream())
         .sorted(Comparator.comparingLong(Split::sizeBytes).reversed())
         .toList();
   }

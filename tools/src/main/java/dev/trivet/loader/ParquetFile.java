@@ -56,7 +56,10 @@ record ParquetFile(Path path, FileOptions options, LoadListener listener, Hardwo
           .map(
               range ->
                   new Split(
-                      path, range.getSizeBytes(), () -> new RangeReader(range, columns, sources)))
+                      path,
+                      range.getSizeBytes(),
+                      ColumnMatcher.findAbsentColumns(fieldIndexes),
+                      () -> new RangeReader(range, columns, sources)))
           .toList();
     }
   }

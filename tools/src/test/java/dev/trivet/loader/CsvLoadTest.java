@@ -35,13 +35,14 @@ class CsvLoadTest extends LoadTestBase {
         "quoted.csv",
         "\"store_id\"|\"day\"|\"amount\"|\"note\"\n\"1.0\"|\"1/31/2024\"|\"1,234.5\"|\"café\"");
     Files.writeString(directory.resolve("unicode.tsv"), CLEAN.replace(',', '\t'), UTF_16);
+    writeFile("padded.csv", "store_id, day, amount, note\n1, 2024-01-31, \"1,234.50\", café\n");
     writeFile("_SUCCESS", "");
     try (OutputStream output =
         new GZIPOutputStream(Files.newOutputStream(directory.resolve("packed.csv.gz")))) {
       Files.copy(clean, output);
     }
     assertThat(loadFiles("dialects", directory))
-        .contains("Loaded 5 rows", "2 rows above the header");
+        .contains("Loaded 6 rows", "2 rows above the header");
     client.assertRows("SELECT DISTINCT * FROM dialects", "1|2024-01-31|1234.50|café");
   }
 
@@ -73,7 +74,7 @@ class CsvLoadTest extends LoadTestBase {
     writeFile("good.csv", CLEAN);
     Path bad = writeFile("bad.csv", CLEAN + "2,,1,\n".repeat(100_000) + "3,,twelve,\n");
     assertThat(failLoad("last_row", directory))
-        .contains(bad + ": line 100003, column \"amount\", value \"twelve\"");
+        .contains(bad + ": line 100003, column \"amount\", value \"twelve\"", "--null");
     client.assertRows("SELECT count(*) FROM last_row", "0");
   }
 

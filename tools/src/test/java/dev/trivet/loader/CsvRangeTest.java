@@ -52,7 +52,7 @@ class CsvRangeTest {
   private static List<String> readRecords(Path file, List<CsvRange> ranges) throws IOException {
     List<String> records = new ArrayList<>();
     for (CsvRange range : ranges) {
-      try (CsvSource source = new CsvSource(file, range, ',', FileOptions.DEFAULT)) {
+      try (CsvSource source = new CsvSource(file, range, ',', false, FileOptions.DEFAULT)) {
         for (TextRecord record; (record = source.read()) != null; ) {
           records.add(record.getLineNumber() + " " + record.getTexts());
         }

@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Loads files that DuckDB writes. */
+/** Loads files that DuckDB writes, and those of {@code write_parquet_fixtures.py}. */
 class ParquetLoadTest extends LoadTestBase {
   @Test
   void loadsEveryCodecEncodingAndType() throws SQLException {
@@ -44,6 +44,34 @@ class ParquetLoadTest extends LoadTestBase {
             + "|-1234567890123456789012.345|é|null|1969-12-31|2024-01-02 03:04:05.678"
             + "|2024-01-02 03:04:05.678901|2024-01-02 03:04:05+00|1 mon 2 days 00:00:03"
             + "|00112233-4455-6677-8899-aabbccddeeff");
+  }
+
+  @Test
+  void loadsFilesThatPyarrowWrote() {
+    loadFiles("--create", "from_pyarrow", "src/test/resources/parquet");
+    client.assertRows(
+        "SELECT *, count(*) FROM from_pyarrow GROUP BY 1, 2, 3, 4, 5, 6, 7, 8 ORDER BY 1",
+        "t|-7|0.1|é|-1.25|-12345678901234567890.5|1969-12-31|1969-12-31 23:59:58.123|8",
+        "null|".repeat(8) + "4");
+  }
+
+  @Test
+  void takesPartitionColumnsFromDirectoryNames() throws SQLException {
+    Path root =
+        writeParquet(
+            "partitioned",
+            "FROM (VALUES (1, DATE '2024-01-31', 'a/b+c é'), (2, DATE '2024-02-01', NULL)) t(id, day, note)",
+            "PARTITION_BY (day, note)");
+    loadFiles("--create", "partitioned", root);
+    client.assertRows(
+        "SELECT id, day + 1, note FROM partitioned ORDER BY id",
+        "1|2024-02-01|a/b+c é",
+        "2|2024-02-02|null");
+    client.execute("CREATE TABLE partitioned_days (day date NOT NULL, id int, extra int)");
+    assertThat(loadFiles("partitioned_days", root))
+        .containsOnlyOnce("is missing")
+        .contains("\"extra\"");
+    client.assertRows("SELECT * FROM partitioned_days WHERE id = 2", "2024-02-01|2|null");
   }
 
   @Test

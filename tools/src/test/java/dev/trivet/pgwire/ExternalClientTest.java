@@ -7,11 +7,14 @@ import dev.trivet.cluster.InProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** psql, and the Python clients of the interpreter in TRIVET_TEST_PYTHON (default: Debian's). */
+/** psql, and the Python clients of Debian and of the interpreter in TRIVET_TEST_PYTHON. */
 @Tag("external")
 class ExternalClientTest extends SqlClientTestBase {
   @Test
@@ -58,12 +61,17 @@ class ExternalClientTest extends SqlClientTestBase {
     }
   }
 
-  @Test
-  void servesPsycopgAndPandas() throws Exception {
-    ProcessBuilder python =
-        new ProcessBuilder(
-            System.getenv().getOrDefault("TRIVET_TEST_PYTHON", "/usr/bin/python3"),
-            "src/test/python/python_clients.py");
+  static Stream<String> listInterpreters() {
+    return Stream.concat(
+        Stream.of("/usr/bin/python3"), Stream.ofNullable(System.getenv("TRIVET_TEST_PYTHON")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listInterpreters")
+  void servesPsycopgAndPandas(String interpreter) throws Exception {
+    client.execute(
+        "DROP TABLE IF EXISTS psycopg_rows, psycopg_copy, psycopg_binary, reflected, frame CASCADE");
+    ProcessBuilder python = new ProcessBuilder(interpreter, "src/test/python/python_clients.py");
     python.environment().put("TRIVET_URL", cluster.getUrl());
     assertThat(Programs.runProgram(python)).contains("Ran 7 tests");
   }

@@ -117,6 +117,12 @@ class JdbcTest extends SqlClientTestBase {
             row -> assertThat(row).contains("|price|2|numeric|9|null|2|"),
             row -> assertThat(row).contains("|name|12|varchar|5|"));
     assertThat(SqlClient.readRows(metadata.getTypeInfo())).anyMatch(row -> row.startsWith("int8|"));
+    assertThat(metadata.getSQLKeywords()).contains("distributed");
+    assertThat(SqlClient.readRows(metadata.getVersionColumns(null, "public", "described")))
+        .hasSize(1);
+    client.assertRows(
+        "SELECT n_live_tup, has_table_privilege(relid, 'insert') FROM pg_stat_user_tables WHERE relname = 'described'",
+        "0|t");
     for (ResultSet absent :
         List.of(
             metadata.getPrimaryKeys(null, "public", "described"),

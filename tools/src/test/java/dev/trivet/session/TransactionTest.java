@@ -76,6 +76,24 @@ class TransactionTest extends SqlClientTestBase {
   }
 
   @Test
+  void combinesConsecutiveInsertsOfLiteralsIntoOneLoad() throws SQLException {
+    client.execute("CREATE TABLE combined (id int NOT NULL); CREATE TABLE combined_other (id int)");
+    client.execute("BEGIN; INSERT INTO combined VALUES (1); INSERT INTO combined VALUES (-2::int)");
+    client.assertRows("SELECT count(*) FROM system.loads WHERE table_name = 'combined'", "1");
+    client.execute("INSERT INTO combined VALUES (3)");
+    client.execute("INSERT INTO combined VALUES ((SELECT count(*) + 10 FROM combined))");
+    client.execute(
+        "INSERT INTO combined VALUES (4); INSERT INTO combined_other VALUES (5); COMMIT");
+    client.execute("BEGIN; INSERT INTO combined VALUES (6); ROLLBACK");
+    client.execute("BEGIN; INSERT INTO combined VALUES (7)");
+    client.assertError("INSERT INTO combined VALUES (NULL)", "23502");
+    client.execute("ROLLBACK");
+    client.assertRows("SELECT id FROM combined ORDER BY id", "-2", "1", "3", "4", "13");
+    client.execute("INSERT INTO combined VALUES (8); TRUNCATE combined");
+    client.assertRows("TABLE combined UNION ALL TABLE combined_other", "5");
+  }
+
+  @Test
   void appliesLoadLabelOnce() throws SQLException {
     client.execute("CREATE TABLE labeled (id int); SET trivet.load_label = 'labeled-1'");
     client.execute("INSERT INTO labeled VALUES (1)");

@@ -12,6 +12,8 @@ import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.FromItem;
 import dev.trivet.sql.ast.FromItem.JoinedTables;
+import dev.trivet.sql.ast.QualifiedName;
+import dev.trivet.sql.ast.SqlExpression.FunctionCall;
 import dev.trivet.sql.binder.Namespace.NamedColumn;
 import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.PlanProperties;
@@ -66,8 +68,13 @@ final class FromBinder {
 
   private Source bindFunction(FromItem.TableFunction function, String name, Namespace preceding) {
     context.getPlans().countTable();
+    FunctionCall call = function.call();
+    // This function's result is a constant, which the catalog defines as a table.
     Source source =
-        Source.of(new TableFunctions(context, outer.nest(preceding)).bind(function, name));
+        call.name().equals("pg_get_keywords") && call.arguments().isEmpty()
+            ? new RelationBinder(context)
+                .bind(new QualifiedName("pg_catalog", call.name(), call.position()), outer)
+            : Source.of(new TableFunctions(context, outer.nest(preceding)).bind(function, name));
     return source.withNamespace(source.namespace().nameTable(null, name));
   }
 

@@ -11,6 +11,7 @@ import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.PostgresParser.ScriptContext;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonTokenStream;
@@ -22,6 +23,16 @@ import org.antlr.v4.runtime.misc.ParseCancellationException;
 /** Parses SQL text. Safe for concurrent use. */
 public final class SqlParser {
   private SqlParser() {}
+
+  /** Returns the grammar's keywords, reserved or not, in lower case. */
+  public static List<String> listKeywords() {
+    return IntStream.rangeClosed(0, PostgresLexer.VOCABULARY.getMaxTokenType())
+        .mapToObj(PostgresLexer.VOCABULARY::getDisplayName)
+        .filter(name -> name.matches("'[a-z_]+'"))
+        .map(name -> name.replace("'", ""))
+        .sorted()
+        .toList();
+  }
 
   /** Returns the statements of {@code text}, which semicolons separate. There may be none. */
   public static List<ParsedStatement> parse(String text) {
