@@ -10,15 +10,20 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.transaction.LoadReplicas;
 import dev.trivet.coordinator.transaction.Transactions;
+import dev.trivet.io.Clock;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.StoredLoad;
 import dev.trivet.storage.TableVersion;
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Merges a table's small loads, since a scan pays a seek for each. It merges only loads of similar
- * size, so a row is rewritten a logarithmic number of times.
+ * size, so a row is rewritten a logarithmic number of times, and the tiny rest once loads pause.
  */
 final class Compactor {
   static final int MIN_SOURCE_COUNT = 8;
@@ -33,13 +38,28 @@ final class Compactor {
   /** Bounds the time and the temporary space of one merge. */
   private static final long MAX_MERGED_SECTION_BYTES = MIN_SOURCE_COUNT * MAX_SECTION_BYTES;
 
+  /** Sections up to this size cost a scan more in seeks than in bytes. */
+  private static final long MAX_TINY_SECTION_BYTES = 64 << 10;
+
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(10);
+
+  /** A table's loads, and when this compactor first saw them. */
+  private record Observation(List<StoredLoad> loads, long sinceNanos) {}
+
+  private final Map<Long, Observation> observations = new HashMap<>();
+  private final Clock clock;
   private final Catalog catalog;
   private final Transactions transactions;
   private final Membership membership;
   private final Transport transport;
 
   Compactor(
-      Catalog catalog, Transactions transactions, Membership membership, Transport transport) {
+      Catalog catalog,
+      Transactions transactions,
+      Membership membership,
+      Transport transport,
+      Clock clock) {
+    this.clock = clock;
     this.catalog = catalog;
     this.transactions = transactions;
     this.membership = membership;
@@ -65,14 +85,30 @@ final class Compactor {
     return List.of();
   }
 
+  /** Returns the loads to merge in a table that no longer changes: all tiny ones, if several. */
+  static List<StoredLoad> chooseQuietSources(List<StoredLoad> loads) {
+    List<StoredLoad> tiny =
+        loads.stream()
+            .filter(load -> getSectionBytes(load) <= MAX_TINY_SECTION_BYTES)
+            .limit(MAX_SOURCE_COUNT)
+            .toList();
+    return tiny.size() > 1 ? tiny : List.of();
+  }
+
   private static long getSectionBytes(StoredLoad load) {
     return load.storedBytes() / load.buckets().size();
   }
 
   /** Compacts each table at most once. The snapshot's lease keeps the sources on disk. */
   void compactTables(CatalogSnapshot snapshot) {
+    observations
+        .keySet()
+        .retainAll(snapshot.getTables().stream().map(Table::id).collect(Collectors.toSet()));
     for (Table table : snapshot.getTables()) {
       List<StoredLoad> sources = chooseSources(table.loads());
+      if (isQuiet(table) && sources.isEmpty()) {
+        sources = chooseQuietSources(table.loads());
+      }
       if (!sources.isEmpty()) {
         TableVersion whole = snapshot.getTableVersion(table.id());
         compactLoads(
@@ -82,6 +118,15 @@ final class Compactor {
                 table.id(), table.name(), whole.types(), sources, whole.replicaMaps()));
       }
     }
+  }
+
+  private boolean isQuiet(Table table) {
+    Observation observation =
+        observations.merge(
+            table.id(),
+            new Observation(table.loads(), clock.getNanoTime()),
+            (old, current) -> old.loads.equals(current.loads) ? old : current);
+    return clock.getSecondsSince(observation.sinceNanos) >= QUIET_PERIOD.toSeconds();
   }
 
   private void compactLoads(Table table, Placement placement, TableVersion source) {

@@ -34,7 +34,7 @@ public final class Maintenance implements AutoCloseable {
   private final Node node;
   private final RaftCatalog catalog;
   private final Membership membership;
-  private final Transactions transactions;
+  private final Compactor compactor;
   private final int workerCount;
   private final Supplier<User> createAdmin;
   private final PeriodicTask rounds;
@@ -55,7 +55,8 @@ public final class Maintenance implements AutoCloseable {
     this.node = node;
     this.catalog = catalog;
     this.membership = membership;
-    this.transactions = transactions;
+    compactor =
+        new Compactor(catalog, transactions, membership, node.getTransport(), node.getClock());
     this.workerCount = workerCount;
     this.createAdmin = createAdmin;
     node.getTransport()
@@ -82,8 +83,7 @@ public final class Maintenance implements AutoCloseable {
   private void compactTables() {
     if (catalog.isLeader()) {
       try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
-        new Compactor(catalog, transactions, membership, node.getTransport())
-            .compactTables(snapshot);
+        compactor.compactTables(snapshot);
       }
     }
   }

@@ -31,6 +31,13 @@ class CompactorTest {
   }
 
   @Test
+  void quietTableMergesItsTinyLoadsWhateverTheirRatio() {
+    List<StoredLoad> loads = List.of(createLoad(1, 9000), createLoad(2, 8000), createLoad(3, 1));
+    assertThat(Compactor.chooseQuietSources(loads)).isEqualTo(loads.subList(1, 3));
+    assertThat(Compactor.chooseQuietSources(loads.subList(0, 2))).isEmpty();
+  }
+
+  @Test
   void largeLoadsAreLeftAlone() {
     assertThat(Compactor.chooseSources(Collections.nCopies(20, createLoad(1, 300_000)))).isEmpty();
   }
