@@ -151,7 +151,8 @@ public final class DiskFile implements AutoCloseable {
                       ? channel.write(buffer, filePosition)
                       : channel.read(buffer, filePosition)));
     }
-    disk.getBucket().addRealTime(account, disk.getClock().getSecondsSince(startNanos));
+    disk.getBucket()
+        .addRealTime(account, buffer.capacity(), disk.getClock().getSecondsSince(startNanos));
   }
 
   private static int getByteCount(Future<Integer> transfer) throws IOException {

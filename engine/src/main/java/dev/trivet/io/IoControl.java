@@ -17,6 +17,11 @@ public final class IoControl {
   public record SetRates(@Nullable Long diskBytesPerSecond, @Nullable Long linkBytesPerSecond)
       implements Request<Void> {}
 
+  /**
+   * Confines the node to the cores from {@code startIndex} to before {@code endIndex} of its own.
+   */
+  public record SetCores(int startIndex, int endIndex) implements Request<Void> {}
+
   /** Replaces the node's network fault. */
   public record SetNetworkFault(NetworkFault fault) implements Request<Void> {}
 
@@ -51,6 +56,9 @@ public final class IoControl {
     transport.register(GetCounters.class, _ -> getCounters());
     registerFault(SetThrottled.class, request -> setThrottled(request.throttled));
     registerFault(SetRates.class, this::setRates);
+    CpuAffinity affinity = new CpuAffinity();
+    registerFault(
+        SetCores.class, request -> affinity.setCores(request.startIndex, request.endIndex));
     registerFault(SetNetworkFault.class, request -> transport.setFault(request.fault));
     registerFault(SetDiskFault.class, this::setDiskFault);
     registerFault(CutPower.class, _ -> disks.forEach(Disk::cutPower));

@@ -37,6 +37,11 @@ public final class Link {
     return receiveBucket;
   }
 
+  /** Returns the totals of both directions. */
+  public Usage getUsage() {
+    return sendBucket.getUsage().add(receiveBucket.getUsage());
+  }
+
   /** Returns the bytes sent without a charge: plans, heartbeats, credits. */
   public long getControlBytes() {
     return controlBytes.sum();

@@ -46,10 +46,14 @@ public final class RateCalibrator {
    */
   public synchronized NodeRates measureRates(String peerNodeId) {
     double coreCount = measureCoreCount();
-    List<CompletableFuture<Double>> diskRates =
-        disks.stream().map(disk -> Futures.supplyAsync(() -> measureDiskRate(disk))).toList();
+    CompletableFuture<List<Double>> diskRates = Futures.supplyAsync(this::measureDiskRates);
     double linkRate = measureLinkRate(peerNodeId);
-    return new NodeRates(Futures.awaitAll(diskRates), linkRate, coreCount);
+    return new NodeRates(Futures.await(diskRates), linkRate, coreCount);
+  }
+
+  public List<Double> measureDiskRates() {
+    return Futures.awaitAll(
+        disks.stream().map(disk -> Futures.supplyAsync(() -> measureDiskRate(disk))).toList());
   }
 
   private double measureDiskRate(Disk disk) {
@@ -62,7 +66,7 @@ public final class RateCalibrator {
     }
   }
 
-  private double measureLinkRate(String peerNodeId) {
+  public double measureLinkRate(String peerNodeId) {
     Futures.await(transport.call(peerNodeId, new Probe()), PEER_TIMEOUT);
     IoAccount account = new IoAccount();
     double bestRate =
@@ -93,7 +97,10 @@ public final class RateCalibrator {
     return bestRate;
   }
 
-  private double measureCoreCount() {
+  /** Returns the cores that the process obtains while one thread for each lane spins. */
+  public double measureCoreCount() {
+    CpuMeter meter = new CpuMeter(0);
+    CpuMeter.Reading start = meter.read();
     List<CompletableFuture<Double>> shares =
         IntStream.range(0, laneCount)
             .mapToObj(
@@ -102,7 +109,12 @@ public final class RateCalibrator {
                         RateCalibrator::measureThreadShare,
                         task -> Thread.ofPlatform().daemon().start(task)))
             .toList();
-    return Futures.awaitAll(shares).stream().mapToDouble(Double::doubleValue).sum();
+    double spinCores = Futures.awaitAll(shares).stream().mapToDouble(Double::doubleValue).sum();
+    // Running queries take cores from the spinning threads, and those count too.
+    CpuMeter.Reading end = meter.read();
+    double processCores =
+        (end.cpuSeconds() - start.cpuSeconds()) / (end.elapsedSeconds() - start.elapsedSeconds());
+    return Math.max(spinCores, Math.min(laneCount, processCores));
   }
 
   /** Spins in real time, and returns the fraction of it for which the thread had a core. */

@@ -24,6 +24,9 @@ public final class TokenBucket {
   /** Under a backlog, one wakeup completes several requests. */
   private static final long BACKLOG_TIMER_NANOS = 4_000_000;
 
+  /** The time of a smaller disk request is mostly that of its seek. */
+  private static final int MIN_BULK_BYTES = 16 << 10;
+
   enum Resource {
     DISK,
     LINK_SEND,
@@ -50,6 +53,7 @@ public final class TokenBucket {
   private @Nullable Entry inService;
   private @Nullable Position headPosition;
   private Usage usage = Usage.NONE;
+  private Usage bulkUsage = Usage.NONE;
 
   TokenBucket(Resource resource, Clock clock, long bytesPerSecond, long seekBytes) {
     this.resource = resource;
@@ -72,6 +76,11 @@ public final class TokenBucket {
   /** Returns the totals since the start. */
   public synchronized Usage getUsage() {
     return usage;
+  }
+
+  /** Returns the totals of the requests that are large enough to show the sequential rate. */
+  public synchronized Usage getBulkUsage() {
+    return bulkUsage;
   }
 
   /** Moves the timers to {@code newClock}, which must tell the same time. */
@@ -110,9 +119,9 @@ public final class TokenBucket {
   }
 
   /** Counts the real duration of an operation as busy time, unless a throttle determines that. */
-  synchronized void addRealTime(IoAccount account, double seconds) {
+  synchronized void addRealTime(IoAccount account, long bytes, double seconds) {
     if (!isThrottled()) {
-      addUsage(account, new Usage(0, seconds));
+      addUsage(account, bytes, new Usage(0, seconds));
     }
   }
 
@@ -128,10 +137,13 @@ public final class TokenBucket {
     }
     long serviceNanos = getServiceNanos(chargedBytes);
     busyUntilNanos = Math.max(busyUntilNanos, entry.arrivalNanos - BURST_NANOS) + serviceNanos;
-    addUsage(entry.account, new Usage(entry.bytes, serviceNanos / 1e9));
+    addUsage(entry.account, entry.bytes, new Usage(entry.bytes, serviceNanos / 1e9));
   }
 
-  private void addUsage(IoAccount account, Usage increment) {
+  private void addUsage(IoAccount account, long requestBytes, Usage increment) {
+    if (requestBytes >= MIN_BULK_BYTES) {
+      bulkUsage = bulkUsage.add(increment);
+    }
     usage = usage.add(increment);
     account.addUsage(this, increment);
   }

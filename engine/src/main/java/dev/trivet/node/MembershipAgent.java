@@ -1,9 +1,9 @@
 package dev.trivet.node;
 
-import dev.trivet.io.Link;
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Transport;
-import dev.trivet.io.Usage;
 import dev.trivet.node.NodeMessages.CalibrateWorker;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.HeartbeatReply;
@@ -14,9 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** A worker's side of membership: heartbeats to every coordinator, addresses, and calibration. */
 public final class MembershipAgent implements AutoCloseable {
@@ -26,24 +23,20 @@ public final class MembershipAgent implements AutoCloseable {
   private final Node node;
   private final Transport transport;
   private final WorkerDescription description;
-  private final Function<String, NodeRates> measureRates;
+  private final RateService rateService;
   private final Map<String, HeartbeatReply> lastReplies = new ConcurrentHashMap<>();
   private final PeriodicTask heartbeats;
   private final AtomicInteger quietIntervalCount = new AtomicInteger();
   private long sequence;
   private long lastLinkBytes;
   private volatile List<String> workerIds = List.of();
-  private volatile @Nullable RateTracker rateTracker;
+  private volatile boolean isCalibrated;
   private volatile boolean caughtUp;
 
-  /**
-   * Starts sending heartbeats, so the worker's other services must be running.
-   *
-   * @param measureRates calibrates this worker, given a peer for the link
-   */
-  public MembershipAgent(Node node, Function<String, NodeRates> measureRates) {
+  /** Starts sending heartbeats, so the worker's other services must be running. */
+  public MembershipAgent(Node node, RateService rateService) {
     this.node = node;
-    this.measureRates = measureRates;
+    this.rateService = rateService;
     transport = node.getTransport();
     NodeConfig config = node.getConfig();
     description =
@@ -74,8 +67,7 @@ public final class MembershipAgent implements AutoCloseable {
     for (String coordinatorId : node.getConfig().getCoordinatorIds()) {
       HeartbeatReply lastReply = lastReplies.get(coordinatorId);
       if (!idle || lastReply == null || quietCount % Heartbeat.IDLE_INTERVAL_COUNT == 0) {
-        RateTracker tracker = rateTracker;
-        NodeRates rates = tracker == null ? null : tracker.updateRates();
+        NodeRates rates = isCalibrated ? rateService.updateRates() : null;
         var _ =
             transport
                 .call(
@@ -88,9 +80,7 @@ public final class MembershipAgent implements AutoCloseable {
 
   /** Returns the intervals since this worker last moved rows or had news for the coordinators. */
   private int countQuietIntervals() {
-    Link link = transport.getLink();
-    long linkBytes =
-        link.getSendBucket().getUsage().bytes() + link.getReceiveBucket().getUsage().bytes();
+    long linkBytes = transport.getLink().getUsage().bytes();
     if (linkBytes != lastLinkBytes) {
       lastLinkBytes = linkBytes;
       quietIntervalCount.set(0);
@@ -127,20 +117,13 @@ public final class MembershipAgent implements AutoCloseable {
   }
 
   private synchronized NodeRates calibrateWorker(CalibrateWorker request) {
-    RateTracker tracker = rateTracker;
-    if (tracker == null || request.repeat()) {
-      tracker =
-          new RateTracker(
-              measureRates.apply(request.peerNodeId()),
-              node.getDisks().stream()
-                  .<Supplier<Usage>>map(disk -> disk.getBucket()::getUsage)
-                  .toList(),
-              transport.getLink().getSendBucket()::getUsage);
-      rateTracker = tracker;
+    if (!isCalibrated || request.repeat()) {
+      rateService.calibrate(request.peerNodeId());
+      isCalibrated = true;
       triggerHeartbeats();
       // After calibration, whose CPU measurement the handshakes would disturb.
       transport.connectMesh(workerIds);
     }
-    return tracker.updateRates();
+    return requireNonNull(rateService.updateRates());
   }
 }

@@ -44,6 +44,14 @@ public final class NodeMessages {
   /** Has a worker measure its rates: only once, unless {@code repeat} is set. */
   public record CalibrateWorker(String peerNodeId, boolean repeat) implements Request<NodeRates> {}
 
+  /**
+   * Has a worker measure some of its rates again.
+   *
+   * @param linkPeerId the worker to probe the link against; null to leave the link's rate
+   */
+  public record ProbeRates(boolean cpu, boolean disks, @Nullable String linkPeerId)
+      implements Request<Void> {}
+
   /** The catalog leader's verdict on whether a worker has every section that it should. */
   public record SetCaughtUp(long incarnation, boolean caughtUp) implements Request<Void> {}
 

@@ -1,59 +1,162 @@
 package dev.trivet.node;
 
+import dev.trivet.io.CpuMeter;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Usage;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Keeps calibrated rates current, from the bytes and busy time of the work that follows. */
+/**
+ * Keeps calibrated rates current from the work that follows. Every meter covers all of the node's
+ * queries, and time that a request spends queued behind others is not busy time, so contention
+ * between queries does not lower a rate.
+ */
 final class RateTracker {
-  /** A shorter sample is dominated by single seeks. */
-  private static final double MIN_SAMPLE_SECONDS = 1;
+  private static final double MIN_TRANSFER_SAMPLE_SECONDS = 0.1;
 
-  private static final double SAMPLE_WEIGHT = 0.5;
+  /** The operating system counts a process's CPU time in steps of 10 ms. */
+  private static final double MIN_CPU_SAMPLE_SECONDS = 1;
 
-  private final List<Estimate> disks;
-  private final Estimate link;
-  private final double coreCount;
+  private static final double MIN_CPU_INTERVAL_SECONDS = 0.1;
 
-  RateTracker(NodeRates calibrated, List<Supplier<Usage>> diskMeters, Supplier<Usage> linkMeter) {
+  /** Lanes that are runnable for less of an interval could have obtained more CPU than they did. */
+  private static final double MIN_SATURATION = 0.75;
+
+  private final List<TransferRate> disks;
+  private final TransferRate link;
+  private final CpuRate cpu;
+
+  RateTracker(
+      NodeRates calibrated,
+      List<Supplier<Usage>> diskMeters,
+      Supplier<Usage> linkMeter,
+      Supplier<CpuMeter.Reading> cpuMeter) {
     disks =
         IntStream.range(0, diskMeters.size())
-            .mapToObj(i -> new Estimate(diskMeters.get(i), calibrated.diskBytesPerSecond().get(i)))
+            .mapToObj(
+                i -> new TransferRate(diskMeters.get(i), calibrated.diskBytesPerSecond().get(i)))
             .toList();
-    link = new Estimate(linkMeter, calibrated.linkBytesPerSecond());
-    coreCount = calibrated.coreCount();
+    link = new TransferRate(linkMeter, calibrated.linkBytesPerSecond());
+    cpu = new CpuRate(cpuMeter, calibrated.coreCount());
   }
 
   synchronized NodeRates updateRates() {
     return new NodeRates(
-        disks.stream().map(Estimate::updateRate).toList(), link.updateRate(), coreCount);
+        disks.stream().map(TransferRate::updateRate).toList(), link.updateRate(), cpu.updateRate());
   }
 
-  private static final class Estimate {
-    private final Supplier<Usage> meter;
-    private Usage sampleStart;
-    private double bytesPerSecond;
+  synchronized void setDiskRates(List<Double> bytesPerSecond) {
+    for (int index = 0; index < disks.size(); index++) {
+      disks.get(index).reset(bytesPerSecond.get(index));
+    }
+  }
 
-    Estimate(Supplier<Usage> meter, double bytesPerSecond) {
+  synchronized void setLinkRate(double bytesPerSecond) {
+    link.reset(bytesPerSecond);
+  }
+
+  synchronized void setCoreCount(double coreCount) {
+    cpu.reset(coreCount);
+  }
+
+  /** The median of the last three samples: it ignores one outlier, and follows a step in two. */
+  private static final class RecentMedian {
+    private final double[] samples = new double[3];
+    private int nextIndex;
+
+    void reset(double value) {
+      Arrays.fill(samples, value);
+    }
+
+    void addSample(double value) {
+      samples[nextIndex] = value;
+      nextIndex = (nextIndex + 1) % samples.length;
+    }
+
+    double getValue() {
+      double[] sorted = samples.clone();
+      Arrays.sort(sorted);
+      return sorted[sorted.length / 2];
+    }
+  }
+
+  /** Bytes over busy time. */
+  private static final class TransferRate {
+    private final Supplier<Usage> meter;
+    private final RecentMedian bytesPerSecond = new RecentMedian();
+    private Usage sampleStart = Usage.NONE;
+
+    TransferRate(Supplier<Usage> meter, double initialRate) {
       this.meter = meter;
-      this.bytesPerSecond = bytesPerSecond;
+      reset(initialRate);
+    }
+
+    void reset(double rate) {
+      bytesPerSecond.reset(rate);
       sampleStart = meter.get();
     }
 
     double updateRate() {
       Usage total = meter.get();
       Usage sample = total.subtract(sampleStart);
-      if (sample.busySeconds() >= MIN_SAMPLE_SECONDS && sample.bytes() > 0) {
-        // Averaging the time per byte follows a slowdown within a few samples, however large it is.
-        double secondsPerByte =
-            SAMPLE_WEIGHT * sample.busySeconds() / sample.bytes()
-                + (1 - SAMPLE_WEIGHT) / bytesPerSecond;
-        bytesPerSecond = 1 / secondsPerByte;
+      if (sample.busySeconds() == 0) {
+        // An unthrottled link has no busy time, and its bytes must not count in a later sample.
+        sampleStart = total;
+      } else if (sample.busySeconds() >= MIN_TRANSFER_SAMPLE_SECONDS && sample.bytes() > 0) {
+        bytesPerSecond.addSample(sample.bytes() / sample.busySeconds());
         sampleStart = total;
       }
-      return bytesPerSecond;
+      return bytesPerSecond.getValue();
+    }
+  }
+
+  /** CPU time over elapsed time, in the intervals in which the lanes were saturated. */
+  private static final class CpuRate {
+    private final Supplier<CpuMeter.Reading> meter;
+    private final RecentMedian coreCount = new RecentMedian();
+    private CpuMeter.Reading intervalStart;
+    private double sampleSeconds;
+    private double sampleCpuSeconds;
+
+    /** A lane that runs alone borrows the cores of idle neighbors, which is not its share. */
+    private double maxCoreCount;
+
+    CpuRate(Supplier<CpuMeter.Reading> meter, double initialCoreCount) {
+      this.meter = meter;
+      intervalStart = meter.get();
+      reset(initialCoreCount);
+    }
+
+    void reset(double newCoreCount) {
+      coreCount.reset(newCoreCount);
+      maxCoreCount = Math.max(maxCoreCount, newCoreCount);
+      sampleSeconds = 0;
+      sampleCpuSeconds = 0;
+    }
+
+    double updateRate() {
+      CpuMeter.Reading reading = meter.get();
+      double seconds = reading.elapsedSeconds() - intervalStart.elapsedSeconds();
+      if (seconds >= MIN_CPU_INTERVAL_SECONDS) {
+        if (reading.runnableSeconds() - intervalStart.runnableSeconds()
+            >= MIN_SATURATION * seconds) {
+          addSaturatedInterval(seconds, reading.cpuSeconds() - intervalStart.cpuSeconds());
+        }
+        intervalStart = reading;
+      }
+      return coreCount.getValue();
+    }
+
+    private void addSaturatedInterval(double seconds, double cpuSeconds) {
+      sampleSeconds += seconds;
+      sampleCpuSeconds += cpuSeconds;
+      if (sampleSeconds >= MIN_CPU_SAMPLE_SECONDS && sampleCpuSeconds > 0) {
+        coreCount.addSample(Math.min(maxCoreCount, sampleCpuSeconds / sampleSeconds));
+        sampleSeconds = 0;
+        sampleCpuSeconds = 0;
+      }
     }
   }
 }

@@ -22,6 +22,7 @@ import dev.trivet.node.QueryMessages.MirrorBlock;
 import dev.trivet.node.QueryMessages.ReadBlock;
 import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.node.QueryMessages.RunFragment;
+import dev.trivet.node.RateService;
 import dev.trivet.storage.Storage;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ public final class FragmentService implements AutoCloseable {
   final TemporarySpace space;
 
   private final WorkerQueries queries;
+  private final RateService rates;
   private final Map<String, Long> disconnectNanos = new ConcurrentHashMap<>();
 
   /** Registers the handlers. */
@@ -51,7 +53,9 @@ public final class FragmentService implements AutoCloseable {
       List<Disk> disks,
       Storage storage,
       ExchangeService exchanges,
-      MemoryPool memoryPool) {
+      MemoryPool memoryPool,
+      RateService rates) {
+    this.rates = rates;
     this.transport = transport;
     this.clock = clock;
     this.storage = storage;
@@ -86,6 +90,8 @@ public final class FragmentService implements AutoCloseable {
     RunFragment request = call.request();
     long startNanos = clock.getNanoTime();
     CompletableFuture<Void> end = new CompletableFuture<>();
+    // The rates' sampling intervals start and end with fragments, so that they have no idle time.
+    rates.updateRates();
     try {
       WorkerQuery query = queries.open(request.queryId(), call.sourceNodeId());
       request.releasedAttemptIds().forEach(id -> Futures.await(query.abortAttempt(id)));
@@ -108,6 +114,7 @@ public final class FragmentService implements AutoCloseable {
       return new Failed(error.getSqlState(), error.getMessage(), lostNodeIds);
     } finally {
       end.complete(null);
+      rates.updateRates();
     }
   }
 

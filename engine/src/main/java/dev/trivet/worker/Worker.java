@@ -6,7 +6,6 @@ import dev.trivet.exchange.ExchangeService;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.NodeRates;
-import dev.trivet.io.RateCalibrator;
 import dev.trivet.io.Transport;
 import dev.trivet.node.MembershipAgent;
 import dev.trivet.node.Node;
@@ -14,6 +13,7 @@ import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.GetWorkerUsage;
 import dev.trivet.node.NodeMessages.WorkerUsage;
 import dev.trivet.node.NodeProcess;
+import dev.trivet.node.RateService;
 import dev.trivet.storage.BufferCache;
 import dev.trivet.storage.Storage;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +28,7 @@ public final class Worker implements AutoCloseable {
     this.node = node;
     NodeConfig config = node.getConfig();
     Transport transport = node.getTransport();
-    RateCalibrator calibrator =
-        new RateCalibrator(transport, node.getDisks(), node.getClock(), config.laneCount());
+    RateService rates = new RateService(node, fixedRates);
     MemoryPool memoryPool = new MemoryPool(config.memoryBytes());
     MemoryReservation cacheMemory = memoryPool.createReservation();
     BufferCache cache = new BufferCache(node.getClock(), cacheMemory::tryResize);
@@ -51,7 +50,8 @@ public final class Worker implements AutoCloseable {
                 node.getDisks(),
                 storage,
                 new ExchangeService(transport),
-                memoryPool));
+                memoryPool,
+                rates));
     transport.register(
         GetWorkerUsage.class,
         _ ->
@@ -60,8 +60,7 @@ public final class Worker implements AutoCloseable {
                 fragments.getTemporaryBytes(),
                 memoryPool.getUsedBytes() - cacheMemory.getBytes()));
     // Last, because the first heartbeat invites requests to every other service.
-    node.addService(
-        new MembershipAgent(node, fixedRates == null ? calibrator::measureRates : _ -> fixedRates));
+    node.addService(new MembershipAgent(node, rates));
   }
 
   /** Runs the worker that the TOML file {@code arguments[0]} configures. */

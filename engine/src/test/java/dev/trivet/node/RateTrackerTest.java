@@ -2,26 +2,64 @@ package dev.trivet.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.io.CpuMeter.Reading;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Usage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RateTrackerTest {
+  private static final NodeRates CALIBRATED = new NodeRates(List.of(1000.0), 9000, 2);
+
   private Usage diskUsage = new Usage(5000, 5);
+  private Reading cpuUsage = new Reading(0, 0, 0);
+  private final RateTracker tracker =
+      new RateTracker(CALIBRATED, List.of(() -> diskUsage), () -> Usage.NONE, () -> cpuUsage);
 
   @Test
-  void rateFollowsBusyTimeAndIgnoresShortSamples() {
-    NodeRates calibrated = new NodeRates(List.of(1000.0), 9000, 2);
-    RateTracker tracker = new RateTracker(calibrated, List.of(() -> diskUsage), () -> Usage.NONE);
-    diskUsage = diskUsage.add(new Usage(10, 0.1));
-    assertThat(tracker.updateRates()).isEqualTo(calibrated);
-    NodeRates rates = calibrated;
-    for (int second = 0; second < 4; second++) {
-      diskUsage = diskUsage.add(new Usage(100, 1));
-      rates = tracker.updateRates();
+  void diskRateIgnoresShortSamplesAndOneOutlier() {
+    assertThat(useDisk(1, 0.0625)).isEqualTo(1000);
+    assertThat(useDisk(1, 0.0625)).isEqualTo(1000);
+    assertThat(useDisk(1000, 1)).isEqualTo(1000);
+  }
+
+  @Test
+  void diskRateFollowsASlowdownAndTheRecoveryInTwoSamples() {
+    useDisk(250, 1);
+    assertThat(useDisk(250, 1)).isEqualTo(250);
+    useDisk(250, 0.25);
+    assertThat(useDisk(250, 0.25)).isEqualTo(1000);
+  }
+
+  @Test
+  void cpuRateFallsOnlyIfTheLanesWaitForCores() {
+    for (int second = 0; second < 3; second++) {
+      assertThat(useCpu(0.5, 0.25)).isEqualTo(2);
     }
-    assertThat(rates.getTotalDiskBytesPerSecond()).isBetween(100.0, 110.0);
-    assertThat(rates.linkBytesPerSecond()).isEqualTo(9000);
+    useCpu(0.5, 1);
+    assertThat(useCpu(0.5, 1)).isEqualTo(0.5);
+  }
+
+  @Test
+  void cpuRateExceedsTheCalibrationOnlyAfterAProbe() {
+    useCpu(4, 1);
+    assertThat(useCpu(4, 1)).isEqualTo(2);
+    tracker.setCoreCount(4);
+    assertThat(useCpu(4, 1)).isEqualTo(4);
+  }
+
+  private double useDisk(long bytes, double busySeconds) {
+    diskUsage = diskUsage.add(new Usage(bytes, busySeconds));
+    return tracker.updateRates().getTotalDiskBytesPerSecond();
+  }
+
+  /** Lets one second pass. */
+  private double useCpu(double cpuSeconds, double runnableSeconds) {
+    cpuUsage =
+        new Reading(
+            cpuUsage.elapsedSeconds() + 1,
+            cpuUsage.cpuSeconds() + cpuSeconds,
+            cpuUsage.runnableSeconds() + runnableSeconds);
+    return tracker.updateRates().coreCount();
   }
 }

@@ -18,7 +18,11 @@ public record ClusterResources(List<Worker> workers) {
       double diskBytesPerSecond,
       double linkBytesPerSecond,
       double cpuCores,
-      long memoryBytes) {}
+      long memoryBytes) {
+    public double getLaneCores() {
+      return cpuCores / laneCount;
+    }
+  }
 
   public ClusterResources {
     if (workers.isEmpty()) {

@@ -10,6 +10,7 @@ import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.LaneAssigner;
 import dev.trivet.optimizer.cost.NodeWeights;
+import dev.trivet.optimizer.cost.RateNoise;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.estimate.RowCountCorrection;
@@ -60,6 +61,9 @@ public final class Optimizer {
    */
   private @Nullable PlanNode lateRoot;
 
+  /** The node shares that the search prices with. */
+  private LaneLayout searchLayout;
+
   private int correctionCount;
 
   private Optimizer(
@@ -86,6 +90,7 @@ public final class Optimizer {
             ? Collections.nCopies(
                 resources.workers().stream().mapToInt(Worker::laneCount).sum(), List.of())
             : snapshot.getPlacement().replicas();
+    searchLayout = assignLanes(TYPICAL_DEMAND);
     PlanNode proposal =
         settings.strategy() == Strategy.BALANCED && settings.allows(Optimization.LATE_LOOKUPS)
             ? LateMaterialization.propose(root, estimator, allocator)
@@ -105,8 +110,28 @@ public final class Optimizer {
       ClusterResources resources,
       PlannerSettings settings) {
     long startNanos = System.nanoTime();
-    return new Optimizer(root, resultColumns, allocator, snapshot, resources, settings)
-        .choosePlan(startNanos);
+    ClusterResources all = RateNoise.removeNoise(resources);
+    ClusterResources fast = NodeWeights.removeSlowWorkers(all);
+    Optimizer optimizer = new Optimizer(root, resultColumns, allocator, snapshot, all, settings);
+    if (settings.nodeShares() == NodeShares.UNIFORM || fast.equals(all)) {
+      return optimizer.choosePlan(startNanos);
+    }
+    // Replicated work cannot be shared out, so a slow worker may cost more than it contributes.
+    OptimizedPlan withSlow = optimizer.chooseWithFittedShares(startNanos);
+    OptimizedPlan withoutSlow =
+        new Optimizer(root, resultColumns, allocator, snapshot, fast, settings)
+            .chooseWithFittedShares(startNanos);
+    return withoutSlow.prediction().seconds() < withSlow.prediction().seconds()
+        ? withoutSlow
+        : withSlow;
+  }
+
+  /**
+   * Searches twice, since shares for the typical demand misprice a worker with a slow link or CPU.
+   */
+  private OptimizedPlan chooseWithFittedShares(long startNanos) {
+    searchLayout = choosePlan(startNanos).plan().layout();
+    return choosePlan(startNanos);
   }
 
   private OptimizedPlan choosePlan(long startNanos) {
@@ -147,8 +172,7 @@ public final class Optimizer {
    * searched again with those rows divided like the scans, which moves them to the idler disks.
    */
   private PlanSearch.Result search(PlanNode plan, PlannerSettings restrictions) {
-    LaneLayout layout = assignLanes(TYPICAL_DEMAND);
-    CostModel model = new CostModel(assumedResources, layout);
+    CostModel model = new CostModel(assumedResources, searchLayout);
     PlanSearch.Result result = search(plan, restrictions, model);
     if (!result.writesToDisk()
         || !model.hasUnevenHashLaneDisks()
@@ -157,7 +181,7 @@ public final class Optimizer {
     }
     PlanSearch.Result weighted =
         search(
-            plan, restrictions, new CostModel(assumedResources, layout.withHashingOnScanLanes()));
+            plan, restrictions, new CostModel(assumedResources, searchLayout.withHashingOnScanLanes()));
     return weighted.prediction().seconds() < result.prediction().seconds() ? weighted : result;
   }
 

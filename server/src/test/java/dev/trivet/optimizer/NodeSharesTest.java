@@ -6,6 +6,7 @@ import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.plan.LaneLayout;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -78,9 +79,21 @@ class NodeSharesTest {
     LaneLayout scanLayout = planner.plan(SCAN).plan().layout();
     assertThat(countBuckets(scanLayout, scanLayout.scanLanes()).get("worker-0"))
         .isGreaterThanOrEqualTo(8);
-    LaneLayout joinLayout = planner.planQuery(2).plan().layout();
-    assertThat(countBuckets(joinLayout, joinLayout.hashLanes()).get("worker-0"))
-        .isLessThanOrEqualTo(3);
+    assertThat(planner.planQuery(2).plan().layout().laneNodeIds()).doesNotContain("worker-0");
+  }
+
+  @Test
+  void givesWorkersWithAQuarterOfTheCpuAtMostTheirShareOfAJoin() {
+    List<Worker> slow = PLANNER.resources().workers().subList(0, 48);
+    TestPlanner planner =
+        PLANNER.withWorkers(
+            workers ->
+                workers.stream()
+                    .map(worker -> slow.contains(worker) ? scaleCpu(worker, 0.25) : worker)
+                    .toList());
+    LaneLayout layout = planner.planQuery(2).plan().layout();
+    Map<String, Long> bucketCounts = countBuckets(layout, layout.scanLanes());
+    assertThat(slow).allMatch(worker -> bucketCounts.getOrDefault(worker.nodeId(), 0L) <= 3);
   }
 
   @Test
@@ -103,6 +116,16 @@ class NodeSharesTest {
         worker.diskBytesPerSecond() * diskFactor,
         worker.linkBytesPerSecond() * linkFactor,
         worker.cpuCores(),
+        worker.memoryBytes());
+  }
+
+  private static Worker scaleCpu(Worker worker, double factor) {
+    return new Worker(
+        worker.nodeId(),
+        worker.laneCount(),
+        worker.diskBytesPerSecond(),
+        worker.linkBytesPerSecond(),
+        worker.cpuCores() * factor,
         worker.memoryBytes());
   }
 

@@ -30,18 +30,19 @@ final class BenchmarkReport {
 
   void printHeader() {
     printLine(
-        "query   median_s  worst_s  first_s projected_s  disk_mb network_mb query_cpu_s process_cpu_s cpu_skew roofline_s"
+        "query   median_s  worst_s  first_s projected_s  disk_mb network_mb query_cpu_s process_cpu_s cpu_skew roofline_s bottleneck busiest_over_mean"
             + (comparesDuckDb ? " duckdb_s duckdb_cpu_s  ratio" : ""));
   }
 
   void printQuery(String name, QueryTimer timer, ResourceUse use, @Nullable QueryTimer duckDb) {
     double median = timer.getMedianSeconds();
     double roofline = use.computeRooflineSeconds(profile, coreCount);
+    ResourceUse.Resource bottleneck = use.findBottleneck(profile, coreCount);
     seconds.add(median);
     rooflineRatios.add(roofline / median);
     cpuSeconds += timer.getMeanCpuSeconds();
     printLine(
-        "%-7s %8.3f %8.3f %8.3f %11.1f %8.1f %10.1f %11.2f %13.2f %8.2f %10.3f%s",
+        "%-7s %8.3f %8.3f %8.3f %11.1f %8.1f %10.1f %11.2f %13.2f %8.2f %10.3f %10s %17.2f%s",
         name,
         median,
         timer.getWorstSeconds(),
@@ -53,6 +54,8 @@ final class BenchmarkReport {
         timer.getMeanCpuSeconds(),
         use.cpuSkew(),
         roofline,
+        bottleneck.getName(),
+        use.getSkew(bottleneck),
         duckDb == null ? "" : addComparison(median, duckDb));
   }
 

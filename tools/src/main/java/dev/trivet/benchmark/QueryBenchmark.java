@@ -39,9 +39,9 @@ public record QueryBenchmark(
   /** Prints the report, and returns whether every answer was right. */
   public boolean run(String url, Supplier<Duration> clusterCpuClock, PrintWriter output)
       throws IOException, SQLException {
-    try (Connection trivet = SqlUrl.parse(url).connect();
+    try (Connection trivet = connect(url);
         Connection duckDb = options.comparesDuckDb() ? dataset.openDuckDb("TABLE") : null) {
-      Jdbc.applySettings(trivet, options.settings());
+
       List<Case> cases = new ArrayList<>();
       for (Query query : queries) {
         AnswerVerifier verifier =
@@ -56,6 +56,18 @@ public record QueryBenchmark(
       }
       return runCases(
           cases, trivet, new BenchmarkReport(profile, coreCount, options.comparesDuckDb(), output));
+    }
+  }
+
+  /** Opens a session with the benchmark's settings. */
+  Connection connect(String url) throws SQLException {
+    Connection connection = SqlUrl.parse(url).connect();
+    try {
+      Jdbc.applySettings(connection, options.settings());
+      return connection;
+    } catch (SQLException error) {
+      connection.close();
+      throw error;
     }
   }
 

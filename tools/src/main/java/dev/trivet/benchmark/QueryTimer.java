@@ -62,6 +62,10 @@ public final class QueryTimer {
     return firstSeconds;
   }
 
+  double getLastSeconds() {
+    return seconds.isEmpty() ? Double.NaN : seconds.getLast();
+  }
+
   /** Returns the median of the timed runs. A failure counts as an infinite wait. */
   public double getMedianSeconds() {
     return failure == null ? Statistics.computeMedian(seconds) : Double.POSITIVE_INFINITY;

@@ -3,7 +3,11 @@ package dev.trivet.benchmark;
 import dev.trivet.cluster.Profile;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.Locale;
 import java.util.function.ToLongFunction;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -13,32 +17,84 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param cpuSkew the busiest node's CPU time over the mean
  * @param diskSkew the same for the busy time of each node's busiest disk
+ * @param networkSkew the same for the bytes of each node's busier direction
  */
 public record ResourceUse(
-    double diskBytes, double networkBytes, double cpuSeconds, double cpuSkew, double diskSkew) {
+    double diskBytes,
+    double networkBytes,
+    double cpuSeconds,
+    double cpuSkew,
+    double diskSkew,
+    double networkSkew) {
+  /** What can limit a query. */
+  public enum Resource {
+    DISK,
+    NETWORK,
+    CPU;
+
+    String getName() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
   public static ResourceUse measure(Connection connection, String sql) throws SQLException {
     String json = Jdbc.queryStrings(connection, "EXPLAIN (ANALYZE, FORMAT JSON) " + sql).getFirst();
     JsonNode nodes = JsonMapper.shared().readTree(json).required("nodes");
     DoubleSummaryStatistics cpu = summarize(nodes, "cpu_seconds");
     DoubleSummaryStatistics disk = summarize(nodes, "disk_busy_seconds");
+    DoubleSummaryStatistics link =
+        nodes
+            .valueStream()
+            .mapToDouble(
+                node ->
+                    Math.max(
+                        node.required("network_sent_bytes").asDouble(),
+                        node.required("network_received_bytes").asDouble()))
+            .summaryStatistics();
     return new ResourceUse(
         summarize(nodes, "disk_bytes").getSum(),
         summarize(nodes, "network_sent_bytes").getSum(),
         cpu.getSum(),
         cpu.getMax() / cpu.getAverage(),
-        disk.getMax() / disk.getAverage());
+        disk.getMax() / disk.getAverage(),
+        link.getMax() / link.getAverage());
   }
 
   /** Returns the time of the busiest resource if this work were spread perfectly. */
   double computeRooflineSeconds(Profile profile, int coreCount) {
-    double diskSeconds =
-        divideByTotalRate(
-            diskBytes,
-            profile,
-            worker -> worker.diskCount() * worker.throttles().diskBytesPerSecond());
-    double networkSeconds =
-        divideByTotalRate(networkBytes, profile, worker -> worker.throttles().linkBytesPerSecond());
-    return Math.max(Math.max(diskSeconds, networkSeconds), cpuSeconds / coreCount);
+    return computeBusySeconds(findBottleneck(profile, coreCount), profile, coreCount);
+  }
+
+  Resource findBottleneck(Profile profile, int coreCount) {
+    return Collections.max(
+        List.of(Resource.values()),
+        Comparator.comparingDouble(resource -> computeBusySeconds(resource, profile, coreCount)));
+  }
+
+  /** Returns the time of {@code resource} if its work were spread perfectly. */
+  double computeBusySeconds(Resource resource, Profile profile, int coreCount) {
+    return switch (resource) {
+      case DISK -> divideByTotalRate(diskBytes, profile, ResourceUse::getDiskRate);
+      case NETWORK -> divideByTotalRate(networkBytes, profile, ResourceUse::getLinkRate);
+      case CPU -> cpuSeconds / coreCount;
+    };
+  }
+
+  /** Returns the busiest node's use of {@code resource} over the mean. */
+  double getSkew(Resource resource) {
+    return switch (resource) {
+      case DISK -> diskSkew;
+      case NETWORK -> networkSkew;
+      case CPU -> cpuSkew;
+    };
+  }
+
+  static long getDiskRate(Profile.WorkerGroup worker) {
+    return worker.diskCount() * worker.throttles().diskBytesPerSecond();
+  }
+
+  static long getLinkRate(Profile.WorkerGroup worker) {
+    return worker.throttles().linkBytesPerSecond();
   }
 
   private static DoubleSummaryStatistics summarize(JsonNode nodes, String key) {

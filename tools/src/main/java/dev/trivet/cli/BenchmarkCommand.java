@@ -26,6 +26,7 @@ import picocli.CommandLine.Spec;
     description = "Generate data, load it, time queries and verify their answers against DuckDB.",
     subcommands = {
       ShapesCommand.class,
+      AdaptationCommand.class,
       ResourcesCommand.class,
       DifferentialCommand.class,
       SqlLogicTestCommand.class,

@@ -172,7 +172,7 @@ final class BenchmarkOptions {
     }
   }
 
-  private QueryBenchmark createQueryBenchmark(Workload workload) throws IOException, SQLException {
+  QueryBenchmark createQueryBenchmark(Workload workload) throws IOException, SQLException {
     return new QueryBenchmark(
         prepareDataset(workload),
         selectQueries(workload),
@@ -201,7 +201,11 @@ final class BenchmarkOptions {
     return benchmark.printReport() ? 0 : 1;
   }
 
-  private interface Measurement {
+  interface ClusterMeasurement {
+    boolean run(ManagedCluster cluster) throws IOException, SQLException;
+  }
+
+  interface Measurement {
     boolean run(String url, Supplier<Duration> cpuClock) throws IOException, SQLException;
   }
 
@@ -209,7 +213,7 @@ final class BenchmarkOptions {
     return queryNames == null ? workload.getQueries() : workload.selectQueries(queryNames);
   }
 
-  private boolean runOnCluster(Dataset dataset, Measurement measurement)
+  boolean runOnCluster(Dataset dataset, Measurement measurement)
       throws IOException, SQLException {
     return runOnModifiedCluster(
         dataset,
@@ -226,10 +230,22 @@ final class BenchmarkOptions {
       load(url, dataset, _ -> {});
       return measurement.run(url, () -> Duration.ZERO);
     }
+    return runOnOwnCluster(
+        dataset, managed -> measurement.run(managed.getCluster().getUrl(), managed::getCpuTime));
+  }
+
+  /** Runs a measurement that controls the nodes, which a URL alone does not allow. */
+  boolean runOnOwnCluster(Dataset dataset, ClusterMeasurement measurement)
+      throws IOException, SQLException {
+    if (url != null) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "this benchmark controls the nodes, so it needs --directory in place of --url");
+    }
     try (ManagedCluster managed = startCluster(readProfile())) {
       LocalCluster cluster = managed.getCluster();
       load(cluster.getUrl(), dataset, cluster::setThrottled);
-      return measurement.run(cluster.getUrl(), managed::getCpuTime);
+      return measurement.run(managed);
     }
   }
 
@@ -289,7 +305,7 @@ final class BenchmarkOptions {
     getOutput().printf("%s: %.1f s%n", step, (System.nanoTime() - startNanos) / 1e9);
   }
 
-  private PrintWriter getOutput() {
+  PrintWriter getOutput() {
     return spec.commandLine().getOut();
   }
 }

@@ -3,6 +3,7 @@ package dev.trivet.coordinator.query;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.SlowWorkerProber;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.query.QueryProgress.Phase;
 import dev.trivet.execution.MemoryPool;
@@ -19,6 +20,7 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.sql.binder.BoundQuery;
 import java.security.SecureRandom;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +38,7 @@ public final class QueryRunner {
   final TemporarySpace space;
   final MemoryPool memoryPool = new MemoryPool(MEMORY_BYTES);
   final AdmissionQueue admission;
+  private final SlowWorkerProber prober;
 
   final Map<Long, AttemptRunner> runningAttempts = new ConcurrentHashMap<>();
   private final SecureRandom random = new SecureRandom();
@@ -48,6 +51,7 @@ public final class QueryRunner {
     this.membership = membership;
     space = new TemporarySpace(List.of(disk));
     admission = new AdmissionQueue(clock);
+    prober = new SlowWorkerProber(transport, clock);
     transport.registerOnEventLoop(
         CheckQuery.class, request -> runningQueryIds.contains(request.queryId()));
     transport.registerAction(
@@ -74,6 +78,7 @@ public final class QueryRunner {
           : new DistributedQuery(this, request, queryId).run();
     } finally {
       runningQueryIds.remove(queryId);
+      prober.probeSlowWorkers(membership.getUpWorkers());
       request.progress().setPhase(Phase.FINISHED);
     }
   }
@@ -114,7 +119,8 @@ public final class QueryRunner {
     return new ClusterResources.Worker(
         worker.getNodeId(),
         worker.laneCount(),
-        worker.rates().getTotalDiskBytesPerSecond(),
+        // Files are striped evenly, so the slowest disk sets the pace of all.
+        worker.diskCount() * Collections.min(worker.rates().diskBytesPerSecond()),
         worker.rates().linkBytesPerSecond(),
         worker.rates().coreCount(),
         Math.min(grantBytes, worker.memoryBytes()));

@@ -4,6 +4,7 @@ import dev.trivet.optimizer.ClusterResources;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.plan.LaneLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -81,7 +82,17 @@ public final class LaneAssigner {
                     .mapToInt(nodeId -> indexes.getOrDefault(nodeId, -1))
                     .filter(index -> index >= 0)
                     .toArray())
+        .map(
+            workers ->
+                Arrays.stream(workers).allMatch(worker -> isTooSlowToScan(problem, worker))
+                    ? new int[0]
+                    : workers)
         .toArray(int[][]::new);
+  }
+
+  /** Serving a bucket's bytes to another worker takes little CPU, unlike processing its rows. */
+  private static boolean isTooSlowToScan(Problem problem, int worker) {
+    return problem.weights().hashWeights().get(worker) <= NodeWeights.MAX_SLOW_RATE_FRACTION;
   }
 
   private static int[] dealToLanes(int[] bucketWorkers, int[][] workerLanes) {

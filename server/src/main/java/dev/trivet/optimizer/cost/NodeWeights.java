@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * How much work each worker should get, relative to the typical worker.
@@ -15,11 +16,8 @@ import java.util.function.ToDoubleFunction;
  * @param hashWeights for repartitioned rows, which need no disk
  */
 public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
-  /** Rates within this factor of the median differ by measurement noise. */
-  private static final double RATE_NOISE_FACTOR = 1.3;
 
-  /** A worker's CPU rate on a shared host varies much more than its disk and link rates. */
-  private static final double CPU_NOISE_FACTOR = 2;
+  static final double MAX_SLOW_RATE_FRACTION = 0.5;
 
   private static final double STEPS_PER_DOUBLING = 4;
 
@@ -35,9 +33,9 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
    * @param demand the busy seconds of a worker with the median rates
    */
   public static NodeWeights create(ClusterResources resources, Work demand) {
-    double[] disk = getRelativeRates(resources, Worker::diskBytesPerSecond, RATE_NOISE_FACTOR);
-    double[] link = getRelativeRates(resources, Worker::linkBytesPerSecond, RATE_NOISE_FACTOR);
-    double[] cpu = getRelativeRates(resources, Worker::cpuCores, CPU_NOISE_FACTOR);
+    double[] disk = getRelativeRates(resources, Worker::diskBytesPerSecond);
+    double[] link = getRelativeRates(resources, Worker::linkBytesPerSecond);
+    double[] cpu = getRelativeRates(resources, Worker::cpuCores);
     double hashSeconds = Math.max(demand.getNetworkSeconds(), demand.cpuSeconds());
     double scanSeconds = Math.max(demand.diskSeconds(), hashSeconds);
     List<Double> scanWeights = new ArrayList<>();
@@ -52,6 +50,17 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
     return new NodeWeights(scanWeights, hashWeights);
   }
 
+  /** Returns the workers whose link and CPU are not far slower than the median. */
+  public static ClusterResources removeSlowWorkers(ClusterResources resources) {
+    double[] link = getRelativeRates(resources, Worker::linkBytesPerSecond);
+    double[] cpu = getRelativeRates(resources, Worker::getLaneCores);
+    return new ClusterResources(
+        IntStream.range(0, link.length)
+            .filter(index -> Math.min(link[index], cpu[index]) > MAX_SLOW_RATE_FRACTION)
+            .mapToObj(resources.workers()::get)
+            .toList());
+  }
+
   /** Returns the median of {@code rate} over the workers. */
   static double findMedianRate(Collection<Worker> workers, ToDoubleFunction<Worker> rate) {
     double[] sorted = workers.stream().mapToDouble(rate).sorted().toArray();
@@ -59,11 +68,10 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
   }
 
   private static double[] getRelativeRates(
-      ClusterResources resources, ToDoubleFunction<Worker> rate, double noiseFactor) {
+      ClusterResources resources, ToDoubleFunction<Worker> rate) {
     double median = findMedianRate(resources.workers(), rate);
     return resources.workers().stream()
         .mapToDouble(worker -> rate.applyAsDouble(worker) / median)
-        .map(ratio -> ratio < noiseFactor && ratio > 1 / noiseFactor ? 1 : ratio)
         .toArray();
   }
 

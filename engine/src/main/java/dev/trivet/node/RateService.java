@@ -1,0 +1,67 @@
+package dev.trivet.node;
+
+import dev.trivet.io.CpuMeter;
+import dev.trivet.io.NodeRates;
+import dev.trivet.io.RateCalibrator;
+import dev.trivet.io.Usage;
+import dev.trivet.node.NodeMessages.ProbeRates;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's rates: calibrated, then tracked from real work, and probed on request. */
+public final class RateService {
+  private final Node node;
+  private final @Nullable NodeRates fixedRates;
+  private final RateCalibrator calibrator;
+  private final CpuMeter cpuMeter;
+  private volatile @Nullable RateTracker tracker;
+
+  /**
+   * Creates the service. Unless {@code fixedRates} is null, it reports them and measures nothing.
+   */
+  public RateService(Node node, @Nullable NodeRates fixedRates) {
+    this.node = node;
+    this.fixedRates = fixedRates;
+    int laneCount = node.getConfig().laneCount();
+    calibrator =
+        new RateCalibrator(node.getTransport(), node.getDisks(), node.getClock(), laneCount);
+    cpuMeter = new CpuMeter(laneCount);
+    node.getTransport().registerAction(ProbeRates.class, this::probeRates);
+  }
+
+  /** Includes the work since the last call. Returns null until the worker has been calibrated. */
+  public @Nullable NodeRates updateRates() {
+    RateTracker current = tracker;
+    return current == null ? fixedRates : current.updateRates();
+  }
+
+  synchronized void calibrate(String peerNodeId) {
+    if (fixedRates == null) {
+      tracker =
+          new RateTracker(
+              calibrator.measureRates(peerNodeId),
+              node.getDisks().stream()
+                  .<Supplier<Usage>>map(disk -> disk.getBucket()::getBulkUsage)
+                  .toList(),
+              node.getTransport().getLink()::getUsage,
+              cpuMeter::read);
+    }
+  }
+
+  private synchronized void probeRates(ProbeRates request) {
+    RateTracker current = tracker;
+    if (current == null) {
+      return;
+    }
+    // First, so that the workers which share cores all compete for them at the same time.
+    if (request.cpu()) {
+      current.setCoreCount(calibrator.measureCoreCount());
+    }
+    if (request.disks()) {
+      current.setDiskRates(calibrator.measureDiskRates());
+    }
+    if (request.linkPeerId() != null) {
+      current.setLinkRate(calibrator.measureLinkRate(request.linkPeerId()));
+    }
+  }
+}
