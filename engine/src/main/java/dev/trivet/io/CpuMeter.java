@@ -1,12 +1,15 @@
 package dev.trivet.io;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +35,7 @@ public final class CpuMeter {
   private final int laneCount;
 
   /** The runnable nanoseconds of each known carrier at the last reading, by its statistics file. */
-  private final Map<Path, Long> carriers = new ConcurrentHashMap<>();
+  private final Map<Path, Long> carriers = new HashMap<>();
 
   private long runnableNanos;
 
@@ -45,12 +48,12 @@ public final class CpuMeter {
     if (carriers.size() < laneCount && Thread.currentThread().isVirtual()) {
       addCurrentCarrier();
     }
-    for (Map.Entry<Path, Long> carrier : carriers.entrySet()) {
+    for (Path file : List.copyOf(carriers.keySet())) {
       try {
-        long nanos = readRunnableNanos(carrier.getKey());
-        runnableNanos += nanos - carrier.setValue(nanos);
+        long nanos = readRunnableNanos(file);
+        runnableNanos += nanos - requireNonNull(carriers.put(file, nanos));
       } catch (IOException _) {
-        carriers.remove(carrier.getKey()); // An idle carrier ends.
+        carriers.remove(file); // An idle carrier ends.
       }
     }
     return new Reading(

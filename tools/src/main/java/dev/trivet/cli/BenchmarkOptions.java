@@ -213,8 +213,7 @@ final class BenchmarkOptions {
     return queryNames == null ? workload.getQueries() : workload.selectQueries(queryNames);
   }
 
-  boolean runOnCluster(Dataset dataset, Measurement measurement)
-      throws IOException, SQLException {
+  boolean runOnCluster(Dataset dataset, Measurement measurement) throws IOException, SQLException {
     return runOnModifiedCluster(
         dataset,
         (clusterUrl, cpuClock) -> {
