@@ -181,7 +181,9 @@ public final class Optimizer {
     }
     PlanSearch.Result weighted =
         search(
-            plan, restrictions, new CostModel(assumedResources, searchLayout.withHashingOnScanLanes()));
+            plan,
+            restrictions,
+            new CostModel(assumedResources, searchLayout.withHashingOnScanLanes()));
     return weighted.prediction().seconds() < result.prediction().seconds() ? weighted : result;
   }
 
