@@ -3,6 +3,7 @@ package dev.trivet.execution;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.DataType;
+import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import java.util.List;
@@ -12,25 +13,26 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The resources of one fragment attempt on one node. Closing releases whatever is still open. */
 public final class ExecutionContext implements OperatorContext, AutoCloseable {
-  /** Virtual threads are not preempted, so a pipeline yields its carrier this often. */
-  private static final long TIME_SLICE_NANOS = 2_000_000;
-
   private final MemoryPool grant;
   private final TemporarySpace space;
   private final IoAccount account;
   private final int batchRowCount;
   private final Set<BlockStore> openStores = ConcurrentHashMap.newKeySet();
   private final AtomicLong spilledBytes = new AtomicLong();
-  private final ThreadLocal<long[]> lastYieldNanos =
-      ThreadLocal.withInitial(() -> new long[] {System.nanoTime()});
+  private final CpuScheduler.Group threads;
 
   /** Creates a context that owns {@code grant}. */
   public ExecutionContext(
-      MemoryPool grant, TemporarySpace space, IoAccount account, int batchRowCount) {
+      MemoryPool grant,
+      TemporarySpace space,
+      CpuScheduler cpu,
+      IoAccount account,
+      int batchRowCount) {
     this.grant = grant;
     this.space = space;
     this.account = account;
     this.batchRowCount = batchRowCount;
+    threads = cpu.openGroup(account);
   }
 
   @Override
@@ -49,14 +51,9 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
   }
 
   @Override
-  @SuppressWarnings("ThreadPriorityCheck") // On a virtual thread, yield is a real handover.
   public void checkpoint() {
     Futures.checkInterrupted();
-    long[] lastYield = lastYieldNanos.get();
-    if (System.nanoTime() - lastYield[0] > TIME_SLICE_NANOS) {
-      Thread.yield();
-      lastYield[0] = System.nanoTime();
-    }
+    threads.checkpoint();
   }
 
   public long getSpilledBytes() {
@@ -66,6 +63,7 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
   /** Call only after every thread that used this context has ended. */
   @Override
   public void close() {
+    threads.close();
     openStores.forEach(BlockStore::close);
     grant.releaseAll();
   }

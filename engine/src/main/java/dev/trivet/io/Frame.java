@@ -13,7 +13,7 @@ record Frame(
     Type type,
     long id,
     long context,
-    float prioritySeconds,
+    int encodedPriority,
     String name,
     byte[] body,
     byte[] payload) {

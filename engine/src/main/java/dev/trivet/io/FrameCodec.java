@@ -41,7 +41,7 @@ final class FrameCodec extends ChannelInboundHandlerAdapter {
         .put((byte) frame.type().ordinal())
         .putLong(frame.id())
         .putLong(frame.context())
-        .putFloat(frame.prioritySeconds())
+        .putInt(frame.encodedPriority())
         .putShort((short) name.length)
         .putInt(frame.body().length)
         .put(name)
@@ -108,7 +108,7 @@ final class FrameCodec extends ChannelInboundHandlerAdapter {
             TYPES[header.get()],
             header.getLong(),
             header.getLong(),
-            header.getFloat(),
+            header.getInt(),
             parts[1].length == 0 ? "" : new String(parts[1], UTF_8),
             parts[2],
             parts[3]);

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class IoAccount {
   private final long id;
   private final Map<TokenBucket, Usage> usages = new ConcurrentHashMap<>(4);
-  private volatile double prioritySeconds;
+  private volatile Priority priority = Priority.URGENT;
   private @Nullable IoAccount mergeTarget;
 
   /** Creates an account that no peer refers to. */
@@ -29,16 +29,13 @@ public final class IoAccount {
     return id;
   }
 
-  /**
-   * Sets how long this account's requests yield to others. A bucket serves the request with the
-   * lowest arrival time plus priority, so 0 (the default) is the most urgent and none starves.
-   */
-  public void setPrioritySeconds(double seconds) {
-    prioritySeconds = seconds;
+  /** Sets the priority of this account's queued and future requests. */
+  public void setPriority(Priority newPriority) {
+    priority = newPriority;
   }
 
-  public double getPrioritySeconds() {
-    return prioritySeconds;
+  public Priority getPriority() {
+    return priority;
   }
 
   /** Returns the bytes read plus the bytes written, without seek charges. */

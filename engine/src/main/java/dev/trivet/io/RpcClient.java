@@ -55,7 +55,7 @@ final class RpcClient {
                 Frame.Type.REQUEST,
                 nextCallId.incrementAndGet(),
                 account.getId(),
-                (float) account.getPrioritySeconds(),
+                account.getPriority().encode(),
                 request.requestClass.getName(),
                 request.body,
                 payload));

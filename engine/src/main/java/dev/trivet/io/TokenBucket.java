@@ -1,10 +1,7 @@
 package dev.trivet.io;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Service happens in virtual time: a request starts when its predecessor ends, but no earlier
  * than {@link #BURST_NANOS} before it arrived. A late timer therefore delays completions and costs
- * no throughput, like a real device that works through its queue while the CPU is busy. Requests of
- * one account are served in order; {@link IoAccount#setPrioritySeconds} orders the accounts.
+ * no throughput, like a real device that works through its queue while the CPU is busy. {@link
+ * RequestQueue} decides the order.
  */
 public final class TokenBucket {
   /** The rate that stands for no throttle. */
@@ -27,6 +24,9 @@ public final class TokenBucket {
   /** The time of a smaller disk request is mostly that of its seek. */
   private static final int MIN_BULK_BYTES = 16 << 10;
 
+  /** A longer request is served in parts, so that it cannot delay a more urgent one for long. */
+  private static final double QUANTUM_SECONDS = 0.032;
+
   enum Resource {
     DISK,
     LINK_SEND,
@@ -34,19 +34,32 @@ public final class TokenBucket {
   }
 
   /** The start of a disk request. */
-  record Position(String fileName, long offset) {}
+  record Position(String fileName, long offset) {
+    Position advanceBy(long bytes) {
+      return new Position(fileName, offset + bytes);
+    }
+  }
 
   private record Entry(
       IoAccount account,
       long bytes,
       @Nullable Position position,
       long arrivalNanos,
-      Runnable onCompletion) {}
+      Runnable onCompletion) {
+    Entry takePrefix(long prefixBytes) {
+      return new Entry(account, prefixBytes, position, arrivalNanos, () -> {});
+    }
+
+    Entry dropPrefix(long prefixBytes) {
+      Position start = position == null ? null : position.advanceBy(prefixBytes);
+      return new Entry(account, bytes - prefixBytes, start, arrivalNanos, onCompletion);
+    }
+  }
 
   private final Resource resource;
   private volatile Clock clock;
   private final long seekBytes;
-  private final Map<IoAccount, ArrayDeque<Entry>> queues = new HashMap<>();
+  private final RequestQueue<Entry> queue = new RequestQueue<>();
   private long bytesPerSecond;
   private boolean enabled = true;
   private long busyUntilNanos;
@@ -105,12 +118,13 @@ public final class TokenBucket {
     Entry entry = new Entry(account, bytes, position, clock.getNanoTime(), onCompletion);
     synchronized (this) {
       if (inService != null) {
-        queues.computeIfAbsent(account, _ -> new ArrayDeque<>()).add(entry);
+        queue.addLast(account, entry);
         return;
       }
-      startService(entry);
+      // A quantum is longer than the burst, so a request that completes here was not split.
+      Entry started = startService(entry);
       if (busyUntilNanos > entry.arrivalNanos) {
-        inService = entry;
+        inService = started;
         scheduleTimer(entry.arrivalNanos);
         return;
       }
@@ -129,15 +143,26 @@ public final class TokenBucket {
     return enabled && bytesPerSecond != UNLIMITED;
   }
 
-  private void startService(Entry entry) {
+  /** Starts the first quantum of {@code request}, returns it, and queues the remainder. */
+  private Entry startService(Entry request) {
+    long quantumBytes =
+        isThrottled()
+            ? Math.max(MIN_BULK_BYTES, (long) (QUANTUM_SECONDS * bytesPerSecond))
+            : request.bytes;
+    Entry entry = request;
+    if (request.bytes > quantumBytes) {
+      entry = request.takePrefix(quantumBytes);
+      queue.addFirst(request.account, request.dropPrefix(quantumBytes));
+    }
     long chargedBytes = entry.bytes;
     if (entry.position != null) {
       chargedBytes += entry.position.equals(headPosition) ? 0 : seekBytes;
-      headPosition = new Position(entry.position.fileName, entry.position.offset + entry.bytes);
+      headPosition = entry.position.advanceBy(entry.bytes);
     }
     long serviceNanos = getServiceNanos(chargedBytes);
     busyUntilNanos = Math.max(busyUntilNanos, entry.arrivalNanos - BURST_NANOS) + serviceNanos;
     addUsage(entry.account, entry.bytes, new Usage(entry.bytes, serviceNanos / 1e9));
+    return entry;
   }
 
   private void addUsage(IoAccount account, long requestBytes, Usage increment) {
@@ -149,7 +174,7 @@ public final class TokenBucket {
   }
 
   private void scheduleTimer(long nowNanos) {
-    long minimumDelayNanos = queues.isEmpty() ? 0 : BACKLOG_TIMER_NANOS;
+    long minimumDelayNanos = queue.isEmpty() ? 0 : BACKLOG_TIMER_NANOS;
     clock.schedule(Math.max(busyUntilNanos - nowNanos, minimumDelayNanos), this::completeRequests);
   }
 
@@ -159,10 +184,7 @@ public final class TokenBucket {
       long nowNanos = clock.getNanoTime();
       while (inService != null && busyUntilNanos <= nowNanos) {
         completed.add(inService);
-        inService = pollMostUrgent();
-        if (inService != null) {
-          startService(inService);
-        }
+        inService = startNextRequest();
       }
       if (inService != null) {
         scheduleTimer(nowNanos);
@@ -171,25 +193,14 @@ public final class TokenBucket {
     completed.forEach(entry -> entry.onCompletion.run());
   }
 
-  private @Nullable Entry pollMostUrgent() {
-    ArrayDeque<Entry> bestQueue = null;
-    double bestDeadlineSeconds = 0;
-    for (ArrayDeque<Entry> queue : queues.values()) {
-      Entry head = queue.element();
-      double deadlineSeconds = head.arrivalNanos / 1e9 + head.account.getPrioritySeconds();
-      if (bestQueue == null || deadlineSeconds < bestDeadlineSeconds) {
-        bestQueue = queue;
-        bestDeadlineSeconds = deadlineSeconds;
-      }
-    }
-    if (bestQueue == null) {
+  private @Nullable Entry startNextRequest() {
+    Entry next = queue.pollNext();
+    if (next == null) {
       return null;
     }
-    Entry entry = bestQueue.remove();
-    if (bestQueue.isEmpty()) {
-      queues.remove(entry.account);
-    }
-    return entry;
+    Entry started = startService(next);
+    queue.chargeFlow(started.account, started.bytes + seekBytes);
+    return started;
   }
 
   private static long checkRate(long bytesPerSecond) {

@@ -273,7 +273,7 @@ public final class Transport implements AutoCloseable {
     IoAccount account = request.context() == 0 ? null : accounts.get(request.context());
     if (account == null) {
       account = new IoAccount(request.context());
-      account.setPrioritySeconds(request.prioritySeconds());
+      account.setPriority(Priority.decode(request.encodedPriority()));
     }
     return account;
   }

@@ -7,10 +7,12 @@ import dev.trivet.columnar.Batch;
  *
  * @param memoryBytes the size at which a query's operators spill on each worker; 0 to spill only
  *     when the worker's pool is full
+ * @param sharesFairly whether the query gets an equal share of each resource in place of a rank
  */
-public record ExecutionOptions(int batchRowCount, long memoryBytes, boolean usesBufferCache) {
+public record ExecutionOptions(
+    int batchRowCount, long memoryBytes, boolean usesBufferCache, boolean sharesFairly) {
   public static final ExecutionOptions DEFAULT =
-      new ExecutionOptions(Batch.DEFAULT_ROW_COUNT, 0, true);
+      new ExecutionOptions(Batch.DEFAULT_ROW_COUNT, 0, true, false);
 
   public long getGrantBytes() {
     return memoryBytes == 0 ? Long.MAX_VALUE : memoryBytes;

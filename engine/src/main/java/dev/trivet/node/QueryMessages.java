@@ -2,6 +2,7 @@ package dev.trivet.node;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.io.Priority;
 import dev.trivet.io.Request;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentStatistics;
@@ -24,7 +25,6 @@ public final class QueryMessages {
    * @param mirrorNodeIds for each lane, where its output is copied; empty for no copies
    * @param firstBlockRowCount the rows of each output's first block; 0 for the usual size
    * @param releasedAttemptIds attempts whose outputs are no longer needed
-   * @param prioritySeconds the query's remaining work, by which it yields to shorter queries
    */
   public record RunFragment(
       long queryId,
@@ -36,7 +36,7 @@ public final class QueryMessages {
       List<String> mirrorNodeIds,
       int firstBlockRowCount,
       List<Long> releasedAttemptIds,
-      double prioritySeconds,
+      Priority priority,
       ExecutionOptions options)
       implements Request<FragmentOutcome> {}
 
@@ -72,6 +72,9 @@ public final class QueryMessages {
 
   /** Stops an attempt, drops its output, and replies once its memory is free. */
   public record AbortAttempt(long queryId, long attemptId) implements Request<Void> {}
+
+  /** Raises the rank of a running query, because another one has overtaken it. */
+  public record DemoteQuery(long queryId, Priority priority) implements Request<Void> {}
 
   /** Stops a query and releases everything that the worker holds for it. */
   public record EndQuery(long queryId) implements Request<Void> {}

@@ -1,26 +1,24 @@
 package dev.trivet.storage;
 
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.Priority;
 
-/** Accounts whose I/O yields to queries, but only for a bounded time. */
+/** Accounts that get a bounded share of a disk or link that queries use too. */
 final class BackgroundAccounts {
-  private static final double LOAD_PRIORITY_SECONDS = 1;
-  private static final double MAINTENANCE_PRIORITY_SECONDS = 2;
-
   private BackgroundAccounts() {}
 
   static IoAccount createForLoads() {
-    return create(LOAD_PRIORITY_SECONDS);
+    return create(Priority.LOAD);
   }
 
   /** Returns an account for repair and compaction. */
   static IoAccount createForMaintenance() {
-    return create(MAINTENANCE_PRIORITY_SECONDS);
+    return create(Priority.MAINTENANCE);
   }
 
-  private static IoAccount create(double prioritySeconds) {
+  private static IoAccount create(Priority priority) {
     IoAccount account = new IoAccount();
-    account.setPrioritySeconds(prioritySeconds);
+    account.setPriority(priority);
     return account;
   }
 }

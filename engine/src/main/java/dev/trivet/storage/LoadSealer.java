@@ -3,6 +3,7 @@ package dev.trivet.storage;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.encoding.ByteOutput;
+import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.storage.RowGroupEncoder.EncodedRowGroup;
@@ -37,12 +38,19 @@ final class LoadSealer {
   private final StagingArea staging;
   private final SectionStore store;
   private final EncoderSlots encoders;
+  private final CpuScheduler cpu;
   private final IoAccount account;
 
-  LoadSealer(StagingArea staging, SectionStore store, EncoderSlots encoders, IoAccount account) {
+  LoadSealer(
+      StagingArea staging,
+      SectionStore store,
+      EncoderSlots encoders,
+      CpuScheduler cpu,
+      IoAccount account) {
     this.staging = staging;
     this.store = store;
     this.encoders = encoders;
+    this.cpu = cpu;
     this.account = account;
   }
 
@@ -156,7 +164,8 @@ final class LoadSealer {
       pending.add(
           new Encoding(
               Futures.supplyAsync(
-                  () -> new RowGroupEncoder(layout, load.readBatches(batches), rowCount).encode()),
+                  () ->
+                      new RowGroupEncoder(layout, load.readBatches(batches), rowCount).encode(cpu)),
               releaseSlot));
     }
   }

@@ -11,7 +11,9 @@ import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.columnar.encoding.ChunkEncoder;
 import dev.trivet.columnar.encoding.RadixSorter;
+import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Futures;
+import dev.trivet.io.Priority.ServiceClass;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -45,14 +47,16 @@ final class RowGroupEncoder {
     referenceFinder = new ReferenceFinder(chunkEncoder, rowCount);
   }
 
-  @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are not preempted.
-  EncodedRowGroup encode() {
+  /** Gives queries their share of {@code cpu} after each column. */
+  EncodedRowGroup encode(CpuScheduler cpu) {
+    long stepStartNanos = System.nanoTime();
     sortRows();
     List<ChunkIndex> chunks = new ArrayList<>();
     for (int column = 0; column < layout.columns().size(); column++) {
       chunks.add(encodeColumn(column));
       Futures.checkInterrupted();
-      Thread.yield(); // Queries share the carrier threads.
+      cpu.deferToQueries(ServiceClass.LOAD, stepStartNanos);
+      stepStartNanos = System.nanoTime();
     }
     ByteOutput indexEntry = new ByteOutput();
     RowGroupIndex.write(rowCount, chunks, indexEntry);

@@ -5,6 +5,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Call;
 import dev.trivet.io.Clock;
+import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Disk;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Reply;
@@ -42,7 +43,8 @@ public final class Storage implements AutoCloseable {
       long memoryBytes,
       LongPredicate resizeReservation,
       LongFunction<Runnable> awaitMemory,
-      BufferCache cache) {
+      BufferCache cache,
+      CpuScheduler cpu) {
     DiskSet diskSet = new DiskSet(disks);
     StorageMemory memory = new StorageMemory(memoryBytes, resizeReservation);
     IoAccount loadAccount = BackgroundAccounts.createForLoads();
@@ -52,7 +54,8 @@ public final class Storage implements AutoCloseable {
     ReplicaReader replicas = new ReplicaReader(transport, store);
     scanResources = new ReadAhead.Resources(store, replicas, cache, new AtomicLong());
     LoadSealer sealer =
-        new LoadSealer(staging, store, new EncoderSlots(memoryBytes, awaitMemory), loadAccount);
+        new LoadSealer(
+            staging, store, new EncoderSlots(memoryBytes, awaitMemory), cpu, loadAccount);
     transport.registerForTokens(AppendRows.class, this::appendRows);
     transport.register(SealLoad.class, sealer::seal);
     transport.register(

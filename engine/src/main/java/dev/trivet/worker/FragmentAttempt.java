@@ -63,8 +63,7 @@ final class FragmentAttempt implements FragmentInputs {
     this.request = request;
     startNanos = worker.clock.getNanoTime();
     analysis = new FragmentAnalysis(request.fragment().root());
-    account = new IoAccount(request.attemptId());
-    account.setPrioritySeconds(request.prioritySeconds());
+    account = query.createAccount(request.attemptId(), request.priority());
     exchanges =
         worker.exchanges.open(
             request.attemptId(),
@@ -79,7 +78,8 @@ final class FragmentAttempt implements FragmentInputs {
     worker.transport.addAccount(account);
     try (exchanges;
         ExecutionContext context =
-            new ExecutionContext(grant, worker.space, account, request.options().batchRowCount())) {
+            new ExecutionContext(
+                grant, worker.space, worker.cpu, account, request.options().batchRowCount())) {
       TaskGroup tasks = query.beginAttempt(request.attemptId(), end);
       FragmentExecutor executor =
           new FragmentExecutor(

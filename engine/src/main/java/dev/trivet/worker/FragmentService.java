@@ -8,6 +8,7 @@ import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
 import dev.trivet.io.Call;
 import dev.trivet.io.Clock;
+import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.MessageWatch;
@@ -15,6 +16,7 @@ import dev.trivet.io.Reply;
 import dev.trivet.io.Transport;
 import dev.trivet.node.PeerDiskFailure;
 import dev.trivet.node.QueryMessages.AbortAttempt;
+import dev.trivet.node.QueryMessages.DemoteQuery;
 import dev.trivet.node.QueryMessages.EndQuery;
 import dev.trivet.node.QueryMessages.Failed;
 import dev.trivet.node.QueryMessages.FragmentOutcome;
@@ -40,6 +42,7 @@ public final class FragmentService implements AutoCloseable {
   final Storage storage;
   final ExchangeService exchanges;
   final MemoryPool memoryPool;
+  final CpuScheduler cpu;
   final TemporarySpace space;
 
   private final WorkerQueries queries;
@@ -54,6 +57,7 @@ public final class FragmentService implements AutoCloseable {
       Storage storage,
       ExchangeService exchanges,
       MemoryPool memoryPool,
+      CpuScheduler cpu,
       RateService rates) {
     this.rates = rates;
     this.transport = transport;
@@ -61,6 +65,7 @@ public final class FragmentService implements AutoCloseable {
     this.storage = storage;
     this.exchanges = exchanges;
     this.memoryPool = memoryPool;
+    this.cpu = cpu;
     space = new TemporarySpace(disks);
     queries = new WorkerQueries(transport, clock, space, memoryPool);
     transport.addDisconnectListener(
@@ -69,6 +74,7 @@ public final class FragmentService implements AutoCloseable {
     transport.registerWithPayload(ReadBlock.class, this::readBlock);
     transport.registerWithPayload(MirrorBlock.class, this::mirrorBlock);
     transport.registerWithPayload(AbortAttempt.class, this::abortAttempt);
+    transport.registerWithPayload(DemoteQuery.class, this::demoteQuery);
     transport.registerAction(EndQuery.class, request -> queries.end(request.queryId()));
   }
 
@@ -147,6 +153,12 @@ public final class FragmentService implements AutoCloseable {
     MirrorBlock request = call.request();
     WorkerQuery query = queries.open(request.queryId(), request.coordinatorId());
     query.openOutput(request.attemptId(), request.lane(), 0).append(call.payload(), call.account());
+    return Reply.ofPayload(Reply.NO_PAYLOAD);
+  }
+
+  private Reply<Void> demoteQuery(Call<DemoteQuery> call) {
+    DemoteQuery request = call.request();
+    queries.open(request.queryId(), call.sourceNodeId()).updatePriority(request.priority());
     return Reply.ofPayload(Reply.NO_PAYLOAD);
   }
 

@@ -5,6 +5,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.exchange.ExchangeService;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.MemoryReservation;
+import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Transport;
 import dev.trivet.node.MembershipAgent;
@@ -29,6 +30,7 @@ public final class Worker implements AutoCloseable {
     NodeConfig config = node.getConfig();
     Transport transport = node.getTransport();
     RateService rates = new RateService(node, fixedRates);
+    CpuScheduler cpu = new CpuScheduler(config.laneCount());
     MemoryPool memoryPool = new MemoryPool(config.memoryBytes());
     MemoryReservation cacheMemory = memoryPool.createReservation();
     BufferCache cache = new BufferCache(node.getClock(), cacheMemory::tryResize);
@@ -41,7 +43,8 @@ public final class Worker implements AutoCloseable {
                 config.memoryBytes(),
                 memoryPool.createReservation()::tryResize,
                 bytes -> memoryPool.awaitReservation(bytes)::close,
-                cache));
+                cache,
+                cpu));
     fragments =
         node.addService(
             new FragmentService(
@@ -51,6 +54,7 @@ public final class Worker implements AutoCloseable {
                 storage,
                 new ExchangeService(transport),
                 memoryPool,
+                cpu,
                 rates));
     transport.register(
         GetWorkerUsage.class,

@@ -6,8 +6,12 @@ import dev.trivet.execution.BlockStore;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TaskGroup;
 import dev.trivet.execution.TemporarySpace;
+import dev.trivet.io.IoAccount;
 import dev.trivet.io.MessageWatch;
+import dev.trivet.io.Priority;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -35,12 +39,27 @@ final class WorkerQuery {
   private final TemporarySpace space;
   private final MemoryPool memoryPool;
   private final Map<Long, Attempt> attempts = new HashMap<>();
+  private final List<IoAccount> accounts = new ArrayList<>();
+  private Priority priority = Priority.URGENT;
   private boolean isEnded;
 
   WorkerQuery(String coordinatorId, TemporarySpace space, MemoryPool memoryPool) {
     this.coordinatorId = coordinatorId;
     this.space = space;
     this.memoryPool = memoryPool;
+  }
+
+  /** Returns an account for an attempt's work, which follows the priority of the query. */
+  synchronized IoAccount createAccount(long attemptId, Priority requestedPriority) {
+    accounts.add(new IoAccount(attemptId));
+    updatePriority(requestedPriority);
+    return accounts.getLast();
+  }
+
+  /** Calls are not ordered, but a query's rank only increases, so the highest is the latest. */
+  synchronized void updatePriority(Priority newPriority) {
+    priority = newPriority.outranks(priority) ? priority : newPriority;
+    accounts.forEach(account -> account.setPriority(priority));
   }
 
   /** Registers a run of an attempt. The caller completes {@code end} once its memory is free. */

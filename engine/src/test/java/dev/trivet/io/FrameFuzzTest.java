@@ -117,7 +117,7 @@ class FrameFuzzTest {
         type,
         random.nextLong(),
         3,
-        0.5f,
+        random.nextInt(),
         Split.class.getName(),
         Serialization.toBytes(new Split("a")),
         payload);

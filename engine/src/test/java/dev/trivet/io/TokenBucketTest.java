@@ -1,6 +1,8 @@
 package dev.trivet.io;
 
+import static dev.trivet.io.Priority.ServiceClass.RANKED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.time.Duration;
@@ -43,29 +45,41 @@ class TokenBucketTest {
   }
 
   @Test
-  void servesTheMoreUrgentAccountFirst() {
+  void aLowerRankInterruptsALongRequest() {
     List<String> order = new ArrayList<>();
-    IoAccount background = new IoAccount();
-    background.setPrioritySeconds(10);
-    submitRequests(1, RATE);
-    bucket.submit(background, 1000, null, () -> order.add("background"));
+    IoAccount first = createAccount(new Priority(RANKED, 1));
+    IoAccount second = createAccount(new Priority(RANKED, 2));
+    bucket.submit(second, RATE, null, () -> order.add("long"));
+    bucket.submit(second, 1000, null, () -> order.add("after long"));
     clock.advance(Duration.ofMillis(100));
-    bucket.submit(account, 1000, null, () -> order.add("urgent"));
-    clock.advance(Duration.ofSeconds(2));
-    assertThat(order).containsExactly("urgent", "background");
+    bucket.submit(first, 1000, null, () -> order.add("urgent"));
+    clock.advance(Duration.ofMillis(40));
+    assertThat(order).containsExactly("urgent");
+    clock.advance(Duration.ofSeconds(1));
+    assertThat(order).containsExactly("urgent", "long", "after long");
+    assertThat(second.getSentBytes()).isEqualTo(RATE + 1000);
   }
 
   @Test
-  void aLowPriorityRequestIsServedOnceItHasWaitedItsPriority() {
-    IoAccount background = new IoAccount();
-    background.setPrioritySeconds(1);
-    submitRequests(1, RATE / 5);
-    bucket.submit(background, 1000, null, () -> {});
-    for (int i = 0; i < 15; i++) {
-      submitRequests(1, RATE / 10);
-      clock.advance(Duration.ofMillis(100));
-    }
-    assertThat(background.getSentBytes()).isEqualTo(1000);
+  void backgroundClassesGetTheirSharesOfABusyDevice() {
+    assertShares(
+        List.of(
+            Priority.LOAD,
+            Priority.LOAD,
+            Priority.MAINTENANCE,
+            new Priority(RANKED, 2),
+            new Priority(RANKED, 1)),
+        List.of(0.1, 0.1, 0.1, 0.0, 0.7));
+  }
+
+  @Test
+  void backgroundWorkUsesAnIdleDeviceFully() {
+    assertShares(List.of(Priority.MAINTENANCE), List.of(1.0));
+  }
+
+  @Test
+  void fairAccountsGetEqualShares() {
+    assertShares(List.of(Priority.FAIR, Priority.FAIR), List.of(0.5, 0.5));
   }
 
   @Test
@@ -77,6 +91,22 @@ class TokenBucketTest {
     bucket.setEnabled(false);
     clock.advance(Duration.ofMillis(10));
     assertThat(completedBytes).isEqualTo(10_000 * 4096L);
+  }
+
+  private void assertShares(List<Priority> priorities, List<Double> expectedShares) {
+    List<IoAccount> accounts = priorities.stream().map(TokenBucketTest::createAccount).toList();
+    accounts.forEach(competitor -> bucket.submit(competitor, 20 * RATE, null, () -> {}));
+    clock.advance(Duration.ofSeconds(10));
+    for (int i = 0; i < accounts.size(); i++) {
+      assertThat(accounts.get(i).getSentBytes() / (10.0 * RATE))
+          .isCloseTo(expectedShares.get(i), within(0.01));
+    }
+  }
+
+  private static IoAccount createAccount(Priority priority) {
+    IoAccount created = new IoAccount();
+    created.setPriority(priority);
+    return created;
   }
 
   private void submitRequests(long count, long requestBytes) {

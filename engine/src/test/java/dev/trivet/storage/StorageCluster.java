@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.encoding.RandomColumns;
 import dev.trivet.io.Clock;
+import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
@@ -105,7 +106,8 @@ final class StorageCluster implements AutoCloseable {
                 return bytes <= MEMORY_BYTES;
               },
               _ -> () -> {},
-              new BufferCache(Clock.getSystemClock(), bytes -> bytes <= MEMORY_BYTES));
+              new BufferCache(Clock.getSystemClock(), bytes -> bytes <= MEMORY_BYTES),
+              new CpuScheduler(1));
       nodes.put(nodeId, new Node(transport, disks, storage, reservedBytes));
     } catch (RuntimeException e) {
       transport.close();

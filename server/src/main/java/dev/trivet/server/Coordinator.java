@@ -6,6 +6,7 @@ import dev.trivet.catalog.User;
 import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.admission.AdmissionService;
 import dev.trivet.coordinator.maintenance.Maintenance;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.MembershipService;
@@ -35,6 +36,7 @@ public final class Coordinator implements AutoCloseable {
   private final Membership membership;
   private final RaftCatalog catalog;
   private final Transactions transactions;
+  private final AdmissionService admission;
   private final SessionManager sessions;
   private final int sqlPort;
 
@@ -68,8 +70,17 @@ public final class Coordinator implements AutoCloseable {
                     PasswordVerifier.create(adminPassword).format(),
                     true,
                     false)));
+    admission =
+        node.addService(
+            new AdmissionService(
+                transport,
+                node.getClock(),
+                config.getCoordinatorIds(),
+                config.timing(),
+                catalog::findLeaderId));
     QueryRunner queryRunner =
-        new QueryRunner(transport, node.getClock(), membership, node.getDisks().getFirst());
+        new QueryRunner(
+            transport, node.getClock(), membership, admission, node.getDisks().getFirst());
     sessions =
         node.addService(
             new SessionManager(
@@ -118,6 +129,10 @@ public final class Coordinator implements AutoCloseable {
 
   public Membership getMembership() {
     return membership;
+  }
+
+  public AdmissionService getAdmission() {
+    return admission;
   }
 
   public SessionManager getSessions() {

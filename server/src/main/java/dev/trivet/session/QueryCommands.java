@@ -156,7 +156,8 @@ record QueryCommands(StatementContext context, QueryRecord record) {
         new ExecutionOptions(
             Integer.parseInt(settings.getValue(SettingDefinitions.BATCH_ROW_COUNT)),
             Long.parseLong(settings.getValue(SettingDefinitions.QUERY_MEMORY_BYTES)),
-            settings.isOn(SettingDefinitions.BUFFER_CACHE)),
+            settings.isOn(SettingDefinitions.BUFFER_CACHE),
+            settings.getValue(SettingDefinitions.SCHEDULING).equals("fair")),
         record.getProgress());
   }
 }

@@ -42,6 +42,15 @@ final class SettingDefinitions {
   static final Setting READ_ONLY = defineBoolean("transaction_read_only", "off");
   static final Setting LOAD_LABEL = defineText("trivet.load_label", "");
   static final Setting BUFFER_CACHE = defineBoolean("trivet.buffer_cache", "on");
+
+  /**
+   * {@code fair} gives each running query an equal share, so no wait depends on a prediction. It is
+   * not the default because it lengthens the waits under load: see journal/query-scheduling.md. Use
+   * it, in all sessions, if the predicted times of a workload are far from the measured ones.
+   */
+  static final Setting SCHEDULING =
+      new Setting("trivet.scheduling", "shortest_first", requireChoice("shortest_first", "fair"));
+
   static final Setting BATCH_ROW_COUNT =
       new Setting(
           "trivet.batch_row_count",
@@ -82,7 +91,7 @@ final class SettingDefinitions {
                 ISOLATION,
                 DEFAULT_READ_ONLY,
                 READ_ONLY),
-            Stream.of(LOAD_LABEL, BUFFER_CACHE, BATCH_ROW_COUNT, QUERY_MEMORY_BYTES),
+            Stream.of(LOAD_LABEL, BUFFER_CACHE, SCHEDULING, BATCH_ROW_COUNT, QUERY_MEMORY_BYTES),
             PlannerSettings.NAMES.stream().map(SettingDefinitions::definePlannerSetting),
             defineFixedSettings(),
             defineIneffectiveSettings())

@@ -8,10 +8,13 @@ import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.raft.RestartGuard;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.coordinator.admission.AdmissionService;
+import dev.trivet.coordinator.admission.Demand;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.Futures;
 import dev.trivet.io.NetworkFault;
 import dev.trivet.node.NodeState;
+import dev.trivet.optimizer.cost.Work;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -59,6 +62,39 @@ class CoordinatorFailureTest extends ClusterFixture {
     cluster.healNetwork();
     cluster.waitUntilReady();
     assertThat(getTableNames(leaderId)).containsExactlyInAnyOrder("t", "u");
+  }
+
+  @Test
+  void memoryReservationsSurviveTheLeaderAndItsOwnExpire() {
+    enqueueQuery(leaderId, 1, 0.4).awaitAdmission();
+    AdmissionService.Ticket running = enqueueQuery(firstFollowerId, 2, 0.6);
+    running.awaitAdmission();
+    AdmissionService.Ticket small = enqueueQuery(secondFollowerId, 3, 0.3);
+    AdmissionService.Ticket large = enqueueQuery(secondFollowerId, 4, 0.6);
+    cluster.killNode(leaderId);
+
+    small.awaitAdmission();
+    AdmissionService admission = cluster.getCoordinator(cluster.waitForLeader()).getAdmission();
+    InProcessCluster.waitUntil("two queries run", () -> admission.getLoad().runningCount() == 2);
+    assertThat(admission.getLoad().queuedCount()).isEqualTo(1);
+    running.close();
+    large.awaitAdmission();
+
+    for (int queryId = 5; queryId < 205; queryId++) {
+      enqueueQuery(secondFollowerId, queryId, 1);
+    }
+    assertFails(
+        SqlState.INSUFFICIENT_RESOURCES,
+        "the query queue is full (200 queries are waiting)",
+        () -> enqueueQuery(secondFollowerId, 205, 1));
+  }
+
+  private AdmissionService.Ticket enqueueQuery(
+      String coordinatorId, long queryId, double memoryFraction) {
+    return cluster
+        .getCoordinator(coordinatorId)
+        .getAdmission()
+        .enqueueQuery(queryId, new Demand(memoryFraction, queryId, Work.NONE, false), _ -> {});
   }
 
   @Test

@@ -106,6 +106,10 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     return member.isLeader();
   }
 
+  public Optional<String> findLeaderId() {
+    return member.findLeaderId();
+  }
+
   public boolean isAbstaining() {
     return member.isAbstaining();
   }

@@ -4,13 +4,17 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.admission.AdmissionService;
+import dev.trivet.coordinator.admission.Demand;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.query.QueryProgress.Phase;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TaskGroup;
 import dev.trivet.io.Futures;
+import dev.trivet.io.Priority;
 import dev.trivet.node.QueryMessages.AbortAttempt;
+import dev.trivet.node.QueryMessages.DemoteQuery;
 import dev.trivet.node.QueryMessages.EndQuery;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.StoredOutput;
@@ -28,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +51,7 @@ final class DistributedQuery {
   private final long queryId;
   private final long startNanos;
   private final WorkerSelector selector;
-  private final Set<String> contactedWorkerIds = new HashSet<>();
+  private final Set<String> contactedWorkerIds = ConcurrentHashMap.newKeySet();
   private final List<Long> releasedAttemptIds = new ArrayList<>();
   private final Map<Integer, Integer> attemptCounts = new HashMap<>();
   private final Map<Integer, FragmentRun> runs = new TreeMap<>();
@@ -55,6 +60,7 @@ final class DistributedQuery {
   private TableVersions tables;
   private OptimizedPlan optimized;
   private FragmentScheduler scheduler;
+  private volatile Priority priority = Priority.URGENT;
   private double planningSeconds;
   private double queuedSeconds;
 
@@ -72,12 +78,9 @@ final class DistributedQuery {
   }
 
   QueryResult run() {
-    long memoryBytes = workers.stream().mapToLong(WorkerStatus::memoryBytes).min().orElseThrow();
-    double memoryFraction =
-        (double) optimized.plan().memoryBytes() / MemoryPool.getSpillableBytes(memoryBytes);
     request.progress().setPhase(Phase.QUEUED);
-    try (AdmissionQueue.Ticket ticket =
-        runner.admission.enqueue(memoryFraction, optimized.prediction().seconds())) {
+    try (AdmissionService.Ticket ticket =
+        runner.admission.enqueueQuery(queryId, computeDemand(), this::applyPriority)) {
       ticket.awaitAdmission();
       queuedSeconds = runner.clock.getSecondsSince(startNanos) - planningSeconds;
       request.progress().setPhase(Phase.RUNNING);
@@ -85,6 +88,21 @@ final class DistributedQuery {
     } finally {
       runner.transport.callAll(contactedWorkerIds, new EndQuery(queryId));
     }
+  }
+
+  private Demand computeDemand() {
+    long memoryBytes = workers.stream().mapToLong(WorkerStatus::memoryBytes).min().orElseThrow();
+    return new Demand(
+        (double) optimized.plan().memoryBytes() / MemoryPool.getSpillableBytes(memoryBytes),
+        optimized.prediction().seconds(),
+        optimized.prediction().getTotalWork(),
+        request.options().sharesFairly());
+  }
+
+  /** Runs on the admission thread. Workers that are contacted later get it with their fragment. */
+  private void applyPriority(Priority newPriority) {
+    priority = newPriority;
+    runner.transport.callAll(contactedWorkerIds, new DemoteQuery(queryId, newPriority));
   }
 
   private QueryResult runWithRestarts() {
@@ -155,7 +173,7 @@ final class DistributedQuery {
             isLast ? List.of() : scheduler.chooseMirrors(fragment),
             isLast ? getFirstBlockRowCount(plan) : 0,
             List.copyOf(releasedAttemptIds),
-            Math.max(0, optimized.prediction().seconds() - (startSeconds - queuedSeconds)),
+            priority,
             request.options());
     AttemptRunner attempt = new AttemptRunner(runner, call);
     contactedWorkerIds.addAll(attempt.getWorkerIds());

@@ -12,6 +12,7 @@ import dev.trivet.execution.TaskGroup;
 import dev.trivet.execution.pipeline.FragmentAnalysis;
 import dev.trivet.execution.pipeline.FragmentExecutor;
 import dev.trivet.execution.pipeline.FragmentInputs;
+import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.IoAccount;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.plan.Column;
@@ -79,7 +80,8 @@ final class LocalQuery implements FragmentInputs {
     MemoryPool grant = runner.memoryPool.createGrant(request.options().getGrantBytes());
     int batchRowCount = request.options().batchRowCount();
     try (ExecutionContext context =
-        new ExecutionContext(grant, runner.space, new IoAccount(), batchRowCount)) {
+        new ExecutionContext(
+            grant, runner.space, new CpuScheduler(1), new IoAccount(), batchRowCount)) {
       for (Fragment fragment : plan.fragments()) {
         BatchSink sink =
             fragment.id() == plan.fragments().getLast().id()

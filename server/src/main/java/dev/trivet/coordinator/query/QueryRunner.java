@@ -2,6 +2,7 @@ package dev.trivet.coordinator.query;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.admission.AdmissionService;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.SlowWorkerProber;
 import dev.trivet.coordinator.membership.WorkerStatus;
@@ -37,7 +38,7 @@ public final class QueryRunner {
   final Membership membership;
   final TemporarySpace space;
   final MemoryPool memoryPool = new MemoryPool(MEMORY_BYTES);
-  final AdmissionQueue admission;
+  final AdmissionService admission;
   private final SlowWorkerProber prober;
 
   final Map<Long, AttemptRunner> runningAttempts = new ConcurrentHashMap<>();
@@ -45,12 +46,17 @@ public final class QueryRunner {
   private final Set<Long> runningQueryIds = ConcurrentHashMap.newKeySet();
 
   /** Creates a runner that spools large results on {@code disk}. */
-  public QueryRunner(Transport transport, Clock clock, Membership membership, Disk disk) {
+  public QueryRunner(
+      Transport transport,
+      Clock clock,
+      Membership membership,
+      AdmissionService admission,
+      Disk disk) {
     this.transport = transport;
     this.clock = clock;
     this.membership = membership;
     space = new TemporarySpace(List.of(disk));
-    admission = new AdmissionQueue(clock);
+    this.admission = admission;
     prober = new SlowWorkerProber(transport, clock);
     transport.registerOnEventLoop(
         CheckQuery.class, request -> runningQueryIds.contains(request.queryId()));

@@ -1,0 +1,37 @@
+package dev.trivet.coordinator.admission;
+
+import dev.trivet.io.Request;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The calls between the coordinators' {@link AdmissionService}s. */
+final class AdmissionMessages {
+  private AdmissionMessages() {}
+
+  /**
+   * A queued or running query.
+   *
+   * @param rank null while the query is queued
+   */
+  record Claim(long queryId, Demand demand, double ageSeconds, @Nullable Double rank) {}
+
+  /**
+   * All queries of one coordinator. Calls are not ordered, so a report has a sequence number.
+   *
+   * @param leaderId the only coordinator whose reply the sender applies; null if it knows no leader
+   */
+  record Report(
+      String coordinatorId,
+      long incarnation,
+      long sequenceNumber,
+      @Nullable String leaderId,
+      List<Claim> claims)
+      implements Request<Grants> {}
+
+  /** The ranks of the reporting coordinator's admitted queries, by query identifier. */
+  record Grants(Map<Long, Double> ranks) {}
+
+  /** Asks a coordinator to report at once, because the leader has new grants for it. */
+  record RequestReport() implements Request<Boolean> {}
+}

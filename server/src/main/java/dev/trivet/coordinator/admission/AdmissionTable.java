@@ -1,0 +1,206 @@
+package dev.trivet.coordinator.admission;
+
+import static java.util.Comparator.comparingDouble;
+import static java.util.stream.Collectors.toMap;
+
+import dev.trivet.coordinator.admission.AdmissionMessages.Claim;
+import dev.trivet.coordinator.admission.AdmissionMessages.Grants;
+import dev.trivet.coordinator.admission.AdmissionMessages.Report;
+import dev.trivet.optimizer.cost.Work;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * One coordinator's copy of all reports, and the decisions that it takes as the leader. Queries are
+ * admitted and ranked by least remaining work, with aging. It does no I/O and is not thread-safe.
+ */
+final class AdmissionTable {
+  /** More would shrink each query's share of the exchange buffers without adding throughput. */
+  static final int MAX_RUNNING_COUNT = 6;
+
+  /** A query behind this many running ones would find no resource idle, so it stays queued. */
+  static final int MAX_AHEAD_COUNT = 3;
+
+  /** The seconds of remaining work that one second since arrival cancels. */
+  private static final double AGING_RATE = 0.1;
+
+  /** A query that exceeds its prediction is assumed to need this part of its service again. */
+  private static final double MIN_REMAINING_FRACTION = 0.25;
+
+  private static final class Entry {
+    final long queryId;
+    final String coordinatorId;
+    final Demand demand;
+    final double arrivalSeconds;
+    double servedSeconds;
+    boolean isAdmitted;
+
+    /** Only ever increases, so a worker can order the values that it receives. */
+    double rank = Double.NEGATIVE_INFINITY;
+
+    Entry(Claim claim, String coordinatorId, double nowSeconds) {
+      this.coordinatorId = coordinatorId;
+      queryId = claim.queryId();
+      demand = claim.demand();
+      arrivalSeconds = nowSeconds - claim.ageSeconds();
+    }
+
+    double computeSortKey() {
+      double remainingSeconds =
+          Math.max(
+              demand.predictedSeconds() - servedSeconds, MIN_REMAINING_FRACTION * servedSeconds);
+      return AGING_RATE * arrivalSeconds + (demand.sharesFairly() ? 0 : remainingSeconds);
+    }
+  }
+
+  private record Lease(Report report, double expirySeconds, Map<Long, Entry> entries) {}
+
+  private final String localId;
+  private final double leaseSeconds;
+  private final Map<String, Lease> leases = new HashMap<>();
+  private double nowSeconds;
+
+  AdmissionTable(String localId, double leaseSeconds) {
+    this.localId = localId;
+    this.leaseSeconds = leaseSeconds;
+  }
+
+  /** Counts the time since the last call as service of the first query, and ends expired leases. */
+  void advanceTime(double newSeconds) {
+    streamRunningEntries()
+        .min(comparingDouble(entry -> entry.rank))
+        .ifPresent(first -> first.servedSeconds += newSeconds - nowSeconds);
+    nowSeconds = newSeconds;
+    leases.values().removeIf(lease -> lease.expirySeconds < nowSeconds);
+  }
+
+  /** Replaces a coordinator's queries and renews its lease, unless a later report has arrived. */
+  void applyReport(Report report) {
+    Lease previous = leases.get(report.coordinatorId());
+    if (previous != null
+        && previous.report.incarnation() == report.incarnation()
+        && previous.report.sequenceNumber() > report.sequenceNumber()) {
+      return;
+    }
+    Map<Long, Entry> entries = new HashMap<>();
+    for (Claim claim : report.claims()) {
+      Entry known = previous == null ? null : previous.entries.get(claim.queryId());
+      Entry entry = known == null ? new Entry(claim, report.coordinatorId(), nowSeconds) : known;
+      // A grant whose reply was lost stays valid only while this coordinator leads.
+      entry.isAdmitted =
+          claim.rank() != null || (entry.isAdmitted && localId.equals(report.leaderId()));
+      entry.rank = claim.rank() == null ? entry.rank : Math.max(entry.rank, claim.rank());
+      entries.put(claim.queryId(), entry);
+    }
+    leases.put(report.coordinatorId(), new Lease(report, nowSeconds + leaseSeconds, entries));
+  }
+
+  /** Ends a coordinator's lease within {@code seconds}, unless it reports again. */
+  void shortenLease(String coordinatorId, double seconds) {
+    leases.computeIfPresent(
+        coordinatorId,
+        (_, lease) ->
+            new Lease(
+                lease.report, Math.min(lease.expirySeconds, nowSeconds + seconds), lease.entries));
+  }
+
+  /**
+   * Admits and ranks queries, unless a coordinator may still be applying another leader's grants.
+   *
+   * @return the coordinators whose {@link #getGrants} have changed
+   */
+  Set<String> scheduleQueries() {
+    if (leases.values().stream()
+        .map(lease -> lease.report.leaderId())
+        .anyMatch(leaderId -> leaderId != null && !leaderId.equals(localId))) {
+      return Set.of();
+    }
+    List<Entry> ordered = streamEntries().sorted(comparingDouble(Entry::computeSortKey)).toList();
+    Set<String> changedIds = admitQueries(ordered);
+    changedIds.addAll(assignRanks(ordered.stream().filter(entry -> entry.isAdmitted).toList()));
+    return changedIds;
+  }
+
+  Grants getGrants(String coordinatorId) {
+    return new Grants(
+        streamRunningEntries()
+            .filter(entry -> entry.coordinatorId.equals(coordinatorId))
+            .collect(toMap(entry -> entry.queryId, entry -> entry.rank)));
+  }
+
+  int countRemoteQueuedQueries() {
+    return (int)
+        streamEntries()
+            .filter(entry -> !entry.isAdmitted && !entry.coordinatorId.equals(localId))
+            .count();
+  }
+
+  ClusterLoad getLoad() {
+    return new ClusterLoad(
+        (int) streamRunningEntries().count(),
+        (int) streamEntries().filter(entry -> !entry.isAdmitted).count(),
+        1 - streamRunningEntries().mapToDouble(entry -> entry.demand.memoryFraction()).sum(),
+        streamEntries().map(entry -> entry.demand.work()).reduce(Work.NONE, Work::add));
+  }
+
+  /** Stops at the first query that does not fit, so that smaller ones cannot starve it. */
+  private Set<String> admitQueries(List<Entry> ordered) {
+    Set<String> changedIds = new HashSet<>();
+    int aheadCount = 0;
+    for (Entry entry : ordered) {
+      if (!entry.isAdmitted) {
+        if (!canAdmit(entry.demand, aheadCount)) {
+          break;
+        }
+        entry.isAdmitted = true;
+        changedIds.add(entry.coordinatorId);
+      }
+      aheadCount++;
+    }
+    return changedIds;
+  }
+
+  private boolean canAdmit(Demand demand, int aheadCount) {
+    ClusterLoad load = getLoad();
+    return load.runningCount() < MAX_RUNNING_COUNT
+        && demand.memoryFraction() <= load.freeMemoryFraction()
+        && (demand.sharesFairly() || aheadCount < MAX_AHEAD_COUNT);
+  }
+
+  /** Keeps each rank that is in order, because a change costs a message to every worker. */
+  private static List<String> assignRanks(List<Entry> ordered) {
+    List<String> changedIds = new ArrayList<>();
+    double previousRank =
+        ordered.stream().mapToDouble(entry -> entry.rank).filter(Double::isFinite).min().orElse(0)
+            - 2;
+    for (Entry entry : ordered) {
+      if (entry.rank <= previousRank) {
+        entry.rank = (previousRank + findNextRank(ordered, previousRank)) / 2;
+        changedIds.add(entry.coordinatorId);
+      }
+      previousRank = entry.rank;
+    }
+    return changedIds;
+  }
+
+  private static double findNextRank(List<Entry> entries, double rank) {
+    return entries.stream()
+        .mapToDouble(entry -> entry.rank)
+        .filter(other -> other > rank)
+        .min()
+        .orElse(rank + 2);
+  }
+
+  private Stream<Entry> streamRunningEntries() {
+    return streamEntries().filter(entry -> entry.isAdmitted);
+  }
+
+  private Stream<Entry> streamEntries() {
+    return leases.values().stream().flatMap(lease -> lease.entries.values().stream());
+  }
+}

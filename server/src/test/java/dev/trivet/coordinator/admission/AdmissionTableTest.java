@@ -1,0 +1,119 @@
+package dev.trivet.coordinator.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.coordinator.admission.AdmissionMessages.Claim;
+import dev.trivet.coordinator.admission.AdmissionMessages.Report;
+import dev.trivet.optimizer.cost.Work;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTableTest {
+  private static final String LEADER = "a";
+  private static final double LEASE_SECONDS = 1000;
+
+  private final AdmissionTable table = new AdmissionTable(LEADER, LEASE_SECONDS);
+  private long sequenceNumber;
+
+  @Test
+  void reservesMemoryAcrossCoordinators() {
+    sendReport("a", createClaim(1, 0.6, 1));
+    sendReport("b", createClaim(2, 0.6, 1));
+    assertThat(listRunningIds("b")).isEmpty();
+
+    table.applyReport(new Report("a", 1, ++sequenceNumber, LEADER, List.of()));
+    assertThat(table.scheduleQueries()).containsExactly("b");
+    assertThat(listRunningIds("b")).containsExactly(2L);
+  }
+
+  @Test
+  void aShortQueryPassesQueuedLongOnes() {
+    Claim[] claims = new Claim[AdmissionTable.MAX_AHEAD_COUNT + 1];
+    for (int i = 0; i < claims.length; i++) {
+      claims[i] = createClaim(i, 0.1, 10 + i);
+    }
+    sendReport("a", claims);
+    assertThat(listRunningIds("a")).hasSize(AdmissionTable.MAX_AHEAD_COUNT);
+
+    sendReport("b", createClaim(100, 0.1, 1));
+    assertThat(getRank("b", 100)).isLessThan(getRank("a", 0));
+  }
+
+  @Test
+  void ranksByRemainingWork() {
+    sendReport("a", createClaim(1, 0.1, 10));
+    table.advanceTime(8);
+    sendReport("b", createClaim(2, 0.1, 5), createClaim(3, 0.1, 0.5));
+    assertThat(getRank("a", 1)).isStrictlyBetween(getRank("b", 3), getRank("b", 2));
+  }
+
+  @Test
+  void demotesAQueryThatExceedsItsPrediction() {
+    sendReport("a", createClaim(1, 0.1, 1), createClaim(2, 0.1, 5));
+    assertThat(listRunningIds("a")).containsExactly(1L, 2L);
+    table.advanceTime(30);
+    assertThat(table.scheduleQueries()).containsExactly("a");
+    assertThat(listRunningIds("a")).containsExactly(2L, 1L);
+  }
+
+  @Test
+  void anAgedLargeQueryBlocksSmallOnesUntilItRuns() {
+    sendReport("a", createClaim(1, 0.5, 1));
+    sendReport("b", createClaim(2, 5, 10));
+    table.advanceTime(100);
+    sendReport("c", createClaim(3, 0.1, 1));
+    assertThat(listRunningIds("c")).isEmpty();
+    sendReport("a");
+    assertThat(listRunningIds("b")).containsExactly(2L);
+  }
+
+  @Test
+  void aNewLeaderWaitsForTheGrantsOfTheOldOne() {
+    Claim queued = createClaim(1, 0.6, 5);
+    table.applyReport(new Report("b", 1, ++sequenceNumber, "c", List.of(queued)));
+    sendReport("a", createClaim(2, 0.6, 1));
+    assertThat(listRunningIds("a")).isEmpty();
+
+    sendReport("b", new Claim(1, queued.demand(), 0, 7.0));
+    assertThat(listRunningIds("a")).isEmpty();
+    assertThat(listRunningIds("b")).containsExactly(1L);
+  }
+
+  @Test
+  void releasesTheMemoryOfALostCoordinatorWhenItsLeaseEnds() {
+    sendReport("b", createClaim(1, 1, 1));
+    table.shortenLease("b", 1);
+    sendReport("a", createClaim(2, 1, 1));
+    assertThat(listRunningIds("a")).isEmpty();
+    table.advanceTime(2);
+    assertThat(table.scheduleQueries()).containsExactly("a");
+  }
+
+  @Test
+  void ignoresAReorderedReport() {
+    sendReport("b", createClaim(1, 1, 1));
+    table.applyReport(new Report("b", 1, sequenceNumber - 1, LEADER, List.of()));
+    assertThat(listRunningIds("b")).containsExactly(1L);
+  }
+
+  private void sendReport(String coordinatorId, Claim... claims) {
+    table.applyReport(new Report(coordinatorId, 1, ++sequenceNumber, LEADER, List.of(claims)));
+    table.scheduleQueries();
+  }
+
+  private List<Long> listRunningIds(String coordinatorId) {
+    return table.getGrants(coordinatorId).ranks().entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private double getRank(String coordinatorId, long queryId) {
+    return table.getGrants(coordinatorId).ranks().getOrDefault(queryId, Double.NaN);
+  }
+
+  private static Claim createClaim(long queryId, double memoryFraction, double seconds) {
+    return new Claim(queryId, new Demand(memoryFraction, seconds, Work.NONE, false), 0, null);
+  }
+}
