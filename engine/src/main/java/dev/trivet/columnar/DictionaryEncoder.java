@@ -1,6 +1,7 @@
 package dev.trivet.columnar;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,13 +11,17 @@ public final class DictionaryEncoder {
   private final Dictionary target;
   private @Nullable Dictionary source;
   private long[] sourceCodes = new long[0];
+  private boolean keepsCodes;
   private long[] codes = new long[0];
 
   public DictionaryEncoder(Dictionary target) {
     this.target = target;
   }
 
-  /** Returns each row's index, or -1 if it has none. The array is valid until the next call. */
+  /**
+   * Returns each row's index, or -1 if it has none. The array is read-only, and valid until the
+   * next call and no longer than {@code strings}.
+   */
   @SuppressWarnings("ReferenceEquality") // Dictionaries are cached by identity.
   public long[] encode(ByteStringVector strings, int rowCount) {
     if (codes.length < rowCount) {
@@ -30,6 +35,10 @@ public final class DictionaryEncoder {
       source = coded.dictionary();
       sourceCodes = new long[source.size()];
       findAll(source.entries(), source.size(), sourceCodes);
+      keepsCodes = IntStream.range(0, source.size()).allMatch(code -> sourceCodes[code] == code);
+    }
+    if (keepsCodes) {
+      return coded.codes();
     }
     translate(coded.codes(), sourceCodes, codes, rowCount);
     return codes;

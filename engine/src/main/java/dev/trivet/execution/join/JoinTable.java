@@ -7,28 +7,29 @@ import dev.trivet.columnar.LongVector;
 import java.util.List;
 
 /**
- * An immutable hash table of packed rows, which any number of threads may probe.
+ * An immutable hash table of packed rows, which any number of threads may probe, each with its own
+ * {@link RowFinder}.
  *
- * <p>Rows are sorted by slot: slot {@code s} holds rows {@code offsets[s]} up to {@code offsets[s +
- * 1]}. After the regular slots come an empty one, for probe rows that match nothing, and one for
- * build rows that match nothing.
+ * <p>The rows that are alone in their slot of {@link #singleRows} come first. The others, which are
+ * duplicates, collisions and rows that match nothing, follow in the order of {@link #sharedRows}.
+ * All rows with one code are therefore in one range.
  */
 final class JoinTable {
-  /** The most directory bytes per row of a table with at least {@link #SMALL_RANGE} rows. */
-  static final int DIRECTORY_BYTES_PER_ROW = 6;
+  /** The directory bytes per row of a large table. Dense keys with duplicates take up to 6. */
+  static final int DIRECTORY_BYTES_PER_ROW = 4;
 
-  private static final int SMALL_RANGE = 1 << 14;
   private static final int MAX_COMPARED_SLOT_ROWS = 16;
-  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  final long codeMask;
+  final RankDirectory singleRows;
+  final OffsetDirectory sharedRows;
 
   private final int rowCount;
   private final int wordCount;
-  private final long codeMask;
-  private final long minimumCode;
-  private final int slotCount;
-  private final boolean isDirect;
-  private final int[] offsets;
+
+  /** The rows, after one of zeros for index -1 and before one that an empty table can read. */
   private final long[] words;
+
   private final BytesVector[] strings;
 
   /** Each row's index in {@link #strings}, which stay in arrival order. */
@@ -41,26 +42,17 @@ final class JoinTable {
     rowCount = Math.toIntExact(chunks.stream().mapToLong(Batch::rowCount).sum());
     wordCount = spec.buildLayout.getWordCount();
     codeMask = spec.codeMask;
-    long minimum = spec.unmatchableCode;
-    long maximum = 0;
-    for (Batch chunk : chunks) {
-      long[] firstWords = getWords(chunk, 0);
-      for (int row = 0; row < chunk.rowCount(); row++) {
-        long code = firstWords[row] & codeMask;
-        minimum = Math.min(minimum, code);
-        maximum = Math.max(maximum, code & (codeMask >>> 1));
-      }
-    }
-    long hashSlotCount = (long) rowCount * DIRECTORY_BYTES_PER_ROW / Integer.BYTES + 1;
-    long range = Math.max(0, maximum - minimum + 1);
-    minimumCode = minimum;
-    isDirect = range <= Math.max(hashSlotCount, SMALL_RANGE);
-    slotCount = Math.toIntExact(isDirect ? range : Math.max(hashSlotCount, SMALL_RANGE / 4));
-    offsets = new int[slotCount + 4];
-    words = new long[Math.multiplyExact(rowCount, wordCount) + wordCount];
+    words = new long[Math.multiplyExact(rowCount + 2, wordCount)];
     strings = concatenateStrings(chunks, spec.buildLayout.getStringCount());
     stringRows = new int[strings.length == 0 ? 0 : rowCount];
-    sortRows(chunks, spec.unmatchableCode);
+    RowPlacer placer = new RowPlacer(spec, chunks, rowCount);
+    singleRows = placer.singleRows;
+    sharedRows = placer.sharedRows;
+    int firstRow = 0;
+    for (Batch chunk : chunks) {
+      storeRows(chunk, placer.assignRows(chunk), firstRow);
+      firstRow += chunk.rowCount();
+    }
     hasUniqueCodes = checkUniqueCodes();
   }
 
@@ -73,65 +65,30 @@ final class JoinTable {
     return hasUniqueCodes;
   }
 
+  /** Returns whether a probe can match any row of {@link #sharedRows}. */
+  boolean hasSharedRows() {
+    return sharedRows.getFirstRow(0) < sharedRows.getFirstRow(sharedRows.getSlotCount());
+  }
+
   long getRetainedBytes() {
-    long bytes = 8L * words.length + 4L * offsets.length + 4L * stringRows.length;
+    long bytes = 8L * words.length + 4L * stringRows.length;
     for (BytesVector column : strings) {
       bytes += column.data().length + 4L * column.offsets().length;
     }
-    return bytes;
+    return bytes + singleRows.getRetainedBytes() + sharedRows.getRetainedBytes();
   }
 
   long getCode(int row) {
-    return words[row * wordCount] & codeMask;
-  }
-
-  /** Sets the range of rows that may have each code. */
-  void findRanges(long[] codes, int count, int[] starts, int[] ends) {
-    findSlots(codes, count, starts);
-    for (int i = 0; i < count; i++) {
-      int slot = starts[i];
-      starts[i] = offsets[slot];
-      ends[i] = offsets[slot + 1];
-    }
-  }
-
-  /**
-   * Narrows each range to its first row with the code, so that {@code starts[i] == ends[i]} if
-   * there is none. Each pass is free of data-dependent branches, so its cache misses overlap.
-   */
-  void seekCodes(long[] codes, int count, int[] starts, int[] ends, int[] pending) {
-    if (isDirect) {
-      return;
-    }
-    int pendingCount = 0;
-    for (int i = 0; i < count; i++) {
-      pending[pendingCount] = i;
-      pendingCount += (starts[i] - ends[i]) >>> (Integer.SIZE - 1);
-    }
-    while (pendingCount > 0) {
-      pendingCount = advancePending(codes, starts, ends, pending, pendingCount);
-    }
-  }
-
-  private int advancePending(long[] codes, int[] starts, int[] ends, int[] pending, int count) {
-    int remaining = 0;
-    for (int index = 0; index < count; index++) {
-      int i = pending[index];
-      int row = starts[i];
-      int differs = (int) (-(getCode(row) ^ codes[i]) >>> (Long.SIZE - 1));
-      row += differs;
-      starts[i] = row;
-      pending[remaining] = i;
-      remaining += differs & ((row - ends[i]) >>> (Integer.SIZE - 1));
-    }
-    return remaining;
+    return words[(row + 1) * wordCount] & codeMask;
   }
 
   /** Copies one word of each of {@code rows}. Row -1 reads as all-zero bits. */
   void gatherWords(int word, int[] rows, int count, long[] output) {
+    long[] input = words;
+    int stride = wordCount;
+    int offset = stride + word;
     for (int i = 0; i < count; i++) {
-      int row = rows[i];
-      output[i] = words[(row + ((row >> (Integer.SIZE - 1)) & (rowCount + 1))) * wordCount + word];
+      output[i] = input[rows[i] * stride + offset];
     }
   }
 
@@ -146,76 +103,23 @@ final class JoinTable {
     }
   }
 
-  private void findSlots(long[] codes, int count, int[] slots) {
-    if (isDirect) {
-      for (int i = 0; i < count; i++) {
-        long slot = codes[i] - minimumCode;
-        long outside = (codes[i] | slot | (slotCount - slot)) >> (Long.SIZE - 1);
-        slots[i] = (int) ((slot & ~outside) | (slotCount & outside));
-      }
-    } else {
-      for (int i = 0; i < count; i++) {
-        long hash = codes[i] * MULTIPLIER;
-        long slot = ((((hash ^ (hash >>> 32)) * MULTIPLIER) >>> 32) * slotCount) >>> 32;
-        long outside = codes[i] >> (Long.SIZE - 1);
-        slots[i] = (int) ((slot & ~outside) | (slotCount & outside));
-      }
-    }
-  }
-
-  /** A counting sort. Counts are shifted by two, so that placing the rows leaves the offsets. */
-  private void sortRows(List<Batch> chunks, long unmatchableCode) {
-    int chunkRows = chunks.stream().mapToInt(Batch::rowCount).max().orElse(0);
-    long[] codes = new long[chunkRows];
-    int[] slots = new int[chunkRows];
-    for (Batch chunk : chunks) {
-      findBuildSlots(chunk, unmatchableCode, codes, slots);
-      for (int i = 0; i < chunk.rowCount(); i++) {
-        offsets[slots[i] + 2]++;
-      }
-    }
-    for (int slot = 1; slot < offsets.length; slot++) {
-      offsets[slot] += offsets[slot - 1];
-    }
-    int firstRow = 0;
-    for (Batch chunk : chunks) {
-      findBuildSlots(chunk, unmatchableCode, codes, slots);
-      placeRows(chunk, slots, firstRow);
-      firstRow += chunk.rowCount();
-    }
-  }
-
-  private void findBuildSlots(Batch chunk, long unmatchableCode, long[] codes, int[] slots) {
-    long[] firstWords = getWords(chunk, 0);
-    for (int i = 0; i < chunk.rowCount(); i++) {
-      codes[i] = firstWords[i] & codeMask;
-    }
-    findSlots(codes, chunk.rowCount(), slots);
-    for (int i = 0; i < chunk.rowCount(); i++) {
-      slots[i] = codes[i] == unmatchableCode ? slotCount + 1 : slots[i];
-    }
-  }
-
-  private void placeRows(Batch chunk, int[] slots, int firstRow) {
+  private void storeRows(Batch chunk, int[] rows, int firstStringRow) {
     int count = chunk.rowCount();
-    for (int i = 0; i < count; i++) {
-      slots[i] = offsets[slots[i] + 1]++;
-    }
     for (int word = 0; word < wordCount; word++) {
-      long[] values = getWords(chunk, word);
+      long[] values = ((LongVector) chunk.getColumn(word)).values();
       for (int i = 0; i < count; i++) {
-        words[slots[i] * wordCount + word] = values[i];
+        words[(rows[i] + 1) * wordCount + word] = values[i];
       }
     }
     for (int i = 0; stringRows.length > 0 && i < count; i++) {
-      stringRows[slots[i]] = firstRow + i;
+      stringRows[rows[i]] = firstStringRow + i;
     }
   }
 
   private boolean checkUniqueCodes() {
-    for (int slot = 0; slot < slotCount; slot++) {
-      int start = offsets[slot];
-      int end = offsets[slot + 1];
+    for (int slot = 0; slot < sharedRows.getSlotCount(); slot++) {
+      int start = sharedRows.getFirstRow(slot);
+      int end = sharedRows.getFirstRow(slot + 1);
       if (end - start > 1 && (end - start > MAX_COMPARED_SLOT_ROWS || hasDuplicate(start, end))) {
         return false;
       }
@@ -250,9 +154,5 @@ final class JoinTable {
       columns[column] = builder.build();
     }
     return columns;
-  }
-
-  private static long[] getWords(Batch chunk, int word) {
-    return ((LongVector) chunk.getColumn(word)).values();
   }
 }

@@ -21,6 +21,10 @@ final class TableProber {
   private final boolean needsOneMatch;
   private final boolean[] buildMatches;
 
+  /** Whether a probe row with an equal code gives exactly one output row, and nothing else. */
+  private final boolean isLookup;
+
+  private final RowFinder finder;
   private int[] starts = new int[0];
   private int[] ends = new int[0];
   private int[] probeRows = new int[0];
@@ -34,17 +38,24 @@ final class TableProber {
     this.table = table;
     this.context = context;
     this.downstream = downstream;
+    finder = new RowFinder(table);
     filter = PairFilter.create(spec, table);
     projector = new PairProjector(spec, table, spec.join.outputs());
     needsOneMatch = type == JoinType.SEMI || type == JoinType.ANTI || type == JoinType.MARK;
     emitsPairs = !needsOneMatch && type != JoinType.RIGHT_SEMI && type != JoinType.RIGHT_ANTI;
     buildMatches = new boolean[type.tracksRightMatches() ? table.getRowCount() : 0];
+    isLookup = emitsPairs && filter == null && table.hasUniqueCodes() && !type.tracksRightMatches();
   }
 
   /** Joins a batch whose rows can match only this table. */
   void probe(Batch batch, long[] codes) {
     int rowCount = batch.rowCount();
     findRanges(codes, rowCount);
+    if (isLookup && countMatchingRows(rowCount) == rowCount) {
+      downstream.accept(
+          projector.project(batch, null, starts, rowCount, /* mayBeMissing= */ false));
+      return;
+    }
     boolean hasOnePairPerRow = table.hasUniqueCodes() || (needsOneMatch && filter == null);
     Arrays.fill(matches, 0, type == JoinType.INNER ? 0 : rowCount, -1);
     if (!hasOnePairPerRow) {
@@ -101,8 +112,17 @@ final class TableProber {
 
   private void findRanges(long[] codes, int rowCount) {
     reserveRows(rowCount);
-    table.findRanges(codes, rowCount, starts, ends);
-    table.seekCodes(codes, rowCount, starts, ends, probeRows);
+    finder.findRanges(codes, rowCount);
+    starts = finder.getStarts();
+    ends = finder.getEnds();
+  }
+
+  private int countMatchingRows(int rowCount) {
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      count += (starts[row] - ends[row]) >>> (Integer.SIZE - 1);
+    }
+    return count;
   }
 
   private int collectFirstPairs(int rowCount) {
@@ -198,10 +218,8 @@ final class TableProber {
   }
 
   private void reserveRows(int rowCount) {
-    if (starts.length < rowCount) {
-      int capacity = Math.max(rowCount, starts.length * 2);
-      starts = Arrays.copyOf(starts, capacity);
-      ends = Arrays.copyOf(ends, capacity);
+    if (matches.length < rowCount) {
+      int capacity = Math.max(rowCount, matches.length * 2);
       matches = Arrays.copyOf(matches, capacity);
       probeRows = new int[capacity];
       buildRows = new int[capacity];

@@ -2,8 +2,8 @@
  * The one hash join, for every join type, and its runtime filters.
  *
  * <p>{@link dev.trivet.execution.join.JoinBuilder} packs each build row into words whose low bits
- * hold the row's key code, and sorts the rows by directory slot, so a lookup touches one directory
- * entry and then adjacent rows. Dense keys index the directory directly.
+ * hold the row's key code, and places the rows so that a bitmap small enough to stay cached locates
+ * most of them ({@link dev.trivet.execution.join.JoinTable}). Dense keys index the bitmap directly.
  *
  * <p>When memory runs out, the builder evicts hash partitions to disk. {@link
  * dev.trivet.execution.join.JoinOperator} spills their probe rows and joins each pair afterwards,

@@ -88,6 +88,25 @@ class JoinOperatorTest {
     assertThat(context.getSpillFileCount()).isGreaterThan(2 * SpillPartitions.COUNT);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"INNER", "FULL", "ANTI"})
+  void findsUniqueKeysThatShareSlots(JoinType type) {
+    Random random = new Random(2);
+    long maxKey = 1L << 40;
+    List<Row> right =
+        random
+            .longs(0, maxKey)
+            .distinct()
+            .limit(5_000)
+            .mapToObj(key -> new Row(key, 0, ""))
+            .toList();
+    List<Row> left = new ArrayList<>(right.subList(0, 600));
+    random.longs(400, 0, maxKey).forEach(key -> left.add(new Row(key, 1, "absent")));
+    verify(
+        new Scenario(type, left, right, Domain.ofRange(true, 0, maxKey), false, false),
+        new TestOperatorContext(256, 1 << 30));
+  }
+
   @Test
   void singleJoinFailsOnlyIfAProbeRowHasTwoMatches() {
     List<Row> right = List.of(new Row(1L, 0, "a"), new Row(2L, 0, "b"), new Row(2L, 0, "c"));

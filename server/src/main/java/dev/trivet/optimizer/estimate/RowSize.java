@@ -7,7 +7,7 @@ package dev.trivet.optimizer.estimate;
  * @param stringBytes the bytes of a row's unpacked strings, with their lengths
  */
 public record RowSize(double rowCount, int columnCount, double packedBits, double stringBytes) {
-  private static final double TABLE_OVERHEAD_BYTES_PER_ROW = 7;
+  private static final double TABLE_OVERHEAD_BYTES_PER_ROW = 5;
 
   /** Returns the bytes of all rows in an exchange or a file. */
   public double getEncodedBytes() {

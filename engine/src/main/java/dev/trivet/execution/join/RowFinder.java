@@ -1,0 +1,123 @@
+package dev.trivet.execution.join;
+
+/**
+ * Looks up batches of key codes in a {@link JoinTable}, for one thread.
+ *
+ * <p>No loop that reads the table has a branch or a store address that depends on what it read.
+ * Either would keep the loop's cache misses from overlapping (journal/hash-join.md).
+ */
+final class RowFinder {
+  private final JoinTable table;
+  private int[] starts = new int[0];
+  private int[] ends = new int[0];
+  private long[] scratch = new long[0];
+
+  /** The positions in the batch of the codes that go to the offset directory. */
+  private int[] sharedIndexes = new int[0];
+
+  private long[] sharedCodes = new long[0];
+  private int[] sharedStarts = new int[0];
+  private int[] sharedEnds = new int[0];
+  private int[] pending = new int[0];
+
+  RowFinder(JoinTable table) {
+    this.table = table;
+  }
+
+  /** Returns the first row that has each code, or {@link #getEnds}'s element if there is none. */
+  int[] getStarts() {
+    return starts;
+  }
+
+  /** Returns the end of each code's range, in which later rows may have other codes. */
+  int[] getEnds() {
+    return ends;
+  }
+
+  void findRanges(long[] codes, int count) {
+    if (starts.length < count) {
+      int capacity = Math.max(count, starts.length * 2);
+      starts = new int[capacity];
+      ends = new int[capacity];
+      scratch = new long[capacity];
+      sharedIndexes = new int[capacity];
+    }
+    table.singleRows.findRanges(codes, count, starts, ends, sharedIndexes);
+    if (!table.singleRows.isDirect()) {
+      table.gatherWords(0, starts, count, scratch);
+      clearMismatches(scratch, table.codeMask, codes, count, starts, ends);
+    }
+    if (table.hasSharedRows()) {
+      findSharedRanges(codes, compactFlags(sharedIndexes, count));
+    }
+  }
+
+  /** Replaces flags of 0 or 1 with the indexes of the ones, and returns their number. */
+  static int compactFlags(int[] flags, int count) {
+    int setCount = 0;
+    for (int i = 0; i < count; i++) {
+      int flag = flags[i];
+      flags[setCount] = i;
+      setCount += flag;
+    }
+    return setCount;
+  }
+
+  /** Empties each range of at most one row whose first word does not have the code. */
+  private static void clearMismatches(
+      long[] firstWords, long codeMask, long[] codes, int count, int[] starts, int[] ends) {
+    for (int i = 0; i < count; i++) {
+      long difference = (firstWords[i] & codeMask) ^ codes[i];
+      int differs = (int) ((difference | -difference) >> (Long.SIZE - 1));
+      ends[i] = (ends[i] & ~differs) | (starts[i] & differs);
+    }
+  }
+
+  private void findSharedRanges(long[] codes, int count) {
+    if (sharedCodes.length < count) {
+      int capacity = Math.min(2 * count, starts.length);
+      sharedCodes = new long[capacity];
+      sharedStarts = new int[capacity];
+      sharedEnds = new int[capacity];
+      pending = new int[capacity];
+    }
+    for (int i = 0; i < count; i++) {
+      sharedCodes[i] = codes[sharedIndexes[i]];
+    }
+    table.sharedRows.findRanges(sharedCodes, count, sharedStarts, sharedEnds);
+    int pendingCount = table.sharedRows.isDirect() ? 0 : collectNonEmptyRanges(count);
+    while (pendingCount > 0) {
+      pendingCount = skipMismatches(pendingCount);
+    }
+    for (int i = 0; i < count; i++) {
+      starts[sharedIndexes[i]] = sharedStarts[i];
+      ends[sharedIndexes[i]] = sharedEnds[i];
+    }
+  }
+
+  private int collectNonEmptyRanges(int count) {
+    int pendingCount = 0;
+    for (int i = 0; i < count; i++) {
+      pending[pendingCount] = i;
+      pendingCount += (sharedStarts[i] - sharedEnds[i]) >>> (Integer.SIZE - 1);
+    }
+    return pendingCount;
+  }
+
+  /** Advances each pending range by one row unless that has its code. Returns how many go on. */
+  private int skipMismatches(int pendingCount) {
+    for (int index = 0; index < pendingCount; index++) {
+      scratch[index] = table.getCode(sharedStarts[pending[index]]);
+    }
+    int remaining = 0;
+    for (int index = 0; index < pendingCount; index++) {
+      int i = pending[index];
+      int differs = (int) (-(scratch[index] ^ sharedCodes[i]) >>> (Long.SIZE - 1));
+      int row = sharedStarts[i] + differs;
+      sharedStarts[i] = row;
+      pending[remaining] = i;
+      remaining += differs & ((row - sharedEnds[i]) >>> (Integer.SIZE - 1));
+    }
+    return remaining;
+  }
+}
