@@ -28,11 +28,23 @@ public final class Decimals {
 
   /** Returns a big-endian two's complement value of one to eight bytes. */
   public static long readLong(byte[] data, int start, int length) {
-    long value = data[start];
-    for (int i = 1; i < length; i++) {
-      value = (value << Byte.SIZE) | Byte.toUnsignedLong(data[start + i]);
-    }
-    return value;
+    return ByteRanges.readPrefix(data, start, length) >> (Long.SIZE - length * Byte.SIZE);
+  }
+
+  /** Compares two non-NULL values of a wide DECIMAL type, by sign, then length, then bytes. */
+  static int compareWide(ByteStringVector left, int leftRow, ByteStringVector right, int rightRow) {
+    int leftStart = left.getStart(leftRow);
+    int rightStart = right.getStart(rightRow);
+    int leftEnd = left.getEnd(leftRow);
+    int rightEnd = right.getEnd(rightRow);
+    // A longer value is further from zero.
+    int order =
+        Integer.compare(
+            left.data()[leftStart] < 0 ? leftStart - leftEnd : leftEnd - leftStart,
+            right.data()[rightStart] < 0 ? rightStart - rightEnd : rightEnd - rightStart);
+    return order != 0
+        ? order
+        : ByteRanges.compare(left.data(), leftStart, leftEnd, right.data(), rightStart, rightEnd);
   }
 
   /** Returns the NUMERIC form of {@code value}, whose scale must be at most 255. */

@@ -54,10 +54,7 @@ public final class KeyHasher {
     for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
       hash = mix(hash * MULTIPLIER + (long) LONG_VIEW.get(data, offset));
     }
-    long tail = 0;
-    for (; offset < end; offset++) {
-      tail = (tail << Byte.SIZE) | Byte.toUnsignedLong(data[offset]);
-    }
+    long tail = ByteRanges.readPrefix(data, offset, end - offset) >>> (Byte.SIZE * (offset - end));
     return mix(hash * MULTIPLIER + tail);
   }
 

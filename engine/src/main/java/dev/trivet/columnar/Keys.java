@@ -60,13 +60,13 @@ public final class Keys {
     ByteStringVector a = (ByteStringVector) left;
     ByteStringVector b = (ByteStringVector) right;
     return switch (type.kind()) {
-      case DECIMAL, NUMERIC ->
-          Decimals.read(type, a, leftRow).compareTo(Decimals.read(type, b, rightRow));
+      case DECIMAL -> Decimals.compareWide(a, leftRow, b, rightRow);
+      case NUMERIC -> Decimals.read(type, a, leftRow).compareTo(Decimals.read(type, b, rightRow));
       case INTERVAL ->
           Arrays.compareUnsigned(
               Interval.read(a, leftRow).encodeKey(), Interval.read(b, rightRow).encodeKey());
       default ->
-          Arrays.compareUnsigned(
+          ByteRanges.compare(
               a.data(),
               a.getStart(leftRow),
               a.getEnd(leftRow),

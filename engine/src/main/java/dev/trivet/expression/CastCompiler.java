@@ -42,6 +42,11 @@ final class CastCompiler {
             LongOperator.MULTIPLY, argument, new ConstantEvaluator(factor), target);
       }
     }
+    if (NumericMath.isFixedPoint(source)
+        && source.isLong()
+        && (target.kind() == Kind.DOUBLE || target.kind() == Kind.NUMERIC)) {
+      return new LongCastEvaluator(argument, source, target);
+    }
     Implementation conversion = createConversion(source, target);
     return new RowEvaluator(conversion, List.of(cast.argument()), List.of(argument), target);
   }

@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A LIKE pattern, matched on UTF-8 bytes in at most text length times pattern length steps. */
 final class LikePattern {
@@ -15,6 +19,7 @@ final class LikePattern {
   private final int[] tokens;
 
   private final boolean ignoresCase;
+  private final @Nullable LiteralSequence literals;
 
   LikePattern(String pattern, String escape, boolean ignoresCase) {
     this.ignoresCase = ignoresCase;
@@ -40,6 +45,25 @@ final class LikePattern {
           SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
     }
     tokens = builder.build().toArray();
+    literals = ignoresCase ? null : findLiterals(tokens);
+  }
+
+  /** Returns null if {@code tokens} has the wildcard for one character. */
+  private static @Nullable LiteralSequence findLiterals(int[] tokens) {
+    List<byte[]> literals = new ArrayList<>();
+    ByteArrayOutputStream literal = new ByteArrayOutputStream();
+    for (int token : tokens) {
+      if (token == ANY_CHARACTER) {
+        return null;
+      } else if (token != ANY_SEQUENCE) {
+        literal.write(token);
+      } else if (literals.isEmpty() || literal.size() > 0) {
+        literals.add(literal.toByteArray());
+        literal.reset();
+      }
+    }
+    literals.add(literal.toByteArray());
+    return new LiteralSequence(literals);
   }
 
   /** Returns the escape character, or -1 for none. */
@@ -52,8 +76,12 @@ final class LikePattern {
     return escape.isEmpty() ? -1 : escape.codePointAt(0);
   }
 
-  /** On a mismatch, only the latest {@code %} needs to absorb one more character. */
   boolean matches(byte[] data, int start, int end) {
+    return literals == null ? matchesTokens(data, start, end) : literals.matches(data, start, end);
+  }
+
+  /** On a mismatch, only the latest {@code %} needs to absorb one more character. */
+  private boolean matchesTokens(byte[] data, int start, int end) {
     int offset = start;
     int index = 0;
     int retryIndex = -1;

@@ -62,6 +62,15 @@ public final class NumericMath {
 
   /** Appends {@code value} rounded to an integer, DECIMAL or NUMERIC type, checking its range. */
   public static void append(DataType type, BigDecimal value, VectorBuilder builder) {
+    if (type.kind() == Kind.NUMERIC
+        && value.precision() <= DataType.MAX_LONG_PRECISION
+        && value.scale() >= 0
+        && value.scale() <= MAX_SCALE) {
+      // Unlike unscaledValue(), this creates no BigInteger.
+      long unscaled = value.scaleByPowerOfTen(value.scale()).longValue();
+      ((BytesVectorBuilder) builder).appendNumeric(unscaled, value.scale());
+      return;
+    }
     if (type.kind() == Kind.NUMERIC) {
       checkMagnitude(value.precision() - (long) value.scale());
       // Dropping zeros keeps the value exact. With other digits beyond MAX_SCALE, encoding fails.

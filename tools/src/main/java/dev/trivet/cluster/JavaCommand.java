@@ -96,7 +96,8 @@ public final class JavaCommand {
     long youngBytes = Math.min(heapBytes / 4, laneCount * MAX_YOUNG_BYTES_PER_LANE);
     return List.of(
         laneCount == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
-        "-Xms" + heapBytes / MEGABYTE + "m",
+        // The old generation fills up before it is collected, so a large one starts small.
+        "-Xms" + Math.min(heapBytes, 4 * youngBytes) / MEGABYTE + "m",
         "-Xmx" + heapBytes / MEGABYTE + "m",
         "-Xmn" + youngBytes / MEGABYTE + "m",
         "-XX:+UseTransparentHugePages",

@@ -6,11 +6,16 @@ import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Keys;
 import dev.trivet.columnar.VectorBuilder;
+import dev.trivet.execution.sort.KeyPrefixes;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The minimum or maximum of byte strings. A row is copied only if it is a new extreme. */
 final class BytesExtremeAccumulator extends ReducingAccumulator<BytesVector> {
   private final Extreme extreme;
+
+  /** The key prefix of each group's state, inverted for a maximum. It rejects most rows. */
+  private long[] prefixes = new long[0];
 
   private record Extreme(DataType type, boolean isMaximum) implements Reducer<BytesVector> {
     @Override
@@ -49,8 +54,32 @@ final class BytesExtremeAccumulator extends ReducingAccumulator<BytesVector> {
   }
 
   @Override
+  public void grow(int capacity) {
+    super.grow(capacity);
+    int oldCapacity = prefixes.length;
+    prefixes = Arrays.copyOf(prefixes, capacity);
+    Arrays.fill(prefixes, oldCapacity, capacity, Long.MAX_VALUE);
+  }
+
+  @Override
+  public void reset(int start, int end) {
+    super.reset(start, end);
+    Arrays.fill(prefixes, start, end, Long.MAX_VALUE);
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return super.getRetainedBytes() + (long) prefixes.length * Long.BYTES;
+  }
+
+  /** A merge leaves the target's prefix, which then only rejects fewer rows. */
+  @Override
   void accumulate(int group, Batch batch, int row) {
-    if (extreme.replaces((ByteStringVector) input.getArgument(batch, 0), row, getState(group))) {
+    ByteStringVector values = (ByteStringVector) input.getArgument(batch, 0);
+    long prefix =
+        KeyPrefixes.getPrefix(extreme.type, values, row, 0) ^ (extreme.isMaximum ? -1 : 0);
+    if (prefix <= prefixes[group] && extreme.replaces(values, row, getState(group))) {
+      prefixes[group] = prefix;
       super.accumulate(group, batch, row);
     }
   }

@@ -33,16 +33,36 @@ final class CallInput {
 
   /** Returns a flag for each skipped row, or null if there is none. */
   boolean @Nullable [] findSkippedRows(Batch batch) {
-    if (filterIndex < 0 && strictIndexes.length <= 1) {
-      return strictIndexes.length == 0 ? null : getArgument(batch, 0).nulls();
+    boolean[] flags = null;
+    int rowCount = batch.rowCount();
+    if (skipped.length < rowCount) {
+      skipped = new boolean[rowCount];
     }
-    if (skipped.length < batch.rowCount()) {
-      skipped = new boolean[batch.rowCount()];
+    if (filterIndex >= 0) {
+      LongVector filter = (LongVector) batch.getColumn(filterIndex);
+      long[] values = filter.values();
+      for (int row = 0; row < rowCount; row++) {
+        skipped[row] = values[row] == 0;
+      }
+      flags = unite(skipped, filter.nulls(), rowCount);
     }
-    for (int row = 0; row < batch.rowCount(); row++) {
-      skipped[row] = isSkipped(batch, row);
+    for (int index : strictIndexes) {
+      flags = unite(flags, batch.getColumn(index).nulls(), rowCount);
     }
-    return skipped;
+    return flags;
+  }
+
+  @SuppressWarnings("ShortCircuitBoolean") // A branch would prevent vectorization.
+  private boolean @Nullable [] unite(
+      boolean @Nullable [] left, boolean @Nullable [] right, int rowCount) {
+    if (left == null || right == null) {
+      return left == null ? right : left;
+    }
+    boolean[] united = skipped;
+    for (int row = 0; row < rowCount; row++) {
+      united[row] = left[row] | right[row];
+    }
+    return united;
   }
 
   boolean isSkipped(Batch batch, int row) {

@@ -16,22 +16,31 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sum of integers or DECIMALs. A group's sum is its long state plus its carry, which takes
- * whatever does not fit a long. Carries are allocated when the first one occurs.
+ * The sum of integers or DECIMALs. A group's state is twice its sum, plus one once it has a value,
+ * so a row updates one word without a branch on the data. Whatever does not fit moves to the
+ * group's carry. Carries are allocated when the first one occurs.
  */
-final class ExactSumAccumulator extends LongStateAccumulator {
+final class ExactSumAccumulator extends Accumulator {
   private static final int CARRY_BYTES = 80;
 
   private final DataType type;
   private final DataType resultType;
   private final VectorBuilder results;
+  private long[] states = new long[0];
   private @Nullable BigInteger[] carries = new BigInteger[0];
+  private long[] output = new long[0];
+  private boolean[] outputNulls = new boolean[0];
 
   ExactSumAccumulator(CallInput input, DataType type, DataType resultType) {
-    super(input, 0);
+    super(input);
     this.type = type;
     this.resultType = resultType;
     results = VectorBuilder.create(resultType);
+  }
+
+  @Override
+  public void grow(int capacity) {
+    states = Arrays.copyOf(states, capacity);
   }
 
   @Override
@@ -43,30 +52,40 @@ final class ExactSumAccumulator extends LongStateAccumulator {
     long[] values = input.getLongs(batch, 0);
     boolean[] skipped = input.findSkippedRows(batch);
     int rowCount = batch.rowCount();
-    for (int row = addUntilOverflow(values, skipped, groups, 0, rowCount);
-        row < rowCount;
-        row = addUntilOverflow(values, skipped, groups, row + 1, rowCount)) {
-      combine(groups[row], values[row]);
+    for (int row = 0; row < rowCount; row++) {
+      row =
+          skipped == null
+              ? addUntilOverflow(values, groups, row, rowCount)
+              : addUntilOverflow(values, skipped, groups, row, rowCount);
+      if (row < rowCount) {
+        addValue(groups[row], values[row]);
+      }
     }
   }
 
   /** Returns the first row that needs a carry. The loop makes no call, so it stays in registers. */
-  private int addUntilOverflow(
-      long[] values, boolean @Nullable [] skipped, int[] groups, int start, int end) {
+  private int addUntilOverflow(long[] values, int[] groups, int start, int end) {
     long[] sums = states;
-
     for (int row = start; row < end; row++) {
-      boolean isIncluded = skipped == null || !skipped[row];
       int group = groups[row];
-      long value = values[row] & (isIncluded ? -1 : 0);
-      long sum = sums[group] + value;
-      if (overflows(sums[group], value, sum)) {
+      if (overflows(sums[group], values[row])) {
         return row;
       }
-      sums[group] = sum;
-      if (sum == 0) {
-        hasIdentityValue[group] |= isIncluded;
+      sums[group] = (sums[group] + 2 * values[row]) | 1;
+    }
+    return end;
+  }
+
+  private int addUntilOverflow(long[] values, boolean[] skipped, int[] groups, int start, int end) {
+    long[] sums = states;
+    for (int row = start; row < end; row++) {
+      int group = groups[row];
+      long inclusion = (skipped[row] ? 1L : 0L) ^ 1;
+      long value = values[row] & -inclusion;
+      if (overflows(sums[group], value)) {
+        return row;
       }
+      sums[group] = (sums[group] + 2 * value) | inclusion;
     }
     return end;
   }
@@ -74,32 +93,24 @@ final class ExactSumAccumulator extends LongStateAccumulator {
   @Override
   void accumulate(int group, Batch batch, int row) {
     if (type.isLong()) {
-      combine(group, input.getLongs(batch, 0)[row]);
+      addValue(group, input.getLongs(batch, 0)[row]);
       return;
     }
     ByteStringVector values = (ByteStringVector) input.getArgument(batch, 0);
     int start = values.getStart(row);
     int length = values.getEnd(row) - start;
     if (length <= Long.BYTES) {
-      combine(group, Decimals.readLong(values.data(), start, length));
+      addValue(group, Decimals.readLong(values.data(), start, length));
     } else {
       addCarry(group, new BigInteger(values.data(), start, length));
     }
   }
 
   @Override
-  void combine(int group, long value) {
-    long sum = states[group] + value;
-    if (overflows(states[group], value, sum)) {
-      addCarry(group, BigInteger.valueOf(states[group]));
-      sum = value;
-    }
-    setState(group, sum);
-  }
-
-  @Override
   public void merge(int target, int source) {
-    super.merge(target, source);
+    if (states[source] != 0) {
+      addValue(target, states[source] >> 1);
+    }
     BigInteger carry = getCarry(source);
     if (carry != null) {
       addCarry(target, carry);
@@ -108,7 +119,7 @@ final class ExactSumAccumulator extends LongStateAccumulator {
 
   @Override
   public void reset(int start, int end) {
-    super.reset(start, end);
+    Arrays.fill(states, start, end, 0);
     if (start < carries.length) {
       Arrays.fill(carries, start, Math.min(end, carries.length), null);
     }
@@ -116,43 +127,66 @@ final class ExactSumAccumulator extends LongStateAccumulator {
 
   @Override
   public long getRetainedBytes() {
-    return super.getRetainedBytes() + (long) carries.length * CARRY_BYTES;
+    return (long) states.length * Long.BYTES + (long) carries.length * CARRY_BYTES;
   }
 
   @Override
   public Vector emit(int start, int end) {
     boolean fitsLongs = fitsResultType(start, end);
-    LongVector sums = copyStates(start, end);
     if (fitsLongs && resultType.isLong()) {
-      return sums;
+      return copySums(start, end - start);
     }
     results.clear();
     for (int group = start; group < end; group++) {
-      if (!hasValue(group)) {
+      if (states[group] == 0) {
         results.appendNull();
       } else if (fitsLongs) {
-        ((BytesVectorBuilder) results).appendTwosComplement(states[group]);
+        ((BytesVectorBuilder) results).appendTwosComplement(states[group] >> 1);
       } else {
         BigInteger carry = getCarry(group);
         BigInteger sum =
-            BigInteger.valueOf(states[group]).add(carry == null ? BigInteger.ZERO : carry);
+            BigInteger.valueOf(states[group] >> 1).add(carry == null ? BigInteger.ZERO : carry);
         NumericMath.append(resultType, new BigDecimal(sum, type.scale()), results);
       }
     }
     return results.build();
   }
 
-  /** Returns whether the states are the results, within the range of a fixed-point type. */
+  private LongVector copySums(int start, int count) {
+    if (output.length < count) {
+      output = new long[count];
+      outputNulls = new boolean[count];
+    }
+    long commonBits = 1;
+    for (int i = 0; i < count; i++) {
+      output[i] = states[start + i] >> 1;
+      commonBits &= states[start + i];
+    }
+    for (int i = 0; commonBits == 0 && i < count; i++) {
+      outputNulls[i] = states[start + i] == 0;
+    }
+    return new LongVector(output, commonBits == 0 ? outputNulls : null);
+  }
+
+  /** Returns true only if the states hold the results, within the range of a fixed-point type. */
   private boolean fitsResultType(int start, int end) {
     if (carries.length > 0 || resultType.kind() == DataType.Kind.NUMERIC) {
       return false;
     }
-    long maximum = TypeRanges.getMaximum(resultType);
-    boolean fits = true;
+    long magnitudeBits = 0;
     for (int group = start; group < end; group++) {
-      fits &= states[group] <= maximum && states[group] >= -maximum;
+      magnitudeBits |= states[group] ^ (states[group] >> 63);
     }
-    return fits;
+    return magnitudeBits >> 1 < TypeRanges.getMaximum(resultType);
+  }
+
+  private void addValue(int group, long value) {
+    if (overflows(states[group], value)) {
+      addCarry(group, BigInteger.valueOf(states[group] >> 1).add(BigInteger.valueOf(value)));
+      states[group] = 1;
+    } else {
+      states[group] = (states[group] + 2 * value) | 1;
+    }
   }
 
   private @Nullable BigInteger getCarry(int group) {
@@ -165,10 +199,13 @@ final class ExactSumAccumulator extends LongStateAccumulator {
     }
     BigInteger carry = carries[group];
     carries[group] = carry == null ? value : carry.add(value);
-    hasIdentityValue[group] = true;
+    states[group] |= 1;
   }
 
-  private static boolean overflows(long left, long right, long sum) {
-    return ((left ^ sum) & (right ^ sum)) < 0;
+  /** Returns whether {@code 2 * value} or its sum with {@code state} does not fit a long. */
+  private static boolean overflows(long state, long value) {
+    long doubled = 2 * value;
+    long sum = state + doubled;
+    return ((value ^ doubled) | ((state ^ sum) & (doubled ^ sum))) < 0;
   }
 }

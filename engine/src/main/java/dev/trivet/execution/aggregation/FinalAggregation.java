@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.Field;
+import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.SpillFile;
 import dev.trivet.plan.PlanNode;
@@ -13,11 +14,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * An aggregate that emits each group once.
  *
+ * <p>Once its table outgrows the processor's cache, its input goes through {@link PartitionBuffers}
+ * for as long as there is memory for them.
+ *
  * <p>When its memory runs out it admits no more groups. Rows of the admitted groups are still
  * aggregated, and all others are spilled by hash partition. Each partition is then aggregated in
  * the same way. Every level completes at least one batch of groups, so the recursion ends.
  */
 final class FinalAggregation implements BatchSink {
+  /** The groups at which partitioning starts, in batches, so that small test batches reach it. */
+  private static final int PARTITIONING_BATCH_COUNT = 32;
+
   private final PlanNode.Aggregate node;
   private final List<Field> fields;
   private final OperatorContext context;
@@ -25,6 +32,11 @@ final class FinalAggregation implements BatchSink {
   private final int level;
   private @Nullable GroupStates states;
   private @Nullable SpillPartitions partitions;
+  private final MemoryReservation bufferMemory;
+  private @Nullable PartitionBuffers buffers;
+
+  /** False once the buffers are to be drained and dropped. */
+  private boolean mayBuffer = true;
 
   FinalAggregation(
       PlanNode.Aggregate node,
@@ -37,19 +49,28 @@ final class FinalAggregation implements BatchSink {
     this.context = context;
     this.downstream = downstream;
     this.level = level;
+    bufferMemory = context.createReservation();
   }
 
   @Override
   public void accept(Batch batch) {
     GroupStates groups = getStates();
-    if (partitions == null && !groups.tryReserve(batch.rowCount())) {
-      partitions =
-          new SpillPartitions(Field.getTypes(fields), level, groups.getReservedBytes(), context);
+    int batchRowCount = context.getBatchRowCount();
+    if (buffers == null) {
+      aggregate(batch);
+      if (mayBuffer
+          && groups.getGroupCount() >= PARTITIONING_BATCH_COUNT * batchRowCount
+          && groups.tryPartition()) {
+        buffers = new PartitionBuffers(fields, batchRowCount, this::aggregate);
+      }
+      return;
     }
-    if (partitions == null) {
-      groups.add(batch);
-    } else {
-      groups.addOrSpill(batch, partitions);
+    buffers.add(batch, groups.computeTags(batch));
+    // About two rows for each group use every cache line of a partition several times.
+    buffers.drain(Math.max(batchRowCount, 2 * groups.getGroupCount() / GroupIndex.PARTITION_COUNT));
+    long bytes = buffers.getRetainedBytes();
+    if (!mayBuffer || (bytes > bufferMemory.getBytes() && !bufferMemory.tryResize(bytes))) {
+      dropBuffers();
     }
   }
 
@@ -74,7 +95,43 @@ final class FinalAggregation implements BatchSink {
     return states;
   }
 
+  private void aggregate(Batch batch) {
+    if (buffers != null) {
+      context.checkpoint();
+    }
+    GroupStates groups = getStates();
+    if (partitions == null && !tryReserve(groups, batch.rowCount())) {
+      partitions =
+          new SpillPartitions(Field.getTypes(fields), level, groups.getReservedBytes(), context);
+    }
+    if (partitions == null) {
+      groups.add(batch);
+    } else {
+      groups.addOrSpill(batch, partitions);
+    }
+  }
+
+  /** Groups take precedence over the buffers, which are dropped before the next input batch. */
+  private boolean tryReserve(GroupStates groups, int rowCount) {
+    if (groups.tryReserve(rowCount)) {
+      return true;
+    }
+    mayBuffer = false;
+    bufferMemory.close();
+    return groups.tryReserve(rowCount);
+  }
+
+  private void dropBuffers() {
+    mayBuffer = false;
+    if (buffers != null) {
+      buffers.drain(1);
+      buffers = null;
+    }
+    bufferMemory.close();
+  }
+
   private void emitGroups() {
+    dropBuffers();
     List<SpillFile> files = partitions == null ? List.of() : partitions.finish();
     if (states != null || node.keys().isEmpty()) {
       try (GroupStates groups = getStates()) {

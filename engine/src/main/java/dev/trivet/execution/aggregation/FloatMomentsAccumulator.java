@@ -36,6 +36,24 @@ final class FloatMomentsAccumulator extends Accumulator {
   }
 
   @Override
+  public void add(Batch batch, int[] groups) {
+    if (readsMoments) {
+      super.add(batch, groups);
+      return;
+    }
+    boolean[] skipped = input.findSkippedRows(batch);
+    long[] ys = input.getLongs(batch, 0);
+    long[] xs = input.getLongs(batch, lastArgument);
+    for (int row = 0; row < batch.rowCount(); row++) {
+      if (skipped == null || !skipped[row]) {
+        combine(
+            groups[row],
+            FloatMoments.of(Double.longBitsToDouble(ys[row]), Double.longBitsToDouble(xs[row])));
+      }
+    }
+  }
+
+  @Override
   void accumulate(int group, Batch batch, int row) {
     if (readsMoments) {
       double[] fields = new double[FIELD_COUNT];

@@ -7,26 +7,23 @@ import java.util.function.IntPredicate;
  * A map from tags to dense group numbers. A tag is a whole packed key or a hash of one.
  *
  * <p>While an array over all possible tags is small, or no more than twice the size of a hash
- * table, the tag is the array index. Otherwise each slot of a linear-probing table, at most half
- * full, holds a tag and its group in one long, so a lookup touches one cache line.
+ * table, the tag is the array index. Otherwise the tags are in one {@link SlotTable}, or after
+ * {@link #partition} in one for each partition. A lookup is then fastest if its rows share one.
  */
 final class GroupIndex {
   static final int ABSENT = -1;
-  static final int MAX_TAG_BITS = 38;
-  private static final int GROUP_BITS = Long.SIZE - MAX_TAG_BITS;
-  static final int MAX_GROUP_COUNT = 1 << (GROUP_BITS - 1);
-
-  private static final long GROUP_MASK = (1L << GROUP_BITS) - 1;
-  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+  static final int MAX_TAG_BITS = Long.SIZE - SlotTable.GROUP_BITS;
+  static final int MAX_GROUP_COUNT = 1 << (SlotTable.GROUP_BITS - 1);
+  static final int PARTITION_COUNT = 64;
   private static final int MIN_DIRECT_LENGTH = 1 << 16;
 
   private final int tagBits;
   private final boolean areTagsUnique;
 
-  // Both forms hold each group number plus one, so that 0 is an empty slot. One of them is empty.
+  /** Each tag's group number plus one. Either this or {@link #tables} is empty. */
   private int[] directSlots = new int[0];
-  private long[] slots = new long[0];
-  private int shift;
+
+  private SlotTable[] tables = {new SlotTable()};
   private int groupCount;
 
   GroupIndex(int tagBits, boolean areTagsUnique) {
@@ -34,40 +31,51 @@ final class GroupIndex {
     this.areTagsUnique = areTagsUnique;
   }
 
+  /** The multiplier differs from that of {@link SlotTable}, so a partition uses all its slots. */
+  static int getPartition(long tag) {
+    return (int) ((tag * 0xD6E8FEB86659FD93L) >>> Long.numberOfLeadingZeros(PARTITION_COUNT - 1));
+  }
+
   int getGroupCount() {
     return groupCount;
   }
 
-  long getRetainedBytes() {
-    return (long) directSlots.length * Integer.BYTES + (long) slots.length * Long.BYTES;
+  boolean isDirect() {
+    return directSlots.length > 0;
   }
 
-  /** Makes room for {@code capacity} groups, a power of two. */
+  long getRetainedBytes() {
+    long bytes = (long) directSlots.length * Integer.BYTES;
+    for (SlotTable table : tables) {
+      bytes += table.getRetainedBytes();
+    }
+    return bytes;
+  }
+
+  /** Changes to an array if that suits {@code capacity} groups, unless it is partitioned. */
   void grow(int capacity) {
-    if (directSlots.length > 0) {
-      return;
+    if (tables.length == 1
+        && areTagsUnique
+        && 1L << tagBits <= Math.max(MIN_DIRECT_LENGTH, 8L * capacity)) {
+      directSlots = new int[1 << tagBits];
+      tables[0].forEachEntry((tag, group) -> directSlots[(int) tag] = group + 1);
+      tables = new SlotTable[0];
     }
-    long[] oldSlots = slots;
-    boolean isDirect = areTagsUnique && 1L << tagBits <= Math.max(MIN_DIRECT_LENGTH, 8L * capacity);
-    directSlots = new int[isDirect ? 1 << tagBits : 0];
-    slots = new long[isDirect ? 0 : 2 * capacity];
-    shift = Long.numberOfLeadingZeros(capacity);
-    for (long entry : oldSlots) {
-      if (entry != 0 && isDirect) {
-        directSlots[(int) (entry >>> GROUP_BITS)] = (int) (entry & GROUP_MASK);
-      } else if (entry != 0) {
-        int slot = getHomeSlot(entry >>> GROUP_BITS);
-        while (slots[slot] != 0) {
-          slot = getNextSlot(slot);
-        }
-        slots[slot] = entry;
-      }
-    }
+  }
+
+  /** Distributes the only hash table over {@link #PARTITION_COUNT} tables. */
+  void partition() {
+    SlotTable whole = tables[0];
+    tables = new SlotTable[PARTITION_COUNT];
+    Arrays.setAll(tables, _ -> new SlotTable());
+    whole.forEachEntry((tag, group) -> getTable(tag).add(tag, group));
   }
 
   void clear() {
     Arrays.fill(directSlots, 0);
-    Arrays.fill(slots, 0);
+    for (SlotTable table : tables) {
+      table.clear();
+    }
     groupCount = 0;
   }
 
@@ -79,28 +87,40 @@ final class GroupIndex {
    */
   int lookUp(long[] tags, int rowCount, boolean canAdd, int[] groups, int[] newRows) {
     int firstNewGroup = groupCount;
-    boolean isDirect = directSlots.length > 0;
+    boolean isDirect = isDirect();
+    // A row of another partition than the first row's misses here, and is found below.
     int signs =
-        isDirect ? readDirectSlots(tags, rowCount, groups) : readHomeSlots(tags, rowCount, groups);
+        isDirect
+            ? readDirectSlots(tags, rowCount, groups)
+            : getTable(tags[0]).readHomeSlots(tags, rowCount, groups);
     int missCount = signs < 0 ? selectMisses(groups, rowCount, newRows) : 0;
     for (int i = 0; i < missCount; i++) {
       int row = newRows[i];
       // Until the tag turns out to be known, this row is the next new group's first.
       newRows[groupCount - firstNewGroup] = row;
-      groups[row] = isDirect ? probeDirect((int) tags[row], canAdd) : probe(tags[row], canAdd);
+      long tag = tags[row];
+      int newGroup = canAdd ? groupCount : ABSENT;
+      groups[row] =
+          countGroup(
+              isDirect ? probeDirect((int) tag, newGroup) : getTable(tag).findOrAdd(tag, newGroup));
     }
     return groupCount - firstNewGroup;
   }
 
   /** Looks up one key whose tag it shares with another key. */
   int lookUpCollision(long tag, IntPredicate hasKey, boolean canAdd) {
-    int slot = getHomeSlot(tag);
-    for (; slots[slot] != 0; slot = getNextSlot(slot)) {
-      if (slots[slot] >>> GROUP_BITS == tag && hasKey.test(getGroup(slots[slot]))) {
-        return getGroup(slots[slot]);
-      }
+    return countGroup(getTable(tag).findOrAdd(tag, hasKey, canAdd ? groupCount : ABSENT));
+  }
+
+  private SlotTable getTable(long tag) {
+    return tables[getPartition(tag) & (tables.length - 1)];
+  }
+
+  private int countGroup(int group) {
+    if (group == groupCount) {
+      groupCount++;
     }
-    return canAdd ? addGroup(slot, tag) : ABSENT;
+    return group;
   }
 
   /** Returns a negative number if any row missed. */
@@ -109,20 +129,6 @@ final class GroupIndex {
     int signs = 0;
     for (int row = 0; row < rowCount; row++) {
       int group = table[(int) tags[row]] - 1;
-      groups[row] = group;
-      signs |= group;
-    }
-    return signs;
-  }
-
-  /** No branch or store address depends on a slot, so the cache misses of many rows overlap. */
-  private int readHomeSlots(long[] tags, int rowCount, int[] groups) {
-    long[] table = slots;
-    int signs = 0;
-    for (int row = 0; row < rowCount; row++) {
-      long tag = tags[row];
-      long entry = table[getHomeSlot(tag)];
-      int group = getGroup(entry) | (int) (-((entry >>> GROUP_BITS) ^ tag) >> 63);
       groups[row] = group;
       signs |= group;
     }
@@ -138,37 +144,10 @@ final class GroupIndex {
     return missCount;
   }
 
-  private int probeDirect(int tag, boolean canAdd) {
-    if (directSlots[tag] == 0 && canAdd) {
-      directSlots[tag] = ++groupCount;
+  private int probeDirect(int tag, int newGroup) {
+    if (directSlots[tag] == 0) {
+      directSlots[tag] = newGroup + 1;
     }
     return directSlots[tag] - 1;
-  }
-
-  private int probe(long tag, boolean canAdd) {
-    int slot = getHomeSlot(tag);
-    for (; slots[slot] != 0; slot = getNextSlot(slot)) {
-      if (slots[slot] >>> GROUP_BITS == tag) {
-        return getGroup(slots[slot]);
-      }
-    }
-    return canAdd ? addGroup(slot, tag) : ABSENT;
-  }
-
-  private int addGroup(int slot, long tag) {
-    slots[slot] = (tag << GROUP_BITS) | ++groupCount;
-    return groupCount - 1;
-  }
-
-  private int getHomeSlot(long tag) {
-    return (int) ((tag * MULTIPLIER) >>> shift);
-  }
-
-  private int getNextSlot(int slot) {
-    return (slot + 1) & (slots.length - 1);
-  }
-
-  private static int getGroup(long entry) {
-    return (int) (entry & GROUP_MASK) - 1;
   }
 }

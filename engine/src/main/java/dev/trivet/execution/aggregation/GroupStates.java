@@ -72,6 +72,16 @@ final class GroupStates implements AutoCloseable {
         && (bytes <= memory.getBytes() || memory.tryResize(bytes));
   }
 
+  /** Partitions the hash table, once. Returns false if the keys index an array instead. */
+  boolean tryPartition() {
+    return table.tryPartition();
+  }
+
+  /** Returns the tag of each row's key, valid until the next call of any method. */
+  long[] computeTags(Batch batch) {
+    return table.computeTags(table.pack(batch.selectColumns(keyIndexes)));
+  }
+
   void add(Batch batch) {
     ensureCapacity(table.getNeededCapacity(batch.rowCount()));
     accumulate(batch, table.findOrAdd(batch.selectColumns(keyIndexes)));

@@ -3,6 +3,7 @@ package dev.trivet.execution.aggregation;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchGatherer;
+import dev.trivet.columnar.ByteRanges;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
@@ -80,6 +81,18 @@ final class GroupTable {
     index.grow(capacity);
   }
 
+  boolean tryPartition() {
+    if (!index.isDirect()) {
+      index.partition();
+    }
+    return !index.isDirect();
+  }
+
+  /** Returns the normalized and packed keys, valid until the next call or lookup. */
+  Batch pack(Batch keys) {
+    return packer.pack(originalKeys == null ? keys : normalize(keys));
+  }
+
   /** Returns each row's group, in an array that is valid until the next lookup. */
   int[] findOrAdd(Batch keys) {
     return lookUp(keys, true);
@@ -97,7 +110,10 @@ final class GroupTable {
 
   /** Returns the keys of the groups from {@code start} up to {@code end}. */
   Batch getKeys(int start, int end) {
-    int[] range = IntStream.range(start, end).toArray();
+    int[] range = new int[end - start];
+    for (int i = 0; i < range.length; i++) {
+      range[i] = start + i;
+    }
     return originalKeys == null
         ? unpacker.unpack(gatherer.gather(packedKeys.build(), range, range.length))
         : gatherer.gather(originalKeys.build(), range, range.length);
@@ -131,7 +147,7 @@ final class GroupTable {
       groups = new int[Math.max(rowCount, groups.length * 2)];
       rows = new int[groups.length];
     }
-    Batch packed = packer.pack(originalKeys == null ? keys : normalize(keys));
+    Batch packed = pack(keys);
     tags = computeTags(packed);
     appendKeys(keys, packed, rows, index.lookUp(tags, rowCount, canAdd, groups, rows));
     if (!isKeyTag && !matchAll(packed)) {
@@ -146,12 +162,13 @@ final class GroupTable {
     return new Batch(keys.rowCount(), columns);
   }
 
-  private long[] computeTags(Batch packed) {
+  /** Returns the tags of keys from {@link #pack}, valid until the next call or lookup. */
+  long[] computeTags(Batch packed) {
     if (isKeyTag && packed.columns().length == 1) {
       return ((LongVector) packed.getColumn(0)).values();
     }
     if (hashTags.length < packed.rowCount()) {
-      hashTags = new long[groups.length];
+      hashTags = new long[Math.max(packed.rowCount(), hashTags.length * 2)];
     }
     if (!isKeyTag) {
       long[] hashes = hasher.hash(packed);
@@ -237,7 +254,7 @@ final class GroupTable {
     }
     ByteStringVector a = (ByteStringVector) left;
     ByteStringVector b = (ByteStringVector) right;
-    return Arrays.equals(
+    return ByteRanges.areEqual(
         a.data(),
         a.getStart(leftRow),
         a.getEnd(leftRow),

@@ -1,5 +1,6 @@
 package dev.trivet.execution.sort;
 
+import dev.trivet.columnar.ByteRanges;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Decimals;
@@ -9,14 +10,14 @@ import dev.trivet.columnar.Vector;
 import java.nio.ByteBuffer;
 
 /** Normalized key prefixes: longs whose signed order never contradicts the SQL order. */
-final class KeyPrefixes {
+public final class KeyPrefixes {
   /** A string prefix holds this many bytes, and then their count, or one more if bytes follow. */
   static final int STRING_BYTES = 7;
 
   private KeyPrefixes() {}
 
   /** Returns the prefix of a non-NULL value. A string's first {@code offset} bytes are skipped. */
-  static long getPrefix(DataType type, Vector vector, int row, int offset) {
+  public static long getPrefix(DataType type, Vector vector, int row, int offset) {
     if (vector instanceof LongVector longs) {
       long value = longs.values()[row];
       return type.isFloatingPoint() ? encodeDouble(Double.longBitsToDouble(value)) : value;
@@ -55,10 +56,7 @@ final class KeyPrefixes {
   }
 
   private static long encodeString(byte[] data, int start, int length) {
-    long prefix = Math.min(length, STRING_BYTES + 1);
-    for (int i = 0; i < Math.min(length, STRING_BYTES); i++) {
-      prefix |= Byte.toUnsignedLong(data[start + i]) << (Byte.SIZE * (STRING_BYTES - i));
-    }
-    return prefix ^ Long.MIN_VALUE;
+    long prefix = ByteRanges.readPrefix(data, start, Math.min(length, STRING_BYTES));
+    return (prefix | Math.min(length, STRING_BYTES + 1)) ^ Long.MIN_VALUE;
   }
 }

@@ -42,7 +42,7 @@ final class DecimalNarrowing {
 
   private static final double MAX_ROWS_PER_SCANNED_ROW = 100;
   private static final double LONG_DECIMAL_LIMIT = 9.9e17;
-  private static final Set<String> NARROW_ARGUMENT_FUNCTIONS = Set.of("count", "sum", "avg");
+  private static final Set<String> NARROW_ARGUMENT_FUNCTIONS = Set.of("count", "sum", "min", "max");
 
   private final ColumnAllocator allocator;
   private final ToLongFunction<Scan> tableRowCounts;
@@ -141,6 +141,12 @@ final class DecimalNarrowing {
           && ExpressionNarrowing.isWide(output.type())
           && fitsLong(call.arguments().getFirst(), input)) {
         output = narrowColumns.computeIfAbsent(output, this::allocateNarrowColumn);
+      }
+      boolean isExtreme = call.function().equals("min") || call.function().equals("max");
+      if (isExtreme && !call.arguments().equals(original.arguments())) {
+        DataType type = call.arguments().getFirst().type();
+        output =
+            narrowColumns.computeIfAbsent(output, wide -> allocator.allocate(wide.name(), type));
       }
       calls.add(
           new AggregateCall(

@@ -26,6 +26,7 @@ public final class Rewriter {
     plan = SharedFilters.pushIntoSharedInputs(PredicatePushdown.push(plan, List.of()));
     plan = ColumnPruner.prune(plan, resultColumns);
     plan = PlanNodes.transformBottomUp(plan, new DistinctAggregates(allocator)::rewrite);
+    plan = PlanNodes.transformBottomUp(plan, new AggregateSimplifier(allocator)::rewrite);
     plan = new DecimalNarrowing(allocator, tableRowCounts).narrowPlan(plan);
     return ColumnPruner.prune(plan, resultColumns);
   }
