@@ -2,6 +2,7 @@ package dev.trivet.node;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Transport;
 import dev.trivet.node.NodeMessages.CalibrateWorker;
@@ -12,11 +13,16 @@ import dev.trivet.node.NodeMessages.SetCaughtUp;
 import dev.trivet.node.NodeMessages.WorkerDescription;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A worker's side of membership: heartbeats to every coordinator, addresses, and calibration. */
 public final class MembershipAgent implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MembershipAgent.class);
+
   /** A multiple of the idle interval, so that the first idle heartbeat announces the gap. */
   private static final int QUIET_INTERVALS_UNTIL_IDLE = Heartbeat.IDLE_INTERVAL_COUNT;
 
@@ -25,6 +31,7 @@ public final class MembershipAgent implements AutoCloseable {
   private final WorkerDescription description;
   private final RateService rateService;
   private final Map<String, HeartbeatReply> lastReplies = new ConcurrentHashMap<>();
+  private final Set<String> unreachableIds = ConcurrentHashMap.newKeySet();
   private final PeriodicTask heartbeats;
   private final AtomicInteger quietIntervalCount = new AtomicInteger();
   private long sequence;
@@ -51,7 +58,7 @@ public final class MembershipAgent implements AutoCloseable {
     transport.registerAction(SetAddresses.class, this::setAddresses);
     transport.registerAction(SetCaughtUp.class, this::setCaughtUp);
     transport.register(CalibrateWorker.class, this::calibrateWorker);
-    transport.addDisconnectListener((nodeId, _) -> lastReplies.remove(nodeId));
+    transport.addDisconnectListener(this::acceptDisconnect);
     heartbeats.start();
   }
 
@@ -93,7 +100,19 @@ public final class MembershipAgent implements AutoCloseable {
     heartbeats.trigger();
   }
 
+  /** Logs only the first failure of each outage, because every heartbeat dials again. */
+  private void acceptDisconnect(String nodeId, TrivetException error) {
+    lastReplies.remove(nodeId);
+    if (node.getConfig().getCoordinatorIds().contains(nodeId) && unreachableIds.add(nodeId)) {
+      LOG.warn(
+          "{}; retrying. If it runs, compare both nodes' secret_file and tls", error.getMessage());
+    }
+  }
+
   private void acceptReply(String coordinatorId, HeartbeatReply reply) {
+    if (unreachableIds.remove(coordinatorId)) {
+      LOG.info("connected to {}", coordinatorId);
+    }
     if (lastReplies.put(coordinatorId, reply) == null) {
       // The coordinator admits this worker only after a reply has been echoed.
       triggerHeartbeats();

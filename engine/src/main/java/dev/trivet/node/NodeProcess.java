@@ -2,12 +2,17 @@ package dev.trivet.node;
 
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
+import dev.trivet.node.NodeConfig.CoordinatorOptions;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs one node as the whole process. */
 public final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
   private NodeProcess() {}
 
   /**
@@ -20,11 +25,34 @@ public final class NodeProcess {
     }
     try {
       Node node = starter.apply(NodeConfig.read(Path.of(arguments[0])));
-      Runtime.getRuntime().addShutdownHook(new Thread(node::shutDown, "shutdown"));
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
+      logStart(node);
     } catch (TrivetException e) {
       exitWithError(e.getMessage());
     }
     Futures.await(new CompletableFuture<Void>());
+  }
+
+  private static void logStart(Node node) {
+    NodeConfig config = node.getConfig();
+    LOG.info(
+        "{} listens for nodes on {}:{}, TLS {}, data in {}",
+        config.getNodeId(),
+        config.listenHost(),
+        node.getAddress().port(),
+        config.tls() == null ? "off" : "on",
+        config.dataDirectories());
+    CoordinatorOptions options = config.coordinatorOptions();
+    if (options != null) {
+      LOG.info(
+          "SQL is on port {}, and the web page on port {}", options.sqlPort(), options.webPort());
+    }
+  }
+
+  private static void stopNode(Node node) {
+    LOG.info("shutting down on a signal");
+    node.shutDown();
+    LOG.info("stopped");
   }
 
   @SuppressWarnings("SystemExitOutsideMain") // The main methods of the nodes delegate to this.

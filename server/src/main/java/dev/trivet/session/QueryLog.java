@@ -5,12 +5,19 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The running and the most recent queries and loads of one coordinator. Thread-safe. */
 public final class QueryLog {
+  private static final Logger LOG = LoggerFactory.getLogger(QueryLog.class);
+
+  private static final double MIN_LOGGED_SECONDS = 1;
+  private static final int MAX_LOGGED_TEXT_LENGTH = 200;
   private static final int HISTORY_LENGTH = 200;
   private static final int PLAN_HISTORY_LENGTH = 30;
 
@@ -49,8 +56,32 @@ public final class QueryLog {
     active.add(record);
   }
 
-  synchronized void endRecord(QueryRecord record) {
-    if (active.remove(record)) {
+  void endRecord(QueryRecord record) {
+    if (moveToHistory(record)
+        && (record.getState() == QueryRecord.State.FAILED
+            || record.getElapsedSeconds() >= MIN_LOGGED_SECONDS)) {
+      LOG.info("{}", formatOutcome(record.getStatus(MAX_LOGGED_TEXT_LENGTH)));
+    }
+  }
+
+  /** Returns one line, so that SQL text cannot pass for another entry of the log. */
+  private static String formatOutcome(QueryStatus query) {
+    return String.format(
+            Locale.ROOT,
+            "query %d of user %s %s after %.1f s%.400s: %s",
+            query.id(),
+            query.user(),
+            query.state(),
+            query.elapsedSeconds(),
+            query.error() == null ? "" : " (" + query.error() + ")",
+            query.text())
+        .replaceAll("[\\s\\p{Cntrl}]+", " ");
+  }
+
+  /** Returns false for a record that was never added. */
+  private synchronized boolean moveToHistory(QueryRecord record) {
+    boolean wasActive = active.remove(record);
+    if (wasActive) {
       endedCounts.merge(record.getState(), 1L, Long::sum);
       endedSeconds += record.getElapsedSeconds();
       history.add(record);
@@ -61,5 +92,6 @@ public final class QueryLog {
         history.get(history.size() - PLAN_HISTORY_LENGTH - 1).dropPlan();
       }
     }
+    return wasActive;
   }
 }

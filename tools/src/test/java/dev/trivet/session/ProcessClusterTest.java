@@ -168,6 +168,7 @@ class ProcessClusterTest {
   void finishesOpenTransactionAfterSigterm() throws Exception {
     ClusterNode coordinator = cluster.getNode("coordinator-0");
     try (SqlClient writer = connectTo(coordinator)) {
+      writer.assertError("SELECT 1 /\n0", "22012");
       writer.execute("BEGIN; CREATE TABLE drained AS SELECT 1 AS id");
       coordinator.findProcess().orElseThrow().destroy();
       InProcessCluster.waitUntil("new sessions are refused", () -> refusesSessions(coordinator));
@@ -175,6 +176,15 @@ class ProcessClusterTest {
       writer.execute("COMMIT");
       assertThat(coordinator.awaitExit(Duration.ofMinutes(1))).isTrue();
     }
+    assertThat(coordinator.getLogFile())
+        .content()
+        .containsSubsequence(
+            "SQL is on port " + coordinator.sqlPort(),
+            "failed after",
+            "(division by zero): SELECT 1 / 0",
+            "shutting down",
+            "stopped")
+        .contains("3 of 3 workers");
     try (SqlClient reader = connectClient()) {
       reader.assertRows("SELECT sum(id) FROM drained", "3");
     }

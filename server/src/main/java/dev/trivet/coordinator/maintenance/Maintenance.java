@@ -98,6 +98,7 @@ public final class Maintenance implements AutoCloseable {
     if (catalog.isLeader()) {
       membership.awaitStableView();
       if (leadership == null) {
+        LOG.info("this coordinator is the leader");
         leadership = new Leadership();
       }
       leadership.runRound();

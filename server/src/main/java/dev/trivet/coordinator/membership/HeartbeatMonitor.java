@@ -163,6 +163,8 @@ final class HeartbeatMonitor implements Membership {
     if (entry != null && entry.description.equals(worker) && entry.isConnected()) {
       entry.phase = Phase.ADMITTED;
       entry.rates = rates;
+      LOG.info(
+          "worker {} is up: {} of {} workers", entry.getNodeId(), admittedCount + 1, workerCount);
     }
     updateStability();
   }
