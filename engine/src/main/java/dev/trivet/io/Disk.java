@@ -195,6 +195,12 @@ public final class Disk {
     fault = newFault;
   }
 
+  /** Throws the injected fault, if any, for a writer of {@code name} that bypasses this class. */
+  public void checkWritable(String name) {
+    checkSpace(name);
+    runOperation("write", name, () -> name);
+  }
+
   /** Simulates a power failure: this object fails, and whatever was not synced is lost. */
   public void cutPower() {
     fault = DiskFault.FAILED;

@@ -2,6 +2,7 @@ package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.benchmark.faults.NodeFiles;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Change;
@@ -11,6 +12,8 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.admission.AdmissionService;
 import dev.trivet.coordinator.admission.Demand;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.io.Disk;
+import dev.trivet.io.DiskFault;
 import dev.trivet.io.Futures;
 import dev.trivet.io.NetworkFault;
 import dev.trivet.node.NodeState;
@@ -207,6 +210,29 @@ class CoordinatorFailureTest extends ClusterFixture {
     }
     createTable(leaderId, "u");
     assertThat(getTableNames(secondFollowerId)).containsExactly("t", "u");
+  }
+
+  @Test
+  void commitsSurviveATornLastEntryOnEveryCoordinator() throws IOException {
+    createTable(leaderId, "t");
+    cluster.cutPower(cluster.getCoordinatorIds());
+    for (String nodeId : cluster.getCoordinatorIds()) {
+      new NodeFiles(cluster.getConfig(nodeId).dataDirectories()).tearCatalogLog();
+      cluster.startNode(nodeId);
+    }
+    cluster.waitUntilReady();
+    assertThat(getTableNames(leaderId)).containsExactly("t");
+  }
+
+  @Test
+  void leaderWithFullDiskIsReplacedAndRejoinsWhenItHasSpace() {
+    Disk disk = cluster.getNode(leaderId).getDisks().getFirst();
+    disk.setFault(DiskFault.FULL);
+    createTable(firstFollowerId, "t");
+    assertFails(SqlState.CANNOT_CONNECT_NOW, "check its disk", () -> openSnapshot(leaderId));
+    disk.setFault(DiskFault.NONE);
+    cluster.waitUntilReady();
+    assertThat(getTableNames(leaderId)).containsExactly("t");
   }
 
   @Test

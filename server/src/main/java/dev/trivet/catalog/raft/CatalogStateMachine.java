@@ -1,6 +1,8 @@
 package dev.trivet.catalog.raft;
 
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Serialization;
 import java.io.File;
@@ -28,19 +30,30 @@ import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Applies committed entries, and saves and restores the image so that the log can be purged. */
 final class CatalogStateMachine extends BaseStateMachine {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogStateMachine.class);
+
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final Disk disk;
   private final Runnable onApplied;
   private volatile CatalogImage image = CatalogImage.EMPTY;
+  private volatile boolean hasLogFailed;
 
-  CatalogStateMachine(Runnable onApplied) {
+  CatalogStateMachine(Disk disk, Runnable onApplied) {
+    this.disk = disk;
     this.onApplied = onApplied;
   }
 
   CatalogState getState() {
     return image.state();
+  }
+
+  boolean hasLogFailed() {
+    return hasLogFailed;
   }
 
   /** Returns false if {@code version} has not been applied within {@code timeout}. */
@@ -97,6 +110,25 @@ final class CatalogStateMachine extends BaseStateMachine {
     updateLastAppliedTermIndex(term, index);
     wakeWaiters();
     onApplied.run();
+  }
+
+  /** Ratis writes its files itself. It calls this before each sync, so injected faults fail it. */
+  @Override
+  public CompletableFuture<Void> flush(long logIndex) {
+    try {
+      disk.checkWritable(RaftMember.DIRECTORY_NAME);
+      return CompletableFuture.completedFuture(null);
+    } catch (TrivetException e) {
+      return CompletableFuture.failedFuture(new IOException(e.getMessage(), e));
+    }
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
+    if (!hasLogFailed) {
+      LOG.error("the catalog log in {} has failed: {}", disk.getRoot(), cause.toString());
+    }
+    hasLogFailed = true;
   }
 
   /** Runs on the thread that applies entries, so the image matches the log position. */

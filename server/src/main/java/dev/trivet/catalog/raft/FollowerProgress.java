@@ -2,6 +2,7 @@ package dev.trivet.catalog.raft;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationTargetException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -16,6 +17,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.common.reflect.Reflection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +35,8 @@ final class FollowerProgress {
 
   LogAppender createAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    LogAppender appender = LogAppender.newLogAppenderDefault(division, leader, follower);
+    LogAppender appender =
+        LogAppender.newLogAppenderDefault(hideMonitor(division), leader, follower);
     appenders.put(follower.getId().toString(), appender);
     repliedNextIndexes.remove(follower.getId().toString());
     return appender;
@@ -159,6 +162,25 @@ final class FollowerProgress {
                     leader.getMemberId().getGroupId(),
                     CallId.getAndIncrement(),
                     null,
-                    STEP_DOWN_TIMEOUT_MILLIS));
+                    STEP_DOWN_TIMEOUT_MILLIS))
+            .thenRunAsync(() -> Elections.startElection(leader), Thread::startVirtualThread);
+  }
+
+  /**
+   * Returns a view of {@code division} with a monitor of its own. A leader that steps down holds
+   * the division's monitor while it waits 5 s for its appenders, and an appender that sends a
+   * snapshot takes it to read the term. The appender is interrupted before the term changes, and
+   * {@link RaftRpc} sends nothing from an interrupted thread, so it needs no lock.
+   */
+  private static RaftServer.Division hideMonitor(RaftServer.Division division) {
+    return Reflection.newProxy(
+        RaftServer.Division.class,
+        (_, method, arguments) -> {
+          try {
+            return method.invoke(division, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        });
   }
 }

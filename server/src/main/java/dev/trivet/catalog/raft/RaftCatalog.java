@@ -14,7 +14,6 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +24,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The catalog on one coordinator. It forwards to the leader, and retries across elections. */
 public final class RaftCatalog implements Catalog, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(RaftCatalog.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
   private static final int ELECTION_TIMEOUTS_PER_FAILURE_TIMEOUT = 6;
   private static final long LEADER_POLL_MILLIS = 50;
@@ -41,7 +37,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   private final Clock clock;
   private final Duration attemptTimeout;
   private final Duration quorumTimeout;
-  private final RaftMember member;
+  private final MemberSupervisor supervisor;
   private final Map<Object, Long> leasedVersions = new ConcurrentHashMap<>();
   private volatile boolean hasCaughtUp;
 
@@ -57,7 +53,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     Duration electionTimeout = failureTimeout.dividedBy(ELECTION_TIMEOUTS_PER_FAILURE_TIMEOUT);
     attemptTimeout = electionTimeout.multipliedBy(2);
     quorumTimeout = failureTimeout.plus(attemptTimeout);
-    member = startMember(transport, disk, memberIds, electionTimeout);
+    supervisor = new MemberSupervisor(transport, disk, memberIds, electionTimeout);
   }
 
   @Override
@@ -99,24 +95,24 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
   @Override
   public CatalogState getLocalState() {
-    return member.getStateMachine().getState();
+    return supervisor.getMember().getStateMachine().getState();
   }
 
   public boolean isLeader() {
-    return member.isLeader();
+    return supervisor.getMember().isLeader();
   }
 
   public Optional<String> findLeaderId() {
-    return member.findLeaderId();
+    return supervisor.getMember().findLeaderId();
   }
 
   public boolean isAbstaining() {
-    return member.isAbstaining();
+    return supervisor.getMember().isAbstaining();
   }
 
   /** Returns whether a quorum has confirmed this copy since the start, and a leader is known. */
   public boolean isReady() {
-    return hasCaughtUp && member.findLeaderId().isPresent();
+    return hasCaughtUp && supervisor.getMember().findLeaderId().isPresent();
   }
 
   /** Returns the lowest version that an open snapshot may read, or {@code Long.MAX_VALUE}. */
@@ -126,12 +122,12 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
   /** Makes this member fail every read and write that it would serve as leader, from now on. */
   public void refuseRequests(String reason) {
-    member.refuseRequests(reason);
+    supervisor.getMember().refuseRequests(reason);
   }
 
   @Override
   public void close() throws IOException {
-    member.close();
+    supervisor.close();
   }
 
   private byte[] encodeEntry(List<? extends Change> changes) {
@@ -149,7 +145,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
   private CatalogState readState(Attempt attempt) {
     long version = callLeader(attempt, new ReadVersion());
-    if (!member.getStateMachine().awaitVersion(version, attemptTimeout)) {
+    if (!supervisor.getMember().getStateMachine().awaitVersion(version, attemptTimeout)) {
       throw new TrivetException(
           SqlState.CANNOT_CONNECT_NOW, "it has not yet received catalog version " + version);
     }
@@ -175,7 +171,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     try {
       while (!awaitBriefly(reply)) {
         if (hasPassed(attempt.deadlineNanos)
-            || !member.findLeaderId().equals(Optional.of(attempt.leaderId))) {
+            || !supervisor.getMember().findLeaderId().equals(Optional.of(attempt.leaderId))) {
           throw new TrivetException(
               SqlState.CONNECTION_FAILURE, "leader " + attempt.leaderId + " does not answer");
         }
@@ -201,7 +197,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     long deadlineNanos = clock.getNanoTime() + quorumTimeout.toNanos();
     while (true) {
       try {
-        String leaderId = member.findLeaderId().orElseThrow(this::createNoLeaderError);
+        String leaderId =
+            supervisor.getMember().findLeaderId().orElseThrow(this::createNoLeaderError);
         return operation.apply(new Attempt(leaderId, deadlineNanos));
       } catch (TrivetException e) {
         if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW
@@ -220,44 +217,12 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   }
 
   private TrivetException createNoLeaderError() {
-    return new TrivetException(
-        SqlState.CANNOT_CONNECT_NOW,
-        member.isAbstaining()
-            ? "it has restarted, and abstains until all other coordinators have answered"
-            : "no leader is elected");
-  }
-
-  /** A member of a group starts again from nothing if its files are corrupt. */
-  private static RaftMember startMember(
-      Transport transport, Disk disk, List<String> memberIds, Duration electionTimeout) {
-    for (boolean mayReset = memberIds.size() > 1; ; mayReset = false) {
-      try {
-        return new RaftMember(transport, disk, memberIds, electionTimeout);
-      } catch (IOException | RuntimeException e) {
-        if (!mayReset || !isCorruption(e)) {
-          throw new TrivetException(
-              SqlState.IO_ERROR, "cannot open the catalog in " + disk.getRoot() + ": " + e, e);
-        }
-        String name = RaftMember.DIRECTORY_NAME + ".corrupt-" + UUID.randomUUID();
-        LOG.error(
-            "the catalog is corrupt; moving it to {} and copying it from the leader", name, e);
-        disk.rename(RaftMember.DIRECTORY_NAME, name);
-      }
+    String reason = "no leader is elected";
+    if (supervisor.getMember().hasFailed()) {
+      reason = "it cannot write its catalog log; check its disk";
+    } else if (supervisor.getMember().isAbstaining()) {
+      reason = "it has restarted, and abstains until all other coordinators have answered";
     }
-  }
-
-  /** Ratis reports bad bytes by many exception types, so this rules out the other causes. */
-  private static boolean isCorruption(Throwable error) {
-    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
-      if (cause instanceof Error
-          || cause instanceof FileSystemException
-          || cause.toString().contains("No space left")) {
-        return false;
-      }
-      if (cause instanceof TrivetException known) {
-        return known.getSqlState() == SqlState.DATA_CORRUPTED;
-      }
-    }
-    return true;
+    return new TrivetException(SqlState.CANNOT_CONNECT_NOW, reason);
   }
 }

@@ -62,6 +62,7 @@ final class RaftMember implements AutoCloseable {
   private final CatalogStateMachine stateMachine;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final Elections elections;
   private final PeriodicTask peerPolls;
   private final ClientId clientId = ClientId.randomId();
   private volatile @Nullable String refusal;
@@ -73,7 +74,7 @@ final class RaftMember implements AutoCloseable {
     requestTimeout = electionTimeout.multipliedBy(2);
     guard = new RestartGuard(transport, disk, peerIds, electionTimeout);
     rpc = new RaftRpc(transport, guard, followers, requestTimeout);
-    stateMachine = new CatalogStateMachine(followers::triggerHeartbeats);
+    stateMachine = new CatalogStateMachine(disk, followers::triggerHeartbeats);
     server = buildServer(disk, memberIds, electionTimeout);
     try {
       server.start();
@@ -85,6 +86,7 @@ final class RaftMember implements AutoCloseable {
       server.close();
       throw e;
     }
+    elections = new Elections(transport, division, peerIds, electionTimeout);
     peerPolls = new PeriodicTask("restart-guard", electionTimeout.dividedBy(10), this::pollPeers);
     rpc.serveMessages(server);
     transport.register(GetLogPosition.class, this::getLogPosition);
@@ -99,7 +101,18 @@ final class RaftMember implements AutoCloseable {
   }
 
   boolean isLeader() {
-    return division.getInfo().isLeaderReady();
+    return division.getInfo().isLeaderReady() && !hasFailed();
+  }
+
+  /** Returns whether the log has failed, or Ratis has shut this member down. Both are final. */
+  boolean hasFailed() {
+    return stateMachine.hasLogFailed() || !division.getInfo().isAlive();
+  }
+
+  void acceptDisconnect(String nodeId) {
+    if (!isAbstaining() && !hasFailed()) {
+      elections.acceptDisconnect(nodeId);
+    }
   }
 
   boolean isAbstaining() {
@@ -107,7 +120,9 @@ final class RaftMember implements AutoCloseable {
   }
 
   Optional<String> findLeaderId() {
-    return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+    return Optional.ofNullable(division.getInfo().getLeaderId())
+        .filter(_ -> !hasFailed())
+        .map(RaftPeerId::toString);
   }
 
   void refuseRequests(String reason) {
@@ -131,7 +146,8 @@ final class RaftMember implements AutoCloseable {
         .setGroup(RaftGroup.valueOf(GROUP_ID, members))
         .setStateMachine(stateMachine)
         .setProperties(
-            RaftSettings.createProperties(disk.getRoot().resolve(DIRECTORY_NAME), electionTimeout))
+            RaftSettings.createProperties(
+                disk.getRoot().resolve(DIRECTORY_NAME), electionTimeout, memberIds.size()))
         .setParameters(parameters)
         .setOption(RaftStorage.StartupOption.RECOVER)
         .build();
@@ -167,6 +183,11 @@ final class RaftMember implements AutoCloseable {
   }
 
   private LogPosition getLogPosition(GetLogPosition request) {
+    if (hasFailed()) {
+      throw new TrivetException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the catalog log of " + transport.getNodeId() + " is closed");
+    }
     guard.markPresent(request.nodeId());
 
     TermIndex logEnd = division.getRaftLog().getLastEntryTermIndex();

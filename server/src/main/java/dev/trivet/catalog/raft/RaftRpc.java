@@ -139,6 +139,10 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   private byte[] sendMessage(RaftRpcRequestProto header, Operation operation, MessageLite request)
       throws IOException {
     String nodeId = header.getReplyId().toStringUtf8();
+    if (Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException(
+          "the sender of " + operation + " to " + nodeId + " has stopped");
+    }
     CompletableFuture<byte[]> reply =
         transport.call(nodeId, new RaftMessage(operation, request.toByteArray()));
     try {

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
@@ -17,12 +18,18 @@ final class RaftSettings {
 
   private RaftSettings() {}
 
-  static RaftProperties createProperties(Path directory, Duration electionTimeout) {
+  static RaftProperties createProperties(
+      Path directory, Duration electionTimeout, int memberCount) {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new TransportRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
     setTimeouts(properties, electionTimeout);
     setLogLimits(properties);
+    if (memberCount > 1) {
+      // A power loss can tear the last entry of every member at once, so the entries before a bad
+      // one must be kept. A log that is cut short is an old disk, which RestartGuard makes safe.
+      RaftServerConfigKeys.Log.setCorruptionPolicy(properties, CorruptionPolicy.WARN_AND_RETURN);
+    }
     return properties;
   }
 

@@ -48,6 +48,11 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
         Set<String> cutFrom = direction == 1 ? Set.of() : peerIds;
         yield setNetworkFault(nodeId, new NetworkFault(cutTo, cutFrom, true, 0));
       }
+      case CUT_ONE_CONNECTION -> {
+        List<String> otherIds = target.getWorkerIds().stream().filter(peerIds::contains).toList();
+        Set<String> cutTo = Set.of(otherIds.get(random.nextInt(otherIds.size())));
+        yield setNetworkFault(nodeId, new NetworkFault(cutTo, Set.of(), random.nextBoolean(), 0));
+      }
       case DELAY_WORKER, DELAY_COORDINATOR ->
           setNetworkFault(
               nodeId,
@@ -64,11 +69,16 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
         yield restart;
       }
       case OLD_WORKER_DISK, OLD_COORDINATOR_DISK -> restoreOldDisk(nodeId, files);
-      case FULL_DISK -> {
+      case FULL_DISK, FULL_COORDINATOR_DISK -> {
         setDiskFaults(nodeId, DiskFault.FULL);
         yield () -> setDiskFaults(nodeId, DiskFault.NONE);
       }
       case FAILED_DISK -> failDisk(nodeId, random.nextInt(files.directories().size()));
+      case FLIPPED_COORDINATOR_BYTE -> {
+        Remedy restart = killNodes(nodeIds);
+        files.flipCatalogByte(random);
+        yield restart;
+      }
       case FLIPPED_BYTE -> {
         files.flipBytes(random);
         yield () -> {};
@@ -81,9 +91,13 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
     return () -> nodeIds.forEach(target::startNode);
   }
 
-  private Remedy cutPower(List<String> nodeIds) {
+  private Remedy cutPower(List<String> nodeIds) throws IOException {
     runOnAll(nodeIds, nodeId -> target.call(nodeId, new IoControl.CutPower()));
-    return killNodes(nodeIds);
+    Remedy restart = killNodes(nodeIds);
+    for (String nodeId : nodeIds) {
+      new NodeFiles(target.getDataDirectories(nodeId)).tearCatalogLog();
+    }
+    return restart;
   }
 
   private Remedy setNetworkFault(String nodeId, NetworkFault fault) {

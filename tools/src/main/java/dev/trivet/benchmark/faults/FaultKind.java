@@ -29,7 +29,12 @@ public enum FaultKind {
   KILL_TWO_COORDINATORS(Scope.TWO_COORDINATORS),
   POWER_LOSS(Scope.ALL_NODES),
   /** Loses exactly the loads that were acknowledged with only one synced copy. */
-  POWER_LOSS_AND_EMPTY_DISK(Scope.ALL_NODES);
+  POWER_LOSS_AND_EMPTY_DISK(Scope.ALL_NODES),
+  /** Only what one worker sends to one other is lost: everything, or only the data. */
+  CUT_ONE_CONNECTION(Scope.WORKER),
+  FULL_COORDINATOR_DISK(Scope.COORDINATOR),
+  /** The coordinator restarts with one inverted byte in a file of its catalog. */
+  FLIPPED_COORDINATOR_BYTE(Scope.COORDINATOR);
 
   /** The nodes that a fault strikes. */
   enum Scope {
@@ -55,8 +60,13 @@ public enum FaultKind {
     return scope;
   }
 
+  /** Returns whether the clients of the coordinator that the fault strikes may get errors. */
+  boolean disablesCoordinator() {
+    return scope == Scope.COORDINATOR && this != DELAY_COORDINATOR;
+  }
+
   /** Returns whether the fault separates one coordinator from the others. */
   boolean cutsQuorum() {
-    return scope == Scope.COORDINATOR && this != DELAY_COORDINATOR;
+    return disablesCoordinator() && this != FULL_COORDINATOR_DISK;
   }
 }

@@ -12,7 +12,7 @@ public enum Promise {
   NO_UNCOMMITTED_READ,
   /** Statements succeed while at most one worker is impaired and their coordinator has a quorum. */
   AVAILABILITY,
-  /** Without both replicas, the error comes before the timeout and names the table and a node. */
+  /** Without both replicas, the error comes within 5 s and names the table and a node. */
   EXPLICIT_ERROR,
   /** No query outlives its timeout by more than 2 s. */
   TIMEOUT,

@@ -11,6 +11,7 @@ import java.util.List;
 /** The promises that depend on the faults: when a request must succeed, end or be refused. */
 final class ServiceChecker {
   private static final Duration TIMEOUT_GRACE = Duration.ofSeconds(2);
+  private static final Duration MAX_ERROR_DELAY = Duration.ofSeconds(5);
 
   private final boolean recordsFaults;
   private final List<Fault> faults;
@@ -74,7 +75,7 @@ final class ServiceChecker {
             .anyMatch(
                 fault ->
                     fault.kind().getScope().isOutage()
-                        || (isOwnCoordinator(fault, call) && fault.kind().cutsQuorum()));
+                        || (isOwnCoordinator(fault, call) && fault.kind().disablesCoordinator()));
     if (recordsFaults && !isExcused) {
       report(Promise.AVAILABILITY, call, request + " failed");
     }
@@ -83,11 +84,21 @@ final class ServiceChecker {
   /** A call that lasts into the next fault may fail because of that one. */
   private void checkErrorMessage(Call call, Failure error) {
     List<Fault> overlapping = findFaults(call);
-    if (!overlapping.isEmpty()
-        && overlapping.getLast().kind().getScope() == Scope.TWO_WORKERS
-        && !(error.message().contains("table \"fault_")
-            && overlapping.getLast().nodeIds().stream().anyMatch(error.message()::contains))) {
+    if (overlapping.isEmpty() || overlapping.getLast().kind().getScope() != Scope.TWO_WORKERS) {
+      return;
+    }
+    Fault fault = overlapping.getLast();
+    if (!error.message().contains("table \"fault_")
+        || fault.nodeIds().stream().noneMatch(error.message()::contains)) {
       report(Promise.EXPLICIT_ERROR, call, "the error does not name the table and a lost node");
+    }
+    Duration delay =
+        Duration.ofNanos(call.endNanos() - Math.max(call.startNanos(), fault.injectedNanos()));
+    if (delay.compareTo(MAX_ERROR_DELAY) > 0) {
+      report(
+          Promise.EXPLICIT_ERROR,
+          call,
+          "the error came after " + delay + "; expected at most " + MAX_ERROR_DELAY);
     }
   }
 

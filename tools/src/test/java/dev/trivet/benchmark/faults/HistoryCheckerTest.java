@@ -98,6 +98,17 @@ class HistoryCheckerTest {
         new Event.Query(QUERY, createCall(2, 3, REFUSED), List.of()));
   }
 
+  @Test
+  void lossOfBothReplicasMustBeReportedWithinSeconds() {
+    Event fault = injectFault(FaultKind.KILL_TWO_WORKERS, "worker-0", 1, 20);
+    Failure named = new Failure("58000", "table \"fault_appended\" is stored only on worker-0");
+    assertViolates(List.of(), fault, new Event.Query(QUERY, createCall(0, 6, named), List.of()));
+    assertViolates(
+        List.of(Promise.EXPLICIT_ERROR),
+        fault,
+        new Event.Query(QUERY, createCall(2, 8, named), List.of()));
+  }
+
   private static void assertViolates(List<Promise> expected, Event... events) {
     assertThat(
             HistoryChecker.checkEvents(List.of(events)).violations().stream()
