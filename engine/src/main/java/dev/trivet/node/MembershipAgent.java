@@ -39,6 +39,7 @@ public final class MembershipAgent implements AutoCloseable {
   private volatile List<String> workerIds = List.of();
   private volatile boolean isCalibrated;
   private volatile boolean caughtUp;
+  private volatile boolean closed;
 
   /** Starts sending heartbeats, so the worker's other services must be running. */
   public MembershipAgent(Node node, RateService rateService) {
@@ -64,6 +65,7 @@ public final class MembershipAgent implements AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     heartbeats.close();
   }
 
@@ -103,7 +105,9 @@ public final class MembershipAgent implements AutoCloseable {
   /** Logs only the first failure of each outage, because every heartbeat dials again. */
   private void acceptDisconnect(String nodeId, TrivetException error) {
     lastReplies.remove(nodeId);
-    if (node.getConfig().getCoordinatorIds().contains(nodeId) && unreachableIds.add(nodeId)) {
+    if (!closed
+        && node.getConfig().getCoordinatorIds().contains(nodeId)
+        && unreachableIds.add(nodeId)) {
       LOG.warn(
           "{}; retrying. If it runs, compare both nodes' secret_file and tls", error.getMessage());
     }

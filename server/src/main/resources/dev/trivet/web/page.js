@@ -2,6 +2,7 @@
 
 const POLL_INTERVAL_MILLIS = 1000;
 const OUTLIER_MARGIN = 0.4;
+const MAX_LISTED_FAULT_COUNT = 5;
 
 /** Each resource's busy seconds in a worker's sample, one element for each device. */
 const BUSY_SECONDS = {
@@ -50,15 +51,21 @@ function getUtilization(sample, getBusySeconds) {
   return Math.min(1, (busySeconds * 1000) / (sample.timeMillis - previous.timeMillis));
 }
 
+/** A stalled worker can still send heartbeats, and must not look idle. */
+function describeFault(sample) {
+  if (!sample.up) return "down";
+  return sample.counters ? null : "no reply";
+}
+
 function renderHeatMap(resource, samples) {
   const loads = samples.map((sample) => getUtilization(sample, BUSY_SECONDS[resource]));
   const median = loads.toSorted((a, b) => a - b)[Math.floor(loads.length / 2)] ?? 0;
   const cells = samples.map((sample, i) => {
-    const title = `${sample.nodeId}: ${sample.up ? formatPercent(loads[i]) : "down"}`;
+    const title = `${sample.nodeId}: ${describeFault(sample) ?? formatPercent(loads[i])}`;
     const cell = createElement("div", { className: "cell", title });
     cell.style.setProperty("--load", formatPercent(loads[i]));
     cell.classList.toggle("outlier", loads[i] > median + OUTLIER_MARGIN);
-    cell.classList.toggle("down", !sample.up);
+    cell.classList.toggle("down", describeFault(sample) !== null);
     return cell;
   });
   const busiest = cells[loads.indexOf(Math.max(...loads))]?.title ?? "none";
@@ -127,7 +134,9 @@ async function refreshWorkers() {
   const samples = await fetchJson("/api/nodes");
   replaceContent("heat-maps", Object.keys(BUSY_SECONDS).map((name) => renderHeatMap(name, samples)));
   previousSamples = new Map(samples.map((sample) => [sample.nodeId, sample]));
-  return `${samples.filter((sample) => sample.up).length} of ${samples.length} workers up`;
+  const faults = samples.filter(describeFault).map((sample) => `${sample.nodeId}: ${describeFault(sample)}`);
+  const listed = faults.slice(0, MAX_LISTED_FAULT_COUNT).join(", ") + (faults.length > MAX_LISTED_FAULT_COUNT ? ", …" : "");
+  return `${samples.filter((sample) => sample.up).length} of ${samples.length} workers up${listed && ` (${listed})`}`;
 }
 
 async function refreshQueries() {
