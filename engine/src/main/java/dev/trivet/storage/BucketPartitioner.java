@@ -28,11 +28,14 @@ final class BucketPartitioner {
 
   BucketPartitioner(LoadTarget target) {
     this.target = target;
-    List<Integer> keyIndexes = target.layout().keyIndexes();
-    keyHasher =
-        new KeyHasher(
-            keyIndexes.stream().map(target.layout().getTypes()::get).toList(),
-            keyIndexes.stream().mapToInt(Integer::intValue).toArray());
+    keyHasher = createKeyHasher(target.layout());
+  }
+
+  static KeyHasher createKeyHasher(TableLayout layout) {
+    List<Integer> keyIndexes = layout.keyIndexes();
+    return new KeyHasher(
+        keyIndexes.stream().map(layout.getTypes()::get).toList(),
+        keyIndexes.stream().mapToInt(Integer::intValue).toArray());
   }
 
   Partitions partition(Batch batch) {

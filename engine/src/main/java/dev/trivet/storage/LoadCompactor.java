@@ -3,30 +3,32 @@ package dev.trivet.storage;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchReader;
-import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.encoding.BatchCodec;
+import dev.trivet.io.Clock;
 import dev.trivet.io.IoAccount;
 import dev.trivet.storage.StagedLoad.StagedBatch;
 import dev.trivet.storage.StorageMessages.CompactLoads;
 import dev.trivet.storage.StorageMessages.SealLoad;
 import dev.trivet.storage.StorageMessages.SealedSections;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Rewrites several loads as one, by scanning them into the staging area and sealing that. */
+/**
+ * Rewrites loads as one, by scanning them into the staging area and sealing that. The new load may
+ * have a multiple of their bucket count.
+ */
 final class LoadCompactor {
   private static final int MAX_OPEN_SCAN_COUNT = 32;
 
   /** Leaves most of the worker's read-ahead budget to queries. */
   private static final int MAX_OPEN_SCAN_BYTES = 512 << 10;
 
-  private record SectionScan(int bucket, long bytes, BatchReader reader) {}
+  private record SectionScan(SectionSplitter splitter, long bytes, BatchReader reader) {}
 
   private final Function<ScanRequest, BatchReader> openScan;
   private final StagingArea staging;
@@ -46,82 +48,119 @@ final class LoadCompactor {
 
   /** Runs one compaction at a time, so a repeated request cannot stage its rows twice. */
   synchronized SealedSections compact(CompactLoads request) {
-    int[] buckets =
-        Arrays.stream(request.buckets())
-            .filter(
-                bucket ->
-                    request.source().loads().stream()
-                        .anyMatch(load -> load.buckets().contains(bucket)))
-            .toArray();
-    Map<Integer, Long> rowCounts = new HashMap<>();
+    long loadId = request.loadId();
+    int[] buckets = request.buckets();
     try {
-      if (!sealer.isSealed(request.loadId(), buckets)) {
-        stageSections(request, buckets, rowCounts);
+      if (sealer.isSealed(loadId, buckets)) {
+        return sealer.seal(new SealLoad(loadId, request.layout(), buckets, new long[0]));
       }
-      long[] counts =
-          Arrays.stream(buckets).mapToLong(bucket -> rowCounts.getOrDefault(bucket, 0L)).toArray();
-      return sealer.seal(new SealLoad(request.loadId(), request.layout(), buckets, counts));
+      long[] rowCounts = new Compaction(request).stageSections();
+      int[] filledBuckets =
+          Arrays.stream(buckets).filter(bucket -> rowCounts[bucket] > 0).toArray();
+      long[] filledCounts = Arrays.stream(filledBuckets).mapToLong(i -> rowCounts[i]).toArray();
+      return sealer.seal(new SealLoad(loadId, request.layout(), filledBuckets, filledCounts));
     } finally {
-      staging.closeLoad(request.loadId());
+      staging.closeLoad(loadId);
     }
   }
 
   /**
    * Gives each section a scan of its own, because one scan would read local sections first, which
-   * is another order on each replica. Many are open at once, since each read mostly waits for
-   * queries.
+   * is another order on each replica. Many are open at once, since each read waits for queries.
    */
-  private void stageSections(CompactLoads request, int[] buckets, Map<Integer, Long> rowCounts) {
-    Deque<SectionScan> scans = new ArrayDeque<>();
-    try {
-      for (StoredLoad load : request.source().loads()) {
-        long sectionBytes = load.storedBytes() / load.buckets().size();
-        for (int bucket : Arrays.stream(buckets).filter(load.buckets()::contains).toArray()) {
-          while (!scans.isEmpty()
-              && (scans.size() >= MAX_OPEN_SCAN_COUNT
-                  || scans.stream().mapToLong(SectionScan::bytes).sum() >= MAX_OPEN_SCAN_BYTES)) {
-            stageRows(request, scans.remove(), rowCounts);
+  private final class Compaction {
+    private final Clock clock = Clock.getSystemClock();
+    private final long startNanos = clock.getNanoTime();
+    private final Deque<SectionScan> scans = new ArrayDeque<>();
+    private final CompactLoads request;
+    private final BucketSet ownBuckets;
+    private final long[] rowCounts;
+    private long readBytes;
+
+    Compaction(CompactLoads request) {
+      this.request = request;
+      ownBuckets = BucketSet.of(Arrays.stream(request.buckets()));
+      rowCounts = new long[request.bucketCount()];
+    }
+
+    /** Returns the staged row count of each bucket. */
+    long[] stageSections() {
+      try {
+        request.source().loads().forEach(this::scanLoad);
+        while (!scans.isEmpty()) {
+          stageNextSection();
+        }
+        return rowCounts;
+      } finally {
+        scans.forEach(scan -> scan.reader.close());
+      }
+    }
+
+    private void scanLoad(StoredLoad load) {
+      TableVersion table = request.source().selectLoad(load);
+      int childCount = request.bucketCount() / table.bucketCount();
+      int[] parents = ownBuckets.stream().map(bucket -> bucket / childCount).distinct().toArray();
+      int[] columns = IntStream.range(0, table.types().size()).toArray();
+      for (int bucket : Arrays.stream(parents).filter(load.buckets()::contains).toArray()) {
+        while (scans.size() >= MAX_OPEN_SCAN_COUNT
+            || scans.stream().mapToLong(SectionScan::bytes).sum() >= MAX_OPEN_SCAN_BYTES) {
+          stageNextSection();
+        }
+        ScanRequest scan =
+            new ScanRequest(
+                table,
+                new int[] {bucket},
+                columns,
+                List.of(),
+                columns,
+                Batch.DEFAULT_ROW_COUNT,
+                false,
+                account);
+        scans.add(
+            new SectionScan(
+                new SectionSplitter(
+                    request.layout(), bucket, table.bucketCount(), request.bucketCount()),
+                load.getSectionBytes(),
+                openScan.apply(scan)));
+      }
+    }
+
+    private void stageNextSection() {
+      SectionScan scan = scans.remove();
+      BatchBuilder rows = new BatchBuilder(request.source().types());
+      try (BatchReader reader = scan.reader) {
+        for (Batch batch = reader.read(); batch != null; batch = reader.read()) {
+          int[] rowBuckets = scan.splitter.assignBuckets(batch);
+          for (int bucket : scan.splitter.getChildren().filter(ownBuckets::contains).toArray()) {
+            stageRows(batch, rowBuckets, bucket, rows);
           }
-          scans.add(new SectionScan(bucket, sectionBytes, openSection(request, load, bucket)));
         }
       }
-      while (!scans.isEmpty()) {
-        stageRows(request, scans.remove(), rowCounts);
+      readBytes += scan.bytes;
+      double earlySeconds =
+          readBytes / request.bytesPerSecond() - clock.getSecondsSince(startNanos);
+      if (earlySeconds > 0) {
+        clock.sleep(Duration.ofNanos((long) (earlySeconds * 1e9)));
       }
-    } finally {
-      scans.forEach(scan -> scan.reader.close());
     }
-  }
 
-  private BatchReader openSection(CompactLoads request, StoredLoad load, int bucket) {
-    TableVersion source = request.source();
-    List<DataType> types = source.types();
-    int[] columns = IntStream.range(0, types.size()).toArray();
-    return openScan.apply(
-        new ScanRequest(
-            new TableVersion(
-                source.tableId(), source.tableName(), types, List.of(load), source.replicaMaps()),
-            new int[] {bucket},
-            columns,
-            List.of(),
-            columns,
-            Batch.DEFAULT_ROW_COUNT,
-            false,
-            account));
-  }
-
-  private void stageRows(CompactLoads request, SectionScan scan, Map<Integer, Long> rowCounts) {
-    List<DataType> types = request.source().types();
-    StagedLoad staged = staging.openLoad(request.loadId());
-    BatchBuilder flatRows = new BatchBuilder(types);
-    try (BatchReader reader = scan.reader) {
-      for (Batch batch = reader.read(); batch != null; batch = reader.read()) {
-        // The sealer sizes row groups by encoded bytes, so dictionaries are expanded first.
-        flatRows.clear();
-        flatRows.append(batch);
-        byte[] bytes = BatchCodec.encode(types, flatRows.build());
-        staging.addBatch(staged, scan.bucket, new StagedBatch(0, 0, batch.rowCount(), bytes));
-        rowCounts.merge(scan.bucket, (long) batch.rowCount(), Long::sum);
+    /** The copy expands dictionaries, as it must: the sealer sizes row groups by encoded bytes. */
+    private void stageRows(Batch batch, int[] rowBuckets, int bucket, BatchBuilder rows) {
+      rows.clear();
+      for (int start = 0, end = 0; start < rowBuckets.length; start = end) {
+        while (end < rowBuckets.length && rowBuckets[end] == rowBuckets[start]) {
+          end++;
+        }
+        if (rowBuckets[start] == bucket) {
+          rows.appendRange(batch, start, end);
+        }
+      }
+      int rowCount = rows.getRowCount();
+      if (rowCount > 0) {
+        byte[] bytes = BatchCodec.encode(request.source().types(), rows.build());
+        staging.addBatch(
+            staging.openLoad(request.loadId()), bucket, new StagedBatch(0, 0, rowCount, bytes));
+        rowCounts[bucket] += rowCount;
       }
     }
   }

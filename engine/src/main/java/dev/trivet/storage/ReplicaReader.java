@@ -129,7 +129,15 @@ final class ReplicaReader {
   private byte[] serveSlice(ReadSlice request, IoAccount account) {
     Section section = getSection(request.loadId, request.bucket);
     RowGroupIndex rowGroup = section.index().readRowGroups().get(request.rowGroup);
-    return store.readSlice(section, new Slice(rowGroup, request.columns, request.blocks), account);
+    try {
+      return store.readSlice(
+          section, new Slice(rowGroup, request.columns, request.blocks), account);
+    } catch (TrivetException e) {
+      if (getSection(request.loadId, request.bucket).equals(section)) {
+        throw e;
+      }
+      return serveSlice(request, account); // The section has moved to a new file meanwhile.
+    }
   }
 
   private Section getSection(long loadId, int bucket) {

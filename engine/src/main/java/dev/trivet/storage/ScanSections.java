@@ -30,13 +30,11 @@ final class ScanSections {
     int[] buckets = Arrays.stream(request.buckets()).sorted().toArray();
     String owner = "table \"" + request.table().tableName() + "\"";
     for (StoredLoad load : request.table().loads()) {
-      for (int bucket : buckets) {
-        if (load.buckets().contains(bucket)) {
-          var location =
-              new SectionLocation(
-                  owner, load.loadId(), bucket, request.table().getReplicas(load, bucket));
-          addSection(location, store.findSection(load.loadId(), bucket));
-        }
+      for (int bucket : request.table().findStoredBuckets(load, buckets)) {
+        var location =
+            new SectionLocation(
+                owner, load.loadId(), bucket, request.table().getReplicas(load, bucket));
+        addSection(location, store.findSection(load.loadId(), bucket));
       }
     }
     requestIndexes();

@@ -46,10 +46,15 @@ final class SectionCopier {
             .filter(source -> !store.isIntact(loadId, source.bucket()))
             .toList();
     if (!missing.isEmpty()) {
-      store.writeFile(loadId, account, file -> writeSections(loadId, missing, file));
+      writeFile(loadId, missing);
     }
     IntStream buckets = request.sections().stream().mapToInt(SectionSource::bucket);
     return new SealedSections(store.summarizeSections(loadId, buckets), List.of());
+  }
+
+  /** Copies sections into a new file, in place of any that this worker has. */
+  void writeFile(long loadId, List<SectionSource> sources) {
+    store.writeFile(loadId, account, file -> writeSections(loadId, sources, file));
   }
 
   /** Fetches ahead, because each read of a small section mostly waits behind queries. */

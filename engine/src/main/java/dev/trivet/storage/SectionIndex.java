@@ -29,6 +29,12 @@ record SectionIndex(byte[] bytes) {
     return rowGroups;
   }
 
+  /** Returns the bytes that the section and this index take in a file. */
+  long getFileBytes() {
+    RowGroupIndex last = readRowGroups().getLast();
+    return last.getChunkOffset(last.getColumnCount()) + bytes.length;
+  }
+
   SectionSummary summarize(int bucket) {
     List<RowGroupIndex> rowGroups = readRowGroups();
     long rowCount = 0;

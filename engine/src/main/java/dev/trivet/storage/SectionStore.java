@@ -157,6 +157,11 @@ final class SectionStore {
     return loads.values().stream().flatMap(LoadFiles::streamIntactSections).toList();
   }
 
+  synchronized List<Section> listIntactSections(long loadId) {
+    LoadFiles load = loads.get(loadId);
+    return load == null ? List.of() : load.streamIntactSections().toList();
+  }
+
   synchronized List<LoadInventory> listLoads() {
     List<LoadInventory> inventory = new ArrayList<>();
     loads.forEach(

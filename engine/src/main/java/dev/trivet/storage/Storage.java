@@ -28,7 +28,7 @@ public final class Storage implements AutoCloseable {
   private final SectionStore store;
   private final StagingArea staging;
   private final ReadAhead.Resources scanResources;
-  private final Thread scrubberThread;
+  private final List<Thread> backgroundThreads;
 
   /**
    * Recovers the sections on {@code disks}, then registers the handlers.
@@ -61,20 +61,26 @@ public final class Storage implements AutoCloseable {
     transport.register(
         CompactLoads.class,
         new LoadCompactor(this::openScan, staging, sealer, maintenanceAccount)::compact);
-    transport.register(
-        CopySections.class, new SectionCopier(store, replicas, maintenanceAccount)::copySections);
+    SectionCopier copier = new SectionCopier(store, replicas, maintenanceAccount);
+    FileRewriter rewriter = new FileRewriter(store, copier, transport.getNodeId());
+    transport.register(CopySections.class, copier::copySections);
     transport.registerAction(
         DeleteLoads.class, request -> request.loadIds().forEach(this::deleteLoad));
     transport.registerAction(
         DiscardStagedRows.class, request -> request.loadIds().forEach(staging::closeLoad));
     transport.registerAction(
         DeleteSections.class,
-        request -> store.deleteSections(request.loadId(), request.buckets()::contains));
+        request -> {
+          store.deleteSections(request.loadId(), request.buckets()::contains);
+          rewriter.addLoad(request.loadId());
+        });
     transport.register(
         ListInventory.class, _ -> new Inventory(store.listLoads(), staging.listLoadIds()));
-    scrubberThread =
-        Thread.startVirtualThread(
-            new Scrubber(store, disks, Clock.getSystemClock())::runUntilInterrupted);
+    Scrubber scrubber = new Scrubber(store, disks, Clock.getSystemClock());
+    backgroundThreads =
+        List.of(
+            Thread.startVirtualThread(scrubber::runUntilInterrupted),
+            Thread.startVirtualThread(rewriter::runUntilInterrupted));
   }
 
   /**
@@ -85,10 +91,10 @@ public final class Storage implements AutoCloseable {
     return new TableScan(request, scanResources);
   }
 
-  /** Stops the scrubber and discards all staged rows. */
+  /** Stops the background work and discards all staged rows. */
   @Override
   public void close() {
-    scrubberThread.interrupt();
+    backgroundThreads.forEach(Thread::interrupt);
     staging.listLoadIds().forEach(staging::closeLoad);
   }
 

@@ -16,9 +16,18 @@ public final class StorageMessages {
 
   /**
    * Writes the rows that the loads of {@code source} have in {@code buckets} as the new load {@code
-   * loadId}, and syncs it. The source loads stay.
+   * loadId}, and syncs it. The source loads stay. The reply leaves out buckets without rows.
+   *
+   * @param bucketCount that of the new load; a multiple of each source's
+   * @param bytesPerSecond the highest rate at which the worker reads the sources
    */
-  public record CompactLoads(long loadId, TableLayout layout, TableVersion source, int[] buckets)
+  public record CompactLoads(
+      long loadId,
+      TableLayout layout,
+      TableVersion source,
+      int[] buckets,
+      int bucketCount,
+      double bytesPerSecond)
       implements Request<SealedSections> {}
 
   /**

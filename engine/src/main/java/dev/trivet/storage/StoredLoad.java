@@ -9,6 +9,11 @@ package dev.trivet.storage;
  */
 public record StoredLoad(
     long loadId, long rowCount, BucketSet buckets, long replicaMapId, long storedBytes) {
+  /** Returns the mean size of a section. */
+  public long getSectionBytes() {
+    return storedBytes / Math.max(1, buckets.size());
+  }
+
   public StoredLoad withReplicaMapId(long newReplicaMapId) {
     return new StoredLoad(loadId, rowCount, buckets, newReplicaMapId, storedBytes);
   }

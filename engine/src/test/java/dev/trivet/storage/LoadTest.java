@@ -239,7 +239,7 @@ class LoadTest {
                 .toArray(StoredLoad[]::new));
     cluster.call("b", new DeleteLoads(List.of(source.loads().get(1).loadId())));
     int[] buckets = IntStream.range(0, StorageCluster.BUCKET_COUNT).toArray();
-    CompactLoads request = new CompactLoads(99, LAYOUT, source, buckets);
+    CompactLoads request = new CompactLoads(99, LAYOUT, source, buckets, buckets.length, 1e9);
     List<Integer> checksums = getChecksums(cluster.call("a", request));
     assertThat(getChecksums(cluster.call("b", request))).isEqualTo(checksums);
     assertThat(getChecksums(cluster.call("b", request))).isEqualTo(checksums);

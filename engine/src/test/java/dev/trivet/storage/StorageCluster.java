@@ -83,7 +83,8 @@ final class StorageCluster implements AutoCloseable {
   }
 
   static TableVersion createVersion(TableLayout layout, StoredLoad... loads) {
-    return new TableVersion(1, "events", layout.getTypes(), List.of(loads), List.of(REPLICAS));
+    return new TableVersion(
+        1, "events", layout.getTypes(), List.of(loads), List.of(REPLICAS), BUCKET_COUNT);
   }
 
   Node getNode(String nodeId) {

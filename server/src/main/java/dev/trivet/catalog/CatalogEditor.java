@@ -57,6 +57,10 @@ final class CatalogEditor {
       case Change.Initialize initialize -> initializeCatalog(initialize);
       case Change.ReplaceNodes replace ->
           placement = getPlacement().withReplacedNodes(replace.nodeIds());
+      case Change.SetPlacement set -> {
+        requireEpoch(set.placement().epoch() - 1);
+        placement = set.placement();
+      }
       case Change.RequireEpoch require -> requireEpoch(require.epoch());
       case Change.RequireRunning require -> requireRunning(require.loadId());
       case Change.CreateTable create -> createTable(create);

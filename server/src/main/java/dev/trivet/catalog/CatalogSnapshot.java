@@ -92,6 +92,16 @@ public final class CatalogSnapshot implements AutoCloseable {
     return placement;
   }
 
+  /** Returns the placement that queries plan by: during a split, that of the unsplit buckets. */
+  public Placement getScanPlacement() {
+    Placement placement = getPlacement();
+    return placement.withCoarserBuckets(
+        state.replicaMaps().values().stream()
+            .mapToInt(ReplicaMap::getBucketCount)
+            .min()
+            .orElse(placement.getBucketCount()));
+  }
+
   /** Returns what a scan of the table must read. */
   public TableVersion getTableVersion(long tableId) {
     Table table = getTable(tableId);
@@ -101,7 +111,13 @@ public final class CatalogSnapshot implements AutoCloseable {
             .distinct()
             .map(state.replicaMaps()::get)
             .toList();
-    return new TableVersion(tableId, table.name(), table.layout().getTypes(), table.loads(), maps);
+    return new TableVersion(
+        tableId,
+        table.name(),
+        table.layout().getTypes(),
+        table.loads(),
+        maps,
+        getScanPlacement().getBucketCount());
   }
 
   public boolean isLabelCommitted(String label) {

@@ -46,6 +46,13 @@ public record CatalogState(
     return Objects.requireNonNull(replicaMaps.get(load.replicaMapId()));
   }
 
+  /** Returns whether a worker is a member, or has retired but still stores a recorded replica. */
+  public boolean usesWorker(String nodeId) {
+    return placement == null
+        || placement.isMember(nodeId)
+        || replicaMaps.values().stream().anyMatch(map -> map.nodeIds().contains(nodeId));
+  }
+
   /** Returns the next version. Throws, with the client's SQLSTATE, if a change conflicts. */
   public CatalogState applyChanges(List<? extends Change> changes) {
     CatalogEditor editor = new CatalogEditor(this);

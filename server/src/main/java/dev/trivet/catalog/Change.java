@@ -19,6 +19,9 @@ public sealed interface Change {
   /** Starts the next placement epoch, in which exactly {@code nodeIds} are replaced. */
   record ReplaceNodes(List<String> nodeIds) implements Change {}
 
+  /** Changes the workers or the bucket count. Rejects the entry unless it is the next epoch. */
+  record SetPlacement(Placement placement) implements Change {}
+
   /** Rejects the entry unless the placement is at {@code epoch}. */
   record RequireEpoch(long epoch) implements Change {}
 

@@ -1,17 +1,22 @@
 package dev.trivet.catalog;
 
 import dev.trivet.columnar.KeyHasher;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * The workers that should store each bucket, the same for every table. Repair moves the replicas of
  * each load toward it.
  *
  * @param epoch increases with every change
+ * @param nodes the members, in order of node id
  * @param homes for each bucket, its two permanent workers (one in a cluster of one)
  * @param replacedNodeIds workers that have stayed away, in ascending order
  * @param replicas {@code homes} with a substitute for each replaced worker
@@ -23,13 +28,18 @@ public record Placement(
     List<List<String>> homes,
     List<String> replacedNodeIds,
     List<List<String>> replicas) {
+  /** With fewer buckets for each worker, whole buckets no longer divide the work evenly. */
+  private static final int MIN_BUCKETS_PER_WORKER = 4;
+
+  private static final Comparator<Node> NODE_ORDER = Comparator.comparing(Node::nodeId);
+
   /** What placement knows about a worker. */
   public record Node(String nodeId, String host, int diskCount) {}
 
   /** Places buckets on {@code nodes}. The result depends only on the set of nodes. */
   public static Placement create(List<Node> nodes) {
-    List<Node> sorted = nodes.stream().sorted(Comparator.comparing(Node::nodeId)).toList();
-    List<List<String>> homes = new HomeAssigner(sorted).assignHomes();
+    List<Node> sorted = nodes.stream().sorted(NODE_ORDER).toList();
+    List<List<String>> homes = HomeAssigner.assignHomes(sorted);
     return new Placement(1, KeyHasher.VERSION, sorted, homes, List.of(), homes);
   }
 
@@ -43,6 +53,54 @@ public record Placement(
 
   public List<String> getNodeIds() {
     return nodes.stream().map(Node::nodeId).toList();
+  }
+
+  public boolean isMember(String nodeId) {
+    return Collections.binarySearch(nodes, new Node(nodeId, "", 0), NODE_ORDER) >= 0;
+  }
+
+  /** Returns whether a load has this bucket count, and its rows are on these replicas. */
+  public boolean isPlaced(StoredLoad load, ReplicaMap map) {
+    return map.getBucketCount() == getBucketCount()
+        && load.buckets().stream()
+            .allMatch(bucket -> map.getReplicas(bucket).equals(replicas.get(bucket)));
+  }
+
+  /**
+   * Returns the next epoch, with {@code newNodes} as its members. It moves as few replicas as an
+   * even spread needs, and splits the buckets if the workers have outgrown them.
+   */
+  public Placement withNodes(List<Node> newNodes) {
+    int childCount = 1;
+    while (childCount * getBucketCount() < MIN_BUCKETS_PER_WORKER * newNodes.size()) {
+      childCount *= 2;
+    }
+    return rebalance(newNodes.stream().sorted(NODE_ORDER).toList(), childCount);
+  }
+
+  /** Returns the next epoch, in which bucket {@code i} has become {@code 2i} and {@code 2i + 1}. */
+  public Placement withSplitBuckets() {
+    return rebalance(nodes, 2);
+  }
+
+  /**
+   * Returns the placement for data that predates a split and has {@code bucketCount} buckets. Each
+   * lies where the first of its children does.
+   */
+  public Placement withCoarserBuckets(int bucketCount) {
+    if (bucketCount == getBucketCount()) {
+      return this;
+    }
+    int childCount = getBucketCount() / bucketCount;
+    return new Placement(
+        epoch,
+        hashVersion,
+        nodes,
+        IntStream.range(0, bucketCount).mapToObj(bucket -> homes.get(bucket * childCount)).toList(),
+        replacedNodeIds,
+        IntStream.range(0, bucketCount)
+            .mapToObj(bucket -> replicas.get(bucket * childCount))
+            .toList());
   }
 
   /** Returns the number of copies that every load must have. */
@@ -61,15 +119,17 @@ public record Placement(
   }
 
   /**
-   * Returns {@code preferred} without the {@code excluded} workers, filled up with substitutes. The
-   * result is short if too few workers remain. Substitutes are chosen by rendezvous hashing, so a
-   * lost worker's buckets spread over the cluster, and loads and repair agree on them.
+   * Returns the members among {@code preferred} that are not {@code excluded}, filled up with
+   * substitutes. The result is short if too few workers remain. Substitutes are chosen by
+   * rendezvous hashing, so a lost worker's buckets spread over the cluster, and loads and repair
+   * agree on them.
    */
   public List<String> chooseReplicas(
       int bucket, List<String> preferred, Collection<String> excluded) {
     List<String> chosen = new ArrayList<>(getReplicaCount());
     for (String nodeId : preferred) {
       if (chosen.size() < getReplicaCount()
+          && isMember(nodeId)
           && !excluded.contains(nodeId)
           && !chosen.contains(nodeId)) {
         chosen.add(nodeId);
@@ -86,6 +146,16 @@ public record Placement(
       chosen.add(chooseSubstitute(bucket, chosen, candidates));
     }
     return List.copyOf(chosen);
+  }
+
+  private Placement rebalance(List<Node> newNodes, int childCount) {
+    List<List<String>> oldHomes =
+        homes.stream().flatMap(pair -> Collections.nCopies(childCount, pair).stream()).toList();
+    List<List<String>> newHomes = HomeAssigner.reassignHomes(newNodes, oldHomes);
+    Placement unreplaced =
+        new Placement(epoch, hashVersion, newNodes, newHomes, List.of(), newHomes);
+    return unreplaced.withReplacedNodes(
+        replacedNodeIds.stream().filter(unreplaced::isMember).toList());
   }
 
   private String chooseSubstitute(int bucket, List<String> chosen, List<Node> candidates) {

@@ -89,7 +89,7 @@ public final class Optimizer {
         Plans.findNodes(logicalRoot, Scan.class).isEmpty()
             ? Collections.nCopies(
                 resources.workers().stream().mapToInt(Worker::laneCount).sum(), List.of())
-            : snapshot.getPlacement().replicas();
+            : snapshot.getScanPlacement().replicas();
     searchLayout = assignLanes(TYPICAL_DEMAND);
     PlanNode proposal =
         settings.strategy() == Strategy.BALANCED && settings.allows(Optimization.LATE_LOOKUPS)

@@ -1,6 +1,8 @@
 package dev.trivet.session;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.coordinator.maintenance.ClusterResizer;
+import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.Futures;
 import dev.trivet.node.NodeFootprint;
 import dev.trivet.node.NodeFootprint.MeasureFootprint;
@@ -13,9 +15,13 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The procedures of operators. Each needs a superuser, and no rollback undoes its effect. */
 record ClusterProcedures(StatementContext context) {
+  private static final String ADD_WORKERS = "trivet.add_workers";
+  private static final String RETIRE_WORKERS = "trivet.retire_workers";
+  private static final String SPLIT_BUCKETS = "trivet.split_buckets";
   private static final String MEASURE_NODES = "trivet.measure_nodes";
   private static final Duration MEASUREMENT_TIMEOUT = Duration.ofSeconds(60);
   private static final List<ResultColumn> FOOTPRINT_COLUMNS =
@@ -31,16 +37,41 @@ record ClusterProcedures(StatementContext context) {
           .toList();
 
   static boolean isDefined(Statement.Call call) {
-    return call.procedure().toString().equals(MEASURE_NODES) && call.arguments().isEmpty();
+    return switch (call.procedure().toString()) {
+      case ADD_WORKERS, RETIRE_WORKERS -> !call.arguments().isEmpty();
+      case SPLIT_BUCKETS, MEASURE_NODES -> call.arguments().isEmpty();
+      default -> false;
+    };
   }
 
-  List<ResultColumn> describeCall() {
-    return FOOTPRINT_COLUMNS;
+  @Nullable List<ResultColumn> describeCall(Statement.Call call) {
+    List<String> _ = bindNodeIds(call);
+    return call.procedure().toString().equals(MEASURE_NODES) ? FOOTPRINT_COLUMNS : null;
   }
 
   Result callProcedure(Statement.Call call) {
-    context.requireSuperuser(call.procedure().toString());
-    return measureNodes(context.getSession().getServices());
+    String name = call.procedure().toString();
+    context.requireSuperuser(name);
+    Services services = context.getSession().getServices();
+    if (name.equals(MEASURE_NODES)) {
+      return measureNodes(services);
+    }
+    Transaction _ = context.beginWrite(name);
+    ClusterResizer resizer = new ClusterResizer(services.catalog(), services.membership());
+    switch (name) {
+      case ADD_WORKERS -> resizer.addWorkers(bindNodeIds(call));
+      case RETIRE_WORKERS -> resizer.retireWorkers(bindNodeIds(call));
+      default -> resizer.splitBuckets();
+    }
+    return Result.ofTag("CALL");
+  }
+
+  /** A NULL becomes the empty string, which is no node's id. */
+  private List<String> bindNodeIds(Statement.Call call) {
+    return call.arguments().stream()
+        .map(argument -> context.createBinder().bindConstant(argument, DataType.TEXT))
+        .map(constant -> Objects.toString(constant.bytesValue(), ""))
+        .toList();
   }
 
   private static Result measureNodes(Services services) {

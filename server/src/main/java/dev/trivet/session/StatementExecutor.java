@@ -156,7 +156,7 @@ final class StatementExecutor {
         yield null;
       }
       case Statement.Call call when ClusterProcedures.isDefined(call) ->
-          new ClusterProcedures(context).describeCall();
+          new ClusterProcedures(context).describeCall(call);
       case Statement.Call call -> DirectLoads.describeCall(call, context);
       case Statement.Execute execute -> session.objects().getStatement(execute.name()).columns();
       default -> {

@@ -1,7 +1,9 @@
 package dev.trivet.session;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
@@ -24,8 +26,10 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -63,8 +67,7 @@ record SystemTables(StatementContext context) implements CatalogSource {
       case "nodes" ->
           Stream.concat(
               describeCoordinators(session.getServices()),
-              session.getServices().membership().getWorkers().stream()
-                  .map(SystemTables::describeWorker));
+              session.getServices().membership().getWorkers().stream().map(this::describeWorker));
       case "worker_usage" -> WorkerUsageTable.readRows(session.getServices());
       case "queries" ->
           session
@@ -74,7 +77,7 @@ record SystemTables(StatementContext context) implements CatalogSource {
               .stream()
               .map(SystemTables::describeQuery);
       case "loads" -> getSnapshot().getLoadRecords().stream().map(SystemTables::describeLoad);
-      case "tables" -> getSnapshot().getTables().stream().map(SystemTables::describeTable);
+      case "tables" -> getSnapshot().getTables().stream().map(this::describeTable);
       case "columns" -> getSnapshot().getTables().stream().flatMap(SystemTables::describeColumns);
       default -> throw new IllegalArgumentException("no system table " + tableName);
     };
@@ -118,8 +121,18 @@ record SystemTables(StatementContext context) implements CatalogSource {
         .setValue("state", formatName(state));
   }
 
-  private static CatalogRow describeWorker(WorkerStatus worker) {
+  /** It reads this coordinator's own copy of the catalog, so that it needs no quorum. */
+  private CatalogRow describeWorker(WorkerStatus worker) {
+    String nodeId = worker.getNodeId();
+    CatalogState catalog = context.getSession().getServices().catalog().getLocalState();
+    Placement placement = Objects.requireNonNull(catalog.placement());
+    String membership =
+        placement.isMember(nodeId) ? "member" : catalog.usesWorker(nodeId) ? "retiring" : "spare";
     return describeNode(worker.address(), "worker", worker.state())
+        .setValue("membership", membership)
+        .setValue(
+            "bucket_count",
+            placement.replicas().stream().filter(ids -> ids.contains(nodeId)).count())
         .setValue("lane_count", worker.laneCount())
         .setValue("disk_count", worker.diskCount())
         .setValue("memory_bytes", worker.memoryBytes())
@@ -152,7 +165,10 @@ record SystemTables(StatementContext context) implements CatalogSource {
         .setValue("coordinator_id", load.coordinatorId());
   }
 
-  private static CatalogRow describeTable(Table table) {
+  private CatalogRow describeTable(Table table) {
+    CatalogSnapshot snapshot = getSnapshot();
+    Predicate<StoredLoad> isPlaced =
+        load -> snapshot.getPlacement().isPlaced(load, snapshot.getState().getReplicaMap(load));
     TableLayout layout = table.layout();
     List<String> names = table.getColumnNames();
     return new CatalogRow()
@@ -166,6 +182,7 @@ record SystemTables(StatementContext context) implements CatalogSource {
             layout.sortIndex() == TableLayout.UNSORTED ? null : names.get(layout.sortIndex()))
         .setValue("row_count", table.getRowCount())
         .setValue("load_count", table.loads().size())
+        .setValue("moving_load_count", table.loads().stream().filter(isPlaced.negate()).count())
         .setValue("stored_bytes", table.loads().stream().mapToLong(StoredLoad::storedBytes).sum());
   }
 

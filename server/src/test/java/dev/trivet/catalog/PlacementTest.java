@@ -13,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
@@ -73,6 +74,36 @@ class PlacementTest {
     assertThat(Set.copyOf(substitutes)).hasSizeGreaterThan(12);
     assertThat(replaced.epoch()).isEqualTo(2);
     assertThat(replaced.withReplacedNodes(List.of()).replicas()).isEqualTo(SILTMARK.homes());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 3", "3, 8", "5, 4", "17, 2", "240, 239", "240, 300"})
+  void resizingSpreadsEvenlyAndMovesNoMoreThanItMust(int oldCount, int newCount) {
+    IntFunction<String> getHost = index -> "host" + index % 10;
+    Placement before = Placement.create(createNodes(oldCount, getHost));
+    Placement after = before.withNodes(createNodes(newCount, getHost));
+    int evenCount = 2 * after.getBucketCount() / newCount;
+    assertThat(getPartners(after.homes()).values())
+        .hasSize(newCount)
+        .allSatisfy(partners -> assertThat(partners).hasSizeBetween(evenCount, evenCount + 1));
+    int movedCount = 0;
+    for (int bucket = 0; bucket < after.getBucketCount(); bucket++) {
+      List<String> homes = new ArrayList<>(after.getReplicas(bucket));
+      assertThat(homes.stream().map(nodeId -> getHost.apply(getIndex(nodeId))))
+          .doesNotHaveDuplicates();
+      homes.removeAll(before.getReplicas(bucket));
+      movedCount += homes.size();
+    }
+    int share = Math.ceilDiv(2 * after.getBucketCount(), Math.max(oldCount, newCount));
+    assertThat(movedCount).isLessThanOrEqualTo(Math.abs(newCount - oldCount) * share);
+  }
+
+  @Test
+  void bucketsSplitWhenTheWorkersOutgrowThem() {
+    Placement before = Placement.create(createNodes(16, _ -> "host"));
+    assertThat(before.withNodes(createNodes(32, _ -> "host")).getBucketCount()).isEqualTo(128);
+    assertThat(before.withNodes(createNodes(33, _ -> "host")).getBucketCount()).isEqualTo(256);
+    assertThat(before.withSplitBuckets().withCoarserBuckets(128).homes()).isEqualTo(before.homes());
   }
 
   private static List<Node> createNodes(int count, IntFunction<String> getHost) {

@@ -127,10 +127,10 @@ final class FaultsCommand implements Callable<Integer> {
       return new InProcessTarget(directory, seed);
     }
     Profile profile = Profile.read(WorkloadFiles.findProfile(mode.profile));
-    if (profile.coordinatorCount() != 3 || profile.getWorkerCount() < 3) {
+    if (profile.coordinatorCount() != 3 || profile.getWorkerCount() < 4) {
       throw new TrivetException(
           SqlState.INVALID_PARAMETER_VALUE,
-          "profile " + mode.profile + " must have 3 coordinators and at least 3 workers");
+          "profile " + mode.profile + " must have 3 coordinators and at least 4 workers");
     }
     return new ProcessTarget(directory, profile, basePort);
   }

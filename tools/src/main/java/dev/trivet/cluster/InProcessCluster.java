@@ -58,9 +58,12 @@ public final class InProcessCluster implements AutoCloseable {
   private final Map<String, Coordinator> coordinators = new ConcurrentSkipListMap<>();
   private final Map<String, NetworkFault> faults = new ConcurrentSkipListMap<>();
 
+  private volatile int workerCount;
+
   private InProcessCluster(Path directory, InProcessOptions options) throws IOException {
     this.directory = Files.createDirectories(directory);
     this.options = options;
+    workerCount = options.diskCounts().size();
     password = readOrCreateSecret("password");
     readOrCreateSecret("secret");
     createConfigs();
@@ -106,7 +109,7 @@ public final class InProcessCluster implements AutoCloseable {
   }
 
   public List<String> getWorkerIds() {
-    return createNodeIds("worker-", options.diskCounts().size());
+    return createNodeIds("worker-", workerCount);
   }
 
   public NodeConfig getConfig(String nodeId) {
@@ -186,6 +189,15 @@ public final class InProcessCluster implements AutoCloseable {
       coordinators.put(nodeId, Coordinator.start(config));
     }
     getNode(nodeId).getTransport().setFault(faults.getOrDefault(nodeId, NetworkFault.NONE));
+  }
+
+  /** Starts one more worker, which owns no buckets until SQL adds it, and returns its id. */
+  public synchronized String addWorker(int diskCount) {
+    String nodeId = "worker-" + workerCount;
+    addConfig(createAddress(nodeId), diskCount, getConfig("worker-0").coordinators(), null);
+    workerCount++;
+    startNode(nodeId);
+    return nodeId;
   }
 
   /** Stops a node as {@code kill -9} would: its connections break, and its writes remain. */

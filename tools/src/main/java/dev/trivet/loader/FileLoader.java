@@ -1,21 +1,17 @@
 package dev.trivet.loader;
 
 import dev.hardwood.HardwoodContext;
-import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.loader.DataFile.Split;
 import dev.trivet.session.LoadTicket;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import dev.trivet.storage.WriteSummary;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.logging.Level;
 import java.util.logging.Logger;
-import org.postgresql.util.PSQLException;
 
 /** Loads files into one table, all or nothing. */
 public final class FileLoader {
@@ -53,7 +49,7 @@ public final class FileLoader {
         return new LoadResult(summary.getRowCount(), files.getFileCount(), false);
       }
     } catch (SQLException error) {
-      throw translateError(error);
+      throw SqlUrl.translateError(error);
     }
   }
 
@@ -69,18 +65,5 @@ public final class FileLoader {
         }
       }
     }
-  }
-
-  private static TrivetException translateError(SQLException error) {
-    SqlState state =
-        Arrays.stream(SqlState.values())
-            .filter(candidate -> candidate.getCode().equals(error.getSQLState()))
-            .findAny()
-            .orElse(SqlState.CONNECTION_FAILURE);
-    String message =
-        error instanceof PSQLException reported && reported.getServerErrorMessage() != null
-            ? reported.getServerErrorMessage().getMessage()
-            : error.getMessage();
-    return new TrivetException(state, String.valueOf(message), error);
   }
 }

@@ -8,10 +8,12 @@ import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLException;
 
 /** A libpq connection URL, which may list several hosts, in the form that pgjdbc takes. */
 public record SqlUrl(String jdbcUrl, String user, @Nullable String password) {
@@ -57,5 +59,19 @@ public record SqlUrl(String jdbcUrl, String user, @Nullable String password) {
 
   private static String decodePercent(String text) {
     return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
+  }
+
+  /** Returns a JDBC error with its SQLSTATE and the server's own message. */
+  public static TrivetException translateError(SQLException error) {
+    SqlState state =
+        Arrays.stream(SqlState.values())
+            .filter(candidate -> candidate.getCode().equals(error.getSQLState()))
+            .findAny()
+            .orElse(SqlState.CONNECTION_FAILURE);
+    String message =
+        error instanceof PSQLException reported && reported.getServerErrorMessage() != null
+            ? reported.getServerErrorMessage().getMessage()
+            : error.getMessage();
+    return new TrivetException(state, String.valueOf(message), error);
   }
 }

@@ -76,7 +76,7 @@ abstract class LoadFixture extends ClusterFixture {
     ScanRequest request =
         new ScanRequest(
             snapshot.getTableVersion(tableId),
-            IntStream.range(0, snapshot.getPlacement().getBucketCount()).toArray(),
+            IntStream.range(0, snapshot.getScanPlacement().getBucketCount()).toArray(),
             new int[] {0},
             List.of(),
             new int[] {0},

@@ -13,7 +13,10 @@ import org.apache.ratis.server.raftlog.RaftLog;
 /** The bytes of log entries and snapshots: a format version, a checksum, and the Smile record. */
 final class StoredFormat {
   /** Increase it with any change to a record that an entry or a snapshot contains. */
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** Version 2 only adds {@code SetPlacement}. */
+  private static final int OLDEST_VERSION = 1;
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
@@ -51,11 +54,11 @@ final class StoredFormat {
   }
 
   private static void checkVersion(int version) {
-    if (version != VERSION) {
+    if (version < OLDEST_VERSION || version > VERSION) {
       throw new TrivetException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "the catalog has format version %d; this release reads version %d"
-              .formatted(version, VERSION));
+          "the catalog has format version %d; this release reads versions %d to %d"
+              .formatted(version, OLDEST_VERSION, VERSION));
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,10 @@ final class Collector {
   private final Catalog catalog;
   private final Membership membership;
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
+
+  /** By load id, a version since which repair has not touched the load. */
+  private final Map<Long, Long> settledVersions = new HashMap<>();
+
   private @Nullable CatalogState pendingHorizon;
 
   Collector(Node node, Catalog catalog, Membership membership) {
@@ -55,9 +60,12 @@ final class Collector {
   /**
    * Returns whether the workers hold nothing that {@code current} has given up.
    *
-   * @param isRepaired false if repair may have moved replicas since {@code current}
+   * @param repairingIds the loads whose replicas repair may have moved since {@code current}
    */
-  boolean collectGarbage(CatalogState current, ClusterInventory inventory, boolean isRepaired) {
+  boolean collectGarbage(CatalogState current, ClusterInventory inventory, Set<Long> repairingIds) {
+    Set<Long> loadIds = current.getStoredLoads().keySet();
+    loadIds.forEach(loadId -> settledVersions.putIfAbsent(loadId, current.version()));
+    settledVersions.keySet().removeIf(id -> repairingIds.contains(id) || !loadIds.contains(id));
     discardStagedRows(current, inventory);
     long oldestLeasedVersion = pollCoordinators(current);
     CatalogState horizon =
@@ -71,9 +79,7 @@ final class Collector {
     }
     pendingHorizon = null;
     deleteLoads(horizon, inventory);
-    if (isRepaired) {
-      deleteSurplusSections(horizon, current, inventory);
-    }
+    deleteSurplusSections(horizon, current, inventory);
     return horizon.version() == current.version();
   }
 
@@ -158,7 +164,9 @@ final class Collector {
       CatalogState horizon, CatalogState current, ClusterInventory inventory) {
     Map<Long, StoredLoad> currentLoads = current.getStoredLoads();
     for (StoredLoad load : horizon.getStoredLoads().values()) {
-      if (load.equals(currentLoads.get(load.loadId()))) {
+      // A load may have moved away and back since the horizon, and a snapshot may lie in between.
+      if (load.equals(currentLoads.get(load.loadId()))
+          && settledVersions.getOrDefault(load.loadId(), Long.MAX_VALUE) <= horizon.version()) {
         Map<String, DeleteSections> requests = new HashMap<>();
         for (String nodeId : inventory.getNodeIds()) {
           BucketSet surplus = findSurplus(nodeId, load, current, inventory);

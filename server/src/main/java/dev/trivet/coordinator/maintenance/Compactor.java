@@ -5,8 +5,6 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
-import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.transaction.LoadReplicas;
 import dev.trivet.coordinator.transaction.Transactions;
@@ -24,6 +22,7 @@ import java.util.stream.Collectors;
 /**
  * Merges a table's small loads, since a scan pays a seek for each. It merges only loads of similar
  * size, so a row is rewritten a logarithmic number of times, and the tiny rest once loads pause.
+ * After a split, it also rewrites each older load in the new buckets.
  */
 final class Compactor {
   static final int MIN_SOURCE_COUNT = 8;
@@ -70,14 +69,14 @@ final class Compactor {
   static List<StoredLoad> chooseSources(List<StoredLoad> loads) {
     List<StoredLoad> small =
         loads.stream()
-            .filter(load -> getSectionBytes(load) <= MAX_SECTION_BYTES)
+            .filter(load -> load.getSectionBytes() <= MAX_SECTION_BYTES)
             .sorted(Comparator.comparingLong(StoredLoad::rowCount))
             .limit(MAX_SOURCE_COUNT)
             .toList();
     for (int count = small.size(); count >= MIN_SOURCE_COUNT; count--) {
       List<StoredLoad> sources = small.subList(0, count);
       if (2 * sources.getLast().rowCount() <= sources.stream().mapToLong(StoredLoad::rowCount).sum()
-          && sources.stream().mapToLong(Compactor::getSectionBytes).sum()
+          && sources.stream().mapToLong(StoredLoad::getSectionBytes).sum()
               <= MAX_MERGED_SECTION_BYTES) {
         return sources;
       }
@@ -89,14 +88,10 @@ final class Compactor {
   static List<StoredLoad> chooseQuietSources(List<StoredLoad> loads) {
     List<StoredLoad> tiny =
         loads.stream()
-            .filter(load -> getSectionBytes(load) <= MAX_TINY_SECTION_BYTES)
+            .filter(load -> load.getSectionBytes() <= MAX_TINY_SECTION_BYTES)
             .limit(MAX_SOURCE_COUNT)
             .toList();
     return tiny.size() > 1 ? tiny : List.of();
-  }
-
-  private static long getSectionBytes(StoredLoad load) {
-    return load.storedBytes() / load.buckets().size();
   }
 
   /** Compacts each table at most once. The snapshot's lease keeps the sources on disk. */
@@ -105,19 +100,35 @@ final class Compactor {
         .keySet()
         .retainAll(snapshot.getTables().stream().map(Table::id).collect(Collectors.toSet()));
     for (Table table : snapshot.getTables()) {
-      List<StoredLoad> sources = chooseSources(table.loads());
-      if (isQuiet(table) && sources.isEmpty()) {
-        sources = chooseQuietSources(table.loads());
-      }
+      List<StoredLoad> sources = chooseTableSources(table, snapshot);
       if (!sources.isEmpty()) {
         TableVersion whole = snapshot.getTableVersion(table.id());
         compactLoads(
             table,
             snapshot.getPlacement(),
             new TableVersion(
-                table.id(), table.name(), whole.types(), sources, whole.replicaMaps()));
+                table.id(),
+                table.name(),
+                whole.types(),
+                sources,
+                whole.replicaMaps(),
+                whole.bucketCount()));
       }
     }
+  }
+
+  private List<StoredLoad> chooseTableSources(Table table, CatalogSnapshot snapshot) {
+    List<StoredLoad> sources = chooseSources(table.loads());
+    if (isQuiet(table) && sources.isEmpty()) {
+      sources = chooseQuietSources(table.loads());
+    }
+    int bucketCount = snapshot.getPlacement().getBucketCount();
+    return sources.isEmpty()
+        ? table.loads().stream()
+            .filter(load -> snapshot.getState().getReplicaMap(load).getBucketCount() < bucketCount)
+            .limit(1)
+            .toList()
+        : sources;
   }
 
   private boolean isQuiet(Table table) {
@@ -134,16 +145,14 @@ final class Compactor {
     long loadId = transactions.registerLoad(table, null, true).loadId();
     try {
       LoadReplicas replicas = new LoadReplicas(transport, membership, table, loadId, nodeIds);
-      replicas.compactRows(source);
+      replicas.compactRows(
+          source,
+          membership.getUpWorkers().stream()
+              .mapToDouble(MoveThrottle::getBytesPerSecond)
+              .min()
+              .orElseThrow());
       replicas.restoreCopies(placement);
       StoredLoad merged = replicas.getStoredLoad();
-      long expectedRowCount = source.loads().stream().mapToLong(StoredLoad::rowCount).sum();
-      if (merged.rowCount() != expectedRowCount) {
-        throw new TrivetException(
-            SqlState.INTERNAL_ERROR,
-            "compaction of \"%s\" wrote %d rows; expected %d"
-                .formatted(table.name(), merged.rowCount(), expectedRowCount));
-      }
       List<Long> sourceIds = source.loads().stream().map(StoredLoad::loadId).toList();
       catalog.commitChanges(
           List.of(

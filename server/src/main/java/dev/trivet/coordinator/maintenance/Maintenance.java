@@ -1,6 +1,7 @@
 package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.User;
@@ -16,6 +17,7 @@ import dev.trivet.node.Node;
 import dev.trivet.node.PeriodicTask;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,6 +91,7 @@ public final class Maintenance implements AutoCloseable {
   }
 
   private void runRound() {
+    followPlacement(catalog.getLocalState());
     if (!catalog.isLeader()) {
       leadership = null;
     }
@@ -105,16 +108,16 @@ public final class Maintenance implements AutoCloseable {
     }
   }
 
+  private void followPlacement(CatalogState state) {
+    if (state.placement() != null) {
+      membership.setMembers(state.placement().nodes().size(), state::usesWorker);
+    }
+  }
+
   private void initializeCatalog(List<WorkerStatus> workers) {
     if (workers.size() >= workerCount) {
       fetchInventory(workers);
-      List<Placement.Node> nodes =
-          workers.stream()
-              .map(
-                  worker ->
-                      new Placement.Node(
-                          worker.getNodeId(), worker.address().host(), worker.diskCount()))
-              .toList();
+      List<Placement.Node> nodes = workers.stream().map(ClusterResizer::describeWorker).toList();
       catalog.commitChanges(
           List.of(new Change.Initialize(Placement.create(nodes), createAdmin.get())));
       rounds.trigger();
@@ -175,14 +178,17 @@ public final class Maintenance implements AutoCloseable {
     private boolean reconcileWorkers(List<WorkerStatus> workers) {
       try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
         ClusterInventory inventory = fetchInventory(workers);
-        boolean isRepaired = repairer.repairLoads(snapshot, inventory, workers);
-        boolean isCollected = collector.collectGarbage(snapshot.getState(), inventory, isRepaired);
+        Set<Long> repairingIds = repairer.repairLoads(snapshot, inventory, workers);
+        boolean isCollected =
+            collector.collectGarbage(snapshot.getState(), inventory, repairingIds);
         // Also during repair: a merge goes straight to the homes, and replaces many small copies.
         if (snapshot.getPlacement().replicas().stream()
             .allMatch(inventory.getNodeIds()::containsAll)) {
           compactions.trigger();
         }
-        return isRepaired && isCollected && inventory.getNodeIds().size() == workers.size();
+        return repairingIds.isEmpty()
+            && isCollected
+            && inventory.getNodeIds().size() == workers.size();
       }
     }
   }

@@ -7,6 +7,7 @@ import dev.trivet.storage.StorageMessages.CopySections;
 import dev.trivet.storage.StorageMessages.SectionSource;
 import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,11 +21,14 @@ import java.util.stream.Stream;
  */
 final class RepairPlan {
   private final StoredLoad load;
+  private final MoveThrottle throttle;
+  private final ReplicaMap replicaMap;
   private final Placement placement;
   private final List<List<String>> currentReplicas;
   private final Map<Integer, List<String>> movedReplicas = new TreeMap<>();
   private final Map<String, CopySections> copies = new TreeMap<>();
   private final Set<String> laggingNodeIds = new HashSet<>();
+  private boolean hasDeferredMoves;
 
   /** Plans the repair, without new copies on {@code unwritableIds}. */
   RepairPlan(
@@ -32,9 +36,12 @@ final class RepairPlan {
       ReplicaMap replicaMap,
       Placement placement,
       ClusterInventory inventory,
-      Set<String> unwritableIds) {
+      Set<String> unwritableIds,
+      MoveThrottle throttle) {
     this.load = load;
-    this.placement = placement;
+    this.replicaMap = replicaMap;
+    this.throttle = throttle;
+    this.placement = placement.withCoarserBuckets(replicaMap.getBucketCount());
     currentReplicas = ReplicaMaps.listReplicas(replicaMap);
     Set<String> noCopyIds = new HashSet<>(placement.getNodeIds());
     noCopyIds.removeAll(inventory.getNodeIds());
@@ -55,13 +62,23 @@ final class RepairPlan {
     return copies;
   }
 
+  /** Returns whether the plan only waits for the throttle. */
+  boolean isDeferred() {
+    return hasDeferredMoves && copies.isEmpty() && movedReplicas.isEmpty();
+  }
+
   /** Returns the workers that lack a section which the catalog or the placement gives them. */
   Set<String> getLaggingNodeIds() {
     return laggingNodeIds;
   }
 
+  /** Returns whether nothing is to do, now or later. No map may go on naming a retired worker. */
   boolean isEmpty() {
-    return copies.isEmpty() && movedReplicas.isEmpty();
+    return copies.isEmpty()
+        && movedReplicas.isEmpty()
+        && !hasDeferredMoves
+        && (replicaMap.nodeIds().stream().allMatch(placement::isMember)
+            || getRepairedMap(Set.of()).id() == replicaMap.id());
   }
 
   /** Returns the load's map once all copies but those to {@code failedIds} have been made. */
@@ -99,13 +116,25 @@ final class RepairPlan {
     if (chosen.size() < placement.getReplicaCount()) {
       return;
     }
-    for (String nodeId : chosen) {
-      if (upIds.contains(nodeId) && !holders.contains(nodeId)) {
-        copies
-            .computeIfAbsent(nodeId, _ -> new CopySections(load.loadId(), new ArrayList<>()))
-            .sections()
-            .add(new SectionSource(bucket, holders));
-      }
+    List<String> targets =
+        chosen.stream()
+            .filter(nodeId -> upIds.contains(nodeId) && !holders.contains(nodeId))
+            .toList();
+    // A worker that gives the bucket up is the first source, since queries no longer scan it there.
+    List<String> sources = holders.stream().sorted(Comparator.comparing(chosen::contains)).toList();
+    if (!targets.isEmpty()
+        && holders.size() >= placement.getReplicaCount()
+        && !throttle.tryReserve(
+            Stream.concat(Stream.of(sources.getFirst()), targets.stream()).toList(),
+            load.getSectionBytes())) {
+      hasDeferredMoves = true;
+      return;
+    }
+    for (String nodeId : targets) {
+      copies
+          .computeIfAbsent(nodeId, _ -> new CopySections(load.loadId(), new ArrayList<>()))
+          .sections()
+          .add(new SectionSource(bucket, sources));
     }
     if (!chosen.equals(current)) {
       movedReplicas.put(bucket, chosen);

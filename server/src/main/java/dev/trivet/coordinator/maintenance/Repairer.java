@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +47,9 @@ final class Repairer {
 
   private static final long MAX_BATCH_BYTES = 4 << 20;
 
+  /** Covers a round with its copies and pauses, so that moves reach their rate. */
+  private static final int MOVE_WINDOW_ROUNDS = 3;
+
   private record Repair(Table table, StoredLoad load, RepairPlan plan) {}
 
   private final Catalog catalog;
@@ -53,6 +57,7 @@ final class Repairer {
   private final Transport transport;
   private final Clock clock;
   private final NodeConfig.Timing timing;
+  private final MoveThrottle throttle;
   private final Map<String, Long> absentSinceNanos = new HashMap<>();
   private final Map<String, Long> unwritableSinceNanos = new ConcurrentHashMap<>();
 
@@ -67,6 +72,8 @@ final class Repairer {
     this.transport = transport;
     this.clock = clock;
     this.timing = timing;
+    throttle =
+        new MoveThrottle(clock, timing.maintenanceInterval().multipliedBy(MOVE_WINDOW_ROUNDS));
   }
 
   /** Replaces the workers that have stayed away, and reinstates those that have returned. */
@@ -96,12 +103,13 @@ final class Repairer {
     }
   }
 
-  /** Repairs some loads. Returns whether there was nothing to do. */
-  boolean repairLoads(
+  /** Repairs some loads. Returns the ids of all that had something to do. */
+  Set<Long> repairLoads(
       CatalogSnapshot snapshot, ClusterInventory inventory, List<WorkerStatus> workers) {
     unwritableSinceNanos
         .values()
         .removeIf(since -> hasElapsed(since, timing.failureTimeout().multipliedBy(2)));
+    throttle.updateRates(workers);
     List<Repair> repairs = new ArrayList<>();
     Set<String> laggingIds = new HashSet<>();
     for (Table table : snapshot.getTables()) {
@@ -112,7 +120,8 @@ final class Repairer {
                 snapshot.getState().getReplicaMap(load),
                 snapshot.getPlacement(),
                 inventory,
-                unwritableSinceNanos.keySet());
+                unwritableSinceNanos.keySet(),
+                throttle);
         laggingIds.addAll(plan.getLaggingNodeIds());
         if (!plan.isEmpty()) {
           repairs.add(new Repair(table, load, plan));
@@ -120,8 +129,8 @@ final class Repairer {
       }
     }
     reportProgress(workers, inventory, laggingIds);
-    runRepairs(repairs);
-    return repairs.isEmpty();
+    runRepairs(repairs.stream().filter(repair -> !repair.plan.isDeferred()).toList());
+    return repairs.stream().map(repair -> repair.load.loadId()).collect(Collectors.toSet());
   }
 
   /**

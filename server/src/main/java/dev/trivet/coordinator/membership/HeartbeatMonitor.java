@@ -41,9 +41,9 @@ final class HeartbeatMonitor implements Membership {
   private final Map<String, WorkerEntry> workers = new TreeMap<>();
   private final List<Consumer<WorkerStatus>> failureListeners = new CopyOnWriteArrayList<>();
 
-  private final int workerCount;
   private final Duration failureTimeout;
   private long tick;
+  private int workerCount;
   private int admittedCount;
   private long unstableUntilTick = READMISSION_TICK_COUNT;
   private long lastConnectTick;
@@ -71,6 +71,12 @@ final class HeartbeatMonitor implements Membership {
     } catch (InterruptedException e) {
       throw Futures.restoreInterrupt(e);
     }
+  }
+
+  @Override
+  public synchronized void setMembers(int memberCount, Predicate<String> isUsed) {
+    workerCount = memberCount;
+    workers.values().removeIf(entry -> !entry.isConnected() && !isUsed.test(entry.getNodeId()));
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.trivet.coordinator.membership;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The workers as this coordinator sees them. */
 public interface Membership {
@@ -17,6 +18,12 @@ public interface Membership {
    * coordinator has just started or was itself cut off. Otherwise returns at once.
    */
   default void awaitStableView() {}
+
+  /**
+   * Sets the number of workers that a stable view has, and forgets the disconnected workers for
+   * which {@code isUsed} is false, so that a retired one is not reported as down.
+   */
+  default void setMembers(int memberCount, Predicate<String> isUsed) {}
 
   /** Returns every worker that has registered since this coordinator started, by node id. */
   List<WorkerStatus> getWorkers();

@@ -70,7 +70,7 @@ final class DistributedQuery {
     this.request = request;
     this.queryId = queryId;
     startNanos = runner.clock.getNanoTime();
-    selector = new WorkerSelector(runner.membership);
+    selector = new WorkerSelector(runner.membership, request.snapshot().getState());
     selectWorkers();
     optimized = runner.optimize(request, workers);
     scheduler = new FragmentScheduler(optimized.plan());

@@ -55,7 +55,8 @@ final class TableVersions {
       }
       maps.add(restricted);
     }
-    return new TableVersion(tableId, table.tableName(), table.types(), table.loads(), maps);
+    return new TableVersion(
+        tableId, table.tableName(), table.types(), table.loads(), maps, table.bucketCount());
   }
 
   private ReplicaMap restrict(ReplicaMap map) {

@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.query;
 
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import java.util.ArrayList;
@@ -22,11 +23,14 @@ final class WorkerSelector {
   private record Connection(String reporterId, String peerId) {}
 
   private final Membership membership;
+  private final CatalogState catalog;
   private final Map<String, Long> selectedIncarnations = new HashMap<>();
   private final Map<String, Long> failedIncarnations = new HashMap<>();
   private final Set<Connection> brokenConnections = new LinkedHashSet<>();
 
-  WorkerSelector(Membership membership) {
+  /** Creates a selector among the workers that {@code catalog} uses. */
+  WorkerSelector(Membership membership, CatalogState catalog) {
+    this.catalog = catalog;
     this.membership = membership;
   }
 
@@ -46,7 +50,8 @@ final class WorkerSelector {
       if (previous != null && previous != worker.incarnation()) {
         brokenConnections.removeIf(connection -> touches(connection, worker.getNodeId()));
       }
-      if (failedIncarnations.getOrDefault(worker.getNodeId(), 0L) != worker.incarnation()) {
+      if (catalog.usesWorker(worker.getNodeId())
+          && failedIncarnations.getOrDefault(worker.getNodeId(), 0L) != worker.incarnation()) {
         workers.add(worker);
       }
     }

@@ -34,8 +34,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Brings each section of an uncommitted load onto two disks. A copy counts only while the
@@ -144,14 +146,38 @@ public final class LoadReplicas {
   }
 
   /** Has each replica write the rows of {@code source} as this load. */
-  public void compactRows(TableVersion source) {
+  public void compactRows(TableVersion source, double bytesPerSecond) {
+    int bucketCount = replicas.size();
+    IntPredicate mayHaveRows =
+        bucket ->
+            source.loads().stream()
+                .anyMatch(
+                    load ->
+                        load.buckets()
+                            .contains(
+                                bucket
+                                    / (bucketCount / source.getReplicaMap(load).getBucketCount())));
     writeSections(
-        BucketSet.of(source.loads().stream().flatMapToInt(load -> load.buckets().stream())),
-        buckets -> new CompactLoads(target.loadId(), target.layout(), source, buckets));
+        BucketSet.of(IntStream.range(0, bucketCount).filter(mayHaveRows)),
+        buckets ->
+            new CompactLoads(
+                target.loadId(), target.layout(), source, buckets, bucketCount, bytesPerSecond));
+    // A split can leave a bucket without rows. The total tells that from a failure of both
+    // replicas.
+    holders.values().removeIf(Map::isEmpty);
+    long expectedRowCount = source.loads().stream().mapToLong(StoredLoad::rowCount).sum();
+    if (getStoredLoad().rowCount() != expectedRowCount) {
+      throw new TrivetException(
+          failures.isEmpty() ? SqlState.INTERNAL_ERROR : SqlState.INSUFFICIENT_RESOURCES,
+          "compaction of \"%s\" wrote %d rows; expected %d; failed workers: %s"
+              .formatted(
+                  target.tableName(), getStoredLoad().rowCount(), expectedRowCount, failures));
+    }
   }
 
-  /** Copies sections to substitutes until each is on two workers that are up, or throws. */
-  public void restoreCopies(Placement placement) {
+  /** Copies sections to substitutes until each is on two members that are up, or throws. */
+  public void restoreCopies(Placement currentPlacement) {
+    Placement placement = currentPlacement.withCoarserBuckets(replicas.size());
     for (int round = 0; ; round++) {
       Map<String, Long> incarnations = getIncarnations(membership);
       Set<String> excluded = getUnusableNodes(placement, incarnations);
@@ -181,7 +207,10 @@ public final class LoadReplicas {
   private List<String> chooseCopyTargets(
       int bucket, Placement placement, Map<String, Long> incarnations, Set<String> excluded) {
     Map<String, Long> bucketHolders = holders.getOrDefault(bucket, Map.of());
-    List<String> chosen = placement.chooseReplicas(bucket, replicas.get(bucket), excluded);
+    List<String> preferred =
+        Stream.concat(replicas.get(bucket).stream(), placement.getReplicas(bucket).stream())
+            .toList();
+    List<String> chosen = placement.chooseReplicas(bucket, preferred, excluded);
     if (chosen.size() < placement.getReplicaCount() || getSources(bucket, incarnations).isEmpty()) {
       throw createShortageError(bucket);
     }

@@ -91,9 +91,9 @@ class CatalogImageTest {
     assertThat(StoredFormat.decode(bytes, CatalogImage.class))
         .usingRecursiveComparison()
         .isEqualTo(image);
-    bytes[3] = 2;
+    bytes[3] = 99;
     assertThatThrownBy(() -> StoredFormat.decode(bytes, CatalogImage.class))
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 99");
     bytes[bytes.length / 2] ^= 1;
     assertThatThrownBy(() -> StoredFormat.decode(bytes, CatalogImage.class))
         .hasMessageContaining("checksum");

@@ -1,5 +1,6 @@
 package dev.trivet.benchmark.faults;
 
+import dev.trivet.cluster.ResizeClient;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.node.NodeMessages;
@@ -27,8 +28,32 @@ record ClusterInspector(FaultTarget target, History history) {
     return awaitNone(Promise.RECOVERY, this::findUnreadyNodes);
   }
 
+  /** Waits until a retired worker stores nothing. */
+  void awaitEmptyWorker(String nodeId) {
+    awaitNone(
+        Promise.RECOVERY,
+        () ->
+            target.call(nodeId, new StorageMessages.ListInventory()).loads().stream()
+                .map(load -> "retired " + nodeId + " stores load " + load.loadId())
+                .toList());
+  }
+
+  /** Repeats {@code action} while it throws. */
+  void awaitSuccess(Runnable action) {
+    awaitNone(
+        Promise.RECOVERY,
+        () -> {
+          action.run();
+          return List.of();
+        });
+  }
+
   /** To be called once the clients have stopped. */
   void awaitTwoCopies() {
+    ResizeClient client = new ResizeClient(target.getUrl());
+    awaitNone(
+        Promise.RECOVERY,
+        () -> client.isBalanced() ? List.of() : List.of("loads are not where the placement says"));
     awaitNone(Promise.RECOVERY, this::findWrongCopyCounts);
   }
 

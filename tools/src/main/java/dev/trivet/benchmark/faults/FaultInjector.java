@@ -32,6 +32,15 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
     return switch (kind) {
       case KILL_WORKER, KILL_COORDINATOR, KILL_TWO_WORKERS, KILL_TWO_COORDINATORS ->
           killNodes(nodeIds);
+      case REPLACE_WORKER -> new ResizeInjector(target, inspector, random).replaceWorker(nodeId);
+      case KILL_WORKER_DURING_MOVE, KILL_COORDINATOR_DURING_MOVE -> {
+        Remedy restoreMembers = new ResizeInjector(target, inspector, random).startMove();
+        Remedy restart = killNodes(nodeIds);
+        yield () -> {
+          restart.heal();
+          restoreMembers.heal();
+        };
+      }
       case FREEZE_WORKER, FREEZE_COORDINATOR -> {
         target.setFrozen(nodeId, true);
         yield () -> target.setFrozen(nodeId, false);

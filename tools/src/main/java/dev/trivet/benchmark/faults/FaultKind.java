@@ -17,6 +17,11 @@ public enum FaultKind {
   FAILED_DISK(Scope.WORKER),
   /** Always a schedule's last fault, since a section has one good copy until it is read. */
   FLIPPED_BYTE(Scope.WORKER),
+  /** The worker is retired, and comes back empty as a new member. */
+  REPLACE_WORKER(Scope.WORKER),
+  /** Strikes while a worker is retired or added, or while the buckets split. */
+  KILL_WORKER_DURING_MOVE(Scope.WORKER),
+  KILL_COORDINATOR_DURING_MOVE(Scope.COORDINATOR),
   KILL_COORDINATOR(Scope.COORDINATOR),
   FREEZE_COORDINATOR(Scope.COORDINATOR),
   PARTITION_COORDINATOR(Scope.COORDINATOR),

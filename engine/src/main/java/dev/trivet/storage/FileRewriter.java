@@ -1,0 +1,68 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.storage.StorageMessages.SectionSource;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Frees the space of sections that have moved to other workers. Files never change, so it copies
+ * the remaining sections to a new file, whose commit deletes the old one.
+ */
+final class FileRewriter {
+  private static final Logger LOG = LoggerFactory.getLogger(FileRewriter.class);
+
+  /** A rewrite copies at most nine times the bytes that it frees. */
+  private static final double MIN_LIVE_FRACTION = 0.9;
+
+  private final SectionStore store;
+  private final SectionCopier copier;
+  private final String nodeId;
+  private final BlockingQueue<Long> loadIds = new LinkedBlockingQueue<>();
+
+  FileRewriter(SectionStore store, SectionCopier copier, String nodeId) {
+    this.store = store;
+    this.copier = copier;
+    this.nodeId = nodeId;
+  }
+
+  /** Schedules a check of the files of a load that has lost sections. */
+  void addLoad(long loadId) {
+    loadIds.add(loadId);
+  }
+
+  void runUntilInterrupted() {
+    try {
+      while (true) {
+        long loadId = loadIds.take();
+        store.listIntactSections(loadId).stream()
+            .collect(Collectors.groupingBy(Section::file))
+            .forEach(this::rewriteIfSparse);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** A section that is deleted meanwhile comes back, and the coordinator deletes it again. */
+  private void rewriteIfSparse(StripedFile file, List<Section> sections) {
+    long liveBytes = sections.stream().mapToLong(section -> section.index().getFileBytes()).sum();
+    try {
+      if (liveBytes < MIN_LIVE_FRACTION * file.readSize()) {
+        copier.writeFile(
+            file.loadId(),
+            sections.stream()
+                .map(Section::bucket)
+                .sorted()
+                .map(bucket -> new SectionSource(bucket, List.of(nodeId)))
+                .toList());
+      }
+    } catch (TrivetException e) {
+      LOG.info("{} keeps its unused space: {}", file.getPartName(0), e.getMessage());
+    }
+  }
+}

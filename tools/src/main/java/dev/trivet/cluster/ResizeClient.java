@@ -1,0 +1,80 @@
+package dev.trivet.cluster;
+
+import dev.trivet.io.Clock;
+import dev.trivet.loader.SqlUrl;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** An operator's SQL for resizing the cluster at {@code url}, on a new connection each time. */
+public record ResizeClient(String url) {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration REGISTRATION_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Adds workers that have been started, once they have registered. */
+  public void addWorkers(List<String> nodeIds) {
+    Clock clock = Clock.getSystemClock();
+    long startNanos = clock.getNanoTime();
+    while (!runStatement(
+                "SELECT node_id FROM system.nodes WHERE state IN ('ready', 'catching_up')",
+                List.of())
+            .containsAll(nodeIds)
+        && clock.getSecondsSince(startNanos) < REGISTRATION_TIMEOUT.toSeconds()) {
+      clock.sleep(POLL_INTERVAL);
+    }
+    callProcedure("add_workers", nodeIds);
+  }
+
+  public void retireWorkers(List<String> nodeIds) {
+    callProcedure("retire_workers", nodeIds);
+  }
+
+  public void splitBuckets() {
+    callProcedure("split_buckets", List.of());
+  }
+
+  /** Returns whether the catalog records every load where the placement says, and only there. */
+  public boolean isBalanced() {
+    return runStatement(
+            "SELECT table_name FROM system.tables WHERE moving_load_count > 0"
+                + " UNION ALL SELECT node_id FROM system.nodes WHERE membership = 'retiring'",
+            List.of())
+        .isEmpty();
+  }
+
+  /** Waits, however long the data takes to move, until {@link #isBalanced}. */
+  public void awaitBalance() {
+    while (!isBalanced()) {
+      Clock.getSystemClock().sleep(POLL_INTERVAL.multipliedBy(10));
+    }
+  }
+
+  private void callProcedure(String name, List<String> arguments) {
+    String parameters = String.join(", ", Collections.nCopies(arguments.size(), "?"));
+    List<String> _ = runStatement("CALL trivet." + name + "(" + parameters + ")", arguments);
+  }
+
+  /** Returns the first column of the statement's rows, if it has any. */
+  List<String> runStatement(String sql, List<String> parameters) {
+    try (Connection connection = SqlUrl.parse(url).connect();
+        PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int index = 0; index < parameters.size(); index++) {
+        statement.setString(index + 1, parameters.get(index));
+      }
+      List<String> values = new ArrayList<>();
+      if (statement.execute()) {
+        for (ResultSet rows = statement.getResultSet(); rows.next(); ) {
+          values.add(rows.getString(1));
+        }
+      }
+      return values;
+    } catch (SQLException error) {
+      throw SqlUrl.translateError(error);
+    }
+  }
+}
