@@ -1,31 +1,49 @@
 package dev.trivet.io;
 
 import dev.trivet.io.Priority.ServiceClass;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import jdk.management.VirtualThreadSchedulerMXBean;
 
 /**
- * Applies {@link Priority} to a node's virtual threads, which the JDK runs in arrival order and
- * never preempts.
+ * Applies {@link Priority} to a node's virtual threads, which the JDK never preempts.
  *
  * <p>After each time slice a thread defers for as long as threads that outrank it can fill all
  * carrier threads. No event reports that a thread has blocked, so one deferred thread at a time
- * stays runnable and polls whenever it gets a carrier. It never spins, because it defers only while
- * another thread is waiting for that carrier.
+ * polls. Once its timer has expired it waits for a carrier, and so starts when one becomes idle.
+ *
+ * <p>{@link Thread#yield} cannot do this: a carrier keeps draining the queue that the yielding
+ * thread re-enters, and never reaches a thread that the event loop or a timer has woken.
  */
 public final class CpuScheduler {
   private static final long TIME_SLICE_NANOS = 2_000_000;
+  private static final long POLL_INTERVAL_NANOS = 1_000_000;
 
-  /** The threads of one fragment attempt. */
+  /** How often a thread that nothing outranks lets all other runnable threads have the carrier. */
+  private static final long PAUSE_INTERVAL_NANOS = 20_000_000;
+
+  private static final VirtualThreadSchedulerMXBean JDK_SCHEDULER =
+      ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+
+  private static final class TimeSlice {
+    long startNanos = System.nanoTime();
+    long lastPauseNanos = startNanos;
+  }
+
+  /** The threads of one fragment attempt. Each joins at its first {@link #checkpoint}. */
   public final class Group implements AutoCloseable {
     private final IoAccount account;
     private final Queue<Thread> threads = new ConcurrentLinkedQueue<>();
-    private final ThreadLocal<long[]> sliceStartNanos = ThreadLocal.withInitial(this::addThread);
+    private final ThreadLocal<TimeSlice> timeSlice = ThreadLocal.withInitial(this::addThread);
+    private final AtomicInteger pausedCount = new AtomicInteger();
 
     private Group(IoAccount account) {
       this.account = account;
@@ -33,10 +51,11 @@ public final class CpuScheduler {
 
     /** Lets other threads run if the caller's time slice has ended. Call it once per batch. */
     public void checkpoint() {
-      long[] startNanos = sliceStartNanos.get();
-      if (System.nanoTime() - startNanos[0] > TIME_SLICE_NANOS) {
+      TimeSlice slice = timeSlice.get();
+      if (System.nanoTime() - slice.startNanos > TIME_SLICE_NANOS) {
         deferWhile(() -> areCarriersFull(other -> other.outranks(account.getPriority())));
-        startNanos[0] = System.nanoTime();
+        releaseCarrier(slice);
+        slice.startNanos = System.nanoTime();
       }
     }
 
@@ -45,14 +64,29 @@ public final class CpuScheduler {
       groups.remove(this);
     }
 
-    private long[] addThread() {
+    @SuppressWarnings("ThreadPriorityCheck") // On a virtual thread, yield unmounts it.
+    private void releaseCarrier(TimeSlice slice) {
+      if (System.nanoTime() - slice.lastPauseNanos < PAUSE_INTERVAL_NANOS) {
+        Thread.yield();
+        return;
+      }
+      int pollerCount = 1 - pollPermit.availablePermits();
+      if (JDK_SCHEDULER.getQueuedVirtualThreadCount() > pollerCount) {
+        pausedCount.incrementAndGet();
+        LockSupport.parkNanos(1);
+        pausedCount.decrementAndGet();
+      }
+      slice.lastPauseNanos = System.nanoTime();
+    }
+
+    private TimeSlice addThread() {
       threads.removeIf(thread -> !thread.isAlive());
       threads.add(Thread.currentThread());
-      return new long[] {System.nanoTime()};
+      return new TimeSlice();
     }
 
     private int countRunnableThreads() {
-      int count = 0;
+      int count = pausedCount.get();
       for (Thread thread : threads) {
         count += thread.getState() == Thread.State.RUNNABLE ? 1 : 0;
       }
@@ -86,24 +120,24 @@ public final class CpuScheduler {
     long endNanos =
         nowNanos
             + (nowNanos - startNanos) * ServiceClass.RANKED.getWeight() / serviceClass.getWeight();
+    if (JDK_SCHEDULER.getQueuedVirtualThreadCount() > 0) {
+      LockSupport.parkNanos(1);
+    }
     deferWhile(() -> System.nanoTime() - endNanos < 0 && areCarriersFull(_ -> true));
   }
 
-  @SuppressWarnings("ThreadPriorityCheck") // On a virtual thread, yield releases the carrier.
   private void deferWhile(BooleanSupplier condition) {
-    if (!condition.getAsBoolean()) {
-      Thread.yield();
-      return;
-    }
-    do {
+    while (condition.getAsBoolean()) {
       try {
         pollPermit.acquire();
       } catch (InterruptedException e) {
         throw Futures.restoreInterrupt(e);
       }
-      Thread.yield();
+      if (condition.getAsBoolean()) {
+        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      }
       pollPermit.release();
-    } while (condition.getAsBoolean());
+    }
   }
 
   private boolean areCarriersFull(Predicate<Priority> isCounted) {

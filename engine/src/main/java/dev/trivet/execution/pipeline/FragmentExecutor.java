@@ -113,7 +113,11 @@ public final class FragmentExecutor {
   }
 
   void fork(Runnable task) {
-    tasks.fork(task);
+    tasks.fork(
+        () -> {
+          context.checkpoint(); // Gives the thread its query's priority before it first blocks.
+          task.run();
+        });
   }
 
   Pipeline prepare(PlanNode node, Scope scope) {
