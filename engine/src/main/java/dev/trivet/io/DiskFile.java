@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An asynchronous method moves the bytes and queues its disk time before it returns. Its future
  * completes once the disk has served that time; issue the next request first to keep the disk busy.
+ * Canceling a read's future removes it from the queue.
  */
 public final class DiskFile implements AutoCloseable {
   /** Bounds the direct buffer that the JDK keeps per thread for transfers of heap arrays. */
@@ -92,7 +93,14 @@ public final class DiskFile implements AutoCloseable {
     checkRange(position, length);
     transfer(ByteBuffer.wrap(destination, 0, length).slice(), position, false, account);
     CompletableFuture<byte[]> served = new CompletableFuture<>();
-    charge(position, length, account, () -> served.complete(destination));
+    Runnable onCompletion = () -> served.complete(destination);
+    charge(position, length, account, onCompletion);
+    var _ =
+        served.exceptionally(
+            _ -> {
+              disk.getBucket().cancel(account, onCompletion);
+              return destination;
+            });
     return served;
   }
 

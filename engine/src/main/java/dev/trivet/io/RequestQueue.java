@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,11 @@ final class RequestQueue<T> {
   /** Queues the remainder of the request that {@link #pollNext} returned last. */
   void addFirst(IoAccount account, T request) {
     queues.computeIfAbsent(account, _ -> new ArrayDeque<>()).addFirst(request);
+  }
+
+  void removeIf(IoAccount account, Predicate<T> condition) {
+    queues.computeIfPresent(
+        account, (_, queue) -> queue.removeIf(condition) && queue.isEmpty() ? null : queue);
   }
 
   @Nullable T pollNext() {

@@ -132,6 +132,11 @@ public final class TokenBucket {
     onCompletion.run();
   }
 
+  /** Drops what has not started of the request that was submitted with {@code onCompletion}. */
+  synchronized void cancel(IoAccount account, Runnable onCompletion) {
+    queue.removeIf(account, entry -> entry.onCompletion.equals(onCompletion));
+  }
+
   /** Counts the real duration of an operation as busy time, unless a throttle determines that. */
   synchronized void addRealTime(IoAccount account, long bytes, double seconds) {
     if (!isThrottled()) {

@@ -5,6 +5,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Priority;
 import dev.trivet.io.Request;
 import dev.trivet.plan.Fragment;
+import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.LaneLayout;
 import dev.trivet.storage.TableVersion;
@@ -61,6 +62,17 @@ public final class QueryMessages {
    */
   public record ReportLostPeer(long attemptId, String nodeId, String peerId, String message)
       implements Request<Void> {}
+
+  /** Asks for the progress of an attempt. It fails until the worker has started the attempt. */
+  public record GetProgress(long queryId, long attemptId) implements Request<WorkerProgress> {}
+
+  /**
+   * One worker's part of an attempt so far. The disk fields are as in {@link FragmentStatistics}.
+   */
+  public record WorkerProgress(FragmentProgress counters, long diskBytes, double diskBusySeconds) {}
+
+  /** Has a worker whose disks lag read the rest of an attempt's scans from the other replicas. */
+  public record ReadFromReplicas(long queryId, long attemptId) implements Request<Void> {}
 
   /** Returns one block of a lane's output as the payload. */
   public record ReadBlock(long queryId, long attemptId, int lane, int index)

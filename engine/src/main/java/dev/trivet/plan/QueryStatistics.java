@@ -3,12 +3,17 @@ package dev.trivet.plan;
 import java.util.List;
 import java.util.Map;
 
-/** What a coordinator measured while it ran a {@link QueryPlan}, for EXPLAIN ANALYZE. */
+/**
+ * What a coordinator measured while it ran a {@link QueryPlan}, for EXPLAIN ANALYZE.
+ *
+ * @param replanCount how often the plan was replaced because an assumption was wrong
+ */
 public record QueryStatistics(
     double planningSeconds,
     double queuedSeconds,
     double elapsedSeconds,
     long resultRowCount,
+    int replanCount,
     List<FragmentRun> fragments) {
   /**
    * The committed attempt of one fragment.

@@ -5,13 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
+import dev.trivet.storage.StripedFile.PendingRead;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All scans of a worker share one buffer budget. The read that a scan needs next never waits for
  * it, so scans cannot block each other.
+ *
+ * <p>Once the worker's disks are reported to lag, the slices that they have not delivered come from
+ * the other replicas. Only the source of the bytes changes, so every row is still scanned once.
  */
 final class ReadAhead implements AutoCloseable {
   private static final int WORKER_BUFFER_BYTES = 6 << 20;
@@ -34,18 +38,32 @@ final class ReadAhead implements AutoCloseable {
   record Resources(
       SectionStore store, ReplicaReader replicas, BufferCache cache, AtomicLong bufferedBytes) {}
 
-  /** Slices that are read together; {@code completion} waits for their bytes and adds them. */
-  private record Window(List<SliceRead> reads, int bufferBytes, Runnable completion) {}
+  /**
+   * Slices that are read together; {@code completion} waits for their bytes and adds them.
+   *
+   * @param localRead the requests on this worker's disks, if there are any
+   */
+  private record Window(
+      List<SliceRead> reads,
+      int bufferBytes,
+      @Nullable PendingRead localRead,
+      Runnable completion) {}
 
   private final Resources resources;
   private final SlicePlanner planner;
   private final IoAccount account;
-  private final Deque<Window> windows = new ArrayDeque<>();
+  private final CompletableFuture<Void> diskLag;
+  private final List<Window> windows = new ArrayList<>();
   private final Deque<SliceRead> completedReads = new ArrayDeque<>();
   private long bufferedBytes;
   private int currentWindowBytes;
 
-  ReadAhead(Resources resources, SlicePlanner planner, IoAccount account) {
+  ReadAhead(
+      Resources resources,
+      SlicePlanner planner,
+      IoAccount account,
+      CompletableFuture<Void> diskLag) {
+    this.diskLag = diskLag;
     this.resources = resources;
     this.planner = planner;
     this.account = account;
@@ -67,8 +85,9 @@ final class ReadAhead implements AutoCloseable {
         startWindow(required);
       }
       startReads();
-      Window window = windows.poll();
-      if (window != null) {
+      if (!windows.isEmpty()) {
+        awaitFirstWindow();
+        Window window = windows.removeFirst();
         currentWindowBytes = window.bufferBytes;
         window.completion.run();
         completedReads.addAll(window.reads);
@@ -79,10 +98,30 @@ final class ReadAhead implements AutoCloseable {
 
   @Override
   public void close() {
+    // Reads that nobody waits for would delay the next attempt or query.
+    windows.stream().map(Window::localRead).filter(Objects::nonNull).forEach(PendingRead::cancel);
     windows.clear();
     completedReads.clear();
     addBufferedBytes(-bufferedBytes);
     currentWindowBytes = 0;
+  }
+
+  private void awaitFirstWindow() {
+    PendingRead first = windows.getFirst().localRead;
+    if (first != null && !first.completion.isDone()) {
+      Futures.await(CompletableFuture.anyOf(first.completion, diskLag));
+    }
+    if (diskLag.isDone()) {
+      windows.replaceAll(this::moveToReplicas);
+    }
+  }
+
+  private Window moveToReplicas(Window window) {
+    if (window.localRead == null || window.localRead.completion.isDone()) {
+      return window;
+    }
+    window.localRead.cancel();
+    return startRemoteReads(window.reads, window.bufferBytes);
   }
 
   private void startReads() {
@@ -108,32 +147,44 @@ final class ReadAhead implements AutoCloseable {
       bufferBytes += next.getUncached().getLength() + SLICE_OVERHEAD_BYTES;
       next = bufferBytes < MIN_WINDOW_BYTES ? planner.peekNext(false) : null;
     } while (next != null && isInSameFile(local, next.getSection().local()));
-    Runnable completion = local == null ? startRemoteRead(first) : startLocalRead(local, reads);
+    windows.add(
+        local == null || diskLag.isDone()
+            ? startRemoteReads(reads, bufferBytes)
+            : startLocalRead(local, reads, bufferBytes));
     addBufferedBytes(bufferBytes);
-    windows.add(new Window(reads, bufferBytes, completion));
   }
 
   private static boolean isInSameFile(@Nullable Section first, @Nullable Section second) {
     return first != null && second != null && first.file().fileId() == second.file().fileId();
   }
 
-  private Runnable startRemoteRead(SliceRead read) {
-    // The chunks' index entries are parsed by now, so the other thread only reads them.
-    CompletableFuture<byte[]> data = Futures.supplyAsync(() -> readFromReplica(read));
-    return () -> read.complete(Futures.await(data), 0);
+  private Window startRemoteReads(List<SliceRead> reads, int bufferBytes) {
+    // The chunks' index entries are parsed by now, so the other threads only read them.
+    List<CompletableFuture<byte[]>> data =
+        reads.stream().map(read -> Futures.supplyAsync(() -> readFromReplica(read))).toList();
+    return new Window(
+        reads,
+        bufferBytes,
+        null,
+        () -> {
+          for (int index = 0; index < reads.size(); index++) {
+            reads.get(index).complete(Futures.await(data.get(index)), 0);
+          }
+        });
   }
 
-  private Runnable startLocalRead(Section first, List<SliceRead> reads) {
+  private Window startLocalRead(Section first, List<SliceRead> reads, int bufferBytes) {
     List<ByteRange> ranges = new ArrayList<>();
     for (SliceRead read : reads) {
       read.getUncached().addRanges(getLocalSection(read).offset(), ranges);
     }
     try {
-      Supplier<byte[]> data = first.file().startRead(ranges, account);
-      return () -> completeReads(reads, data.get());
+      PendingRead data = first.file().startRead(ranges, account);
+      return new Window(reads, bufferBytes, data, () -> completeReads(reads, data.get()));
     } catch (TrivetException e) {
       PeerCalls.checkNotCanceled(e);
-      return () -> reads.forEach(read -> recoverRead(read, e));
+      return new Window(
+          reads, bufferBytes, null, () -> reads.forEach(read -> recoverRead(read, e)));
     }
   }
 
@@ -159,7 +210,7 @@ final class ReadAhead implements AutoCloseable {
     Slice slice = read.getUncached();
     return slice.columns().length == 0
         ? new byte[0]
-        : resources.replicas.readSlice(read.getSection().location(), slice, account);
+        : resources.replicas.readSliceElsewhere(read.getSection().location(), slice, account);
   }
 
   private static Section getLocalSection(SliceRead read) {

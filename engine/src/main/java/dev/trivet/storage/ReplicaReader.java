@@ -90,6 +90,15 @@ final class ReplicaReader {
         });
   }
 
+  /** Like {@link #readSlice}, but uses this worker's own copy only if no other can supply it. */
+  byte[] readSliceElsewhere(SectionLocation location, Slice slice, IoAccount account) {
+    List<String> nodeIds =
+        location.nodeIds().stream()
+            .sorted(Comparator.comparing(transport.getNodeId()::equals))
+            .toList();
+    return readSlice(location.withNodeIds(nodeIds), slice, account);
+  }
+
   private <T> T readFromAnyNode(SectionLocation location, Function<String, T> reader) {
     Map<String, String> failures = new LinkedHashMap<>();
     SqlState state = SqlState.DATA_CORRUPTED;

@@ -15,11 +15,18 @@ final class SlicePlanner {
 
   private final ScanSections sections;
   private final FilterChain filters;
+  private final ScanCounters counters;
   private final @Nullable BufferCache cache;
   private final BitSet usedColumns = new BitSet();
   private final Deque<SliceRead> slices = new ArrayDeque<>();
 
-  SlicePlanner(ScanRequest request, ScanSections sections, FilterChain filters, BufferCache cache) {
+  SlicePlanner(
+      ScanRequest request,
+      ScanSections sections,
+      FilterChain filters,
+      BufferCache cache,
+      ScanCounters counters) {
+    this.counters = counters;
     this.cache = request.usesCache() ? cache : null;
     this.sections = sections;
     this.filters = filters;
@@ -49,11 +56,15 @@ final class SlicePlanner {
   private void planRowGroup(ScanSection section, RowGroupIndex rowGroup) {
     int[] blocks = new int[rowGroup.getPageCount() + 1];
     int blockCount = 1; // The header.
+    long selectedRowCount = 0;
     for (int page = 0; page < rowGroup.getPageCount(); page++) {
       if (filters.mayMatch(rowGroup, page)) {
         blocks[blockCount++] = page + 1;
+        selectedRowCount += rowGroup.getPageRowCount(page);
       }
     }
+    counters.selectedRowCount().addAndGet(selectedRowCount);
+    counters.plannedRowCount().addAndGet(rowGroup.getRowCount());
     int pageCount = blockCount - 1;
     if (pageCount == 0) {
       return;

@@ -19,6 +19,7 @@ import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StorageMessages.ListInventory;
 import dev.trivet.storage.StorageMessages.SealLoad;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
@@ -88,7 +89,16 @@ public final class Storage implements AutoCloseable {
    * read from another replica; if none has it, the reader throws. The caller closes the reader.
    */
   public BatchReader openScan(ScanRequest request) {
-    return new TableScan(request, scanResources);
+    return openScan(request, new ScanCounters(), new CompletableFuture<>());
+  }
+
+  /**
+   * Opens a scan that adds its progress to {@code counters}, and that reads from other replicas
+   * once {@code diskLag} is complete.
+   */
+  public BatchReader openScan(
+      ScanRequest request, ScanCounters counters, CompletableFuture<Void> diskLag) {
+    return new TableScan(request, scanResources, counters, diskLag);
   }
 
   /** Stops the background work and discards all staged rows. */

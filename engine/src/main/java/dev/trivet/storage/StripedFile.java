@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * An immutable file whose stripes alternate between one part file on each disk. Any long range is
@@ -31,6 +30,33 @@ record StripedFile(long loadId, long fileId, int partCount, Map<Integer, Disk> p
 
   /** One disk request, and the pieces that it covers. */
   private record DiskRead(CompletableFuture<byte[]> bytes, List<Piece> pieces) {}
+
+  /** Queued disk requests. Unless they were canceled, {@link #get} waits for their bytes. */
+  static final class PendingRead {
+    private final List<DiskRead> reads;
+    private final int length;
+
+    /** One wait for all requests costs one wakeup. */
+    final CompletableFuture<Void> completion;
+
+    private PendingRead(List<DiskRead> reads, int length) {
+      this.reads = reads;
+      this.length = length;
+      completion =
+          CompletableFuture.allOf(
+              reads.stream().map(DiskRead::bytes).toArray(CompletableFuture[]::new));
+    }
+
+    /** Returns the concatenated ranges, followed by a decoder's padding. */
+    byte[] get() {
+      Futures.await(completion);
+      return assemble(reads, length);
+    }
+
+    void cancel() {
+      reads.forEach(read -> read.bytes.cancel(false));
+    }
+  }
 
   String getPartName(int part) {
     return DIRECTORY + "/" + loadId + "-" + fileId + "-" + part + "of" + partCount + ".data";
@@ -55,11 +81,8 @@ record StripedFile(long loadId, long fileId, int partCount, Map<Integer, Disk> p
     parts.forEach((part, disk) -> DiskSet.runCleanup(() -> disk.delete(getPartName(part))));
   }
 
-  /**
-   * Queues the disk requests for {@code ranges}. The result waits for them, and returns the
-   * concatenated ranges followed by a decoder's padding.
-   */
-  Supplier<byte[]> startRead(List<ByteRange> ranges, IoAccount account) {
+  /** Queues the disk requests for {@code ranges}. */
+  PendingRead startRead(List<ByteRange> ranges, IoAccount account) {
     List<DiskRead> reads = new ArrayList<>();
     for (int part = 0; part < partCount; part++) {
       List<Piece> pieces = findPieces(ranges, part);
@@ -68,7 +91,7 @@ record StripedFile(long loadId, long fileId, int partCount, Map<Integer, Disk> p
       }
     }
     int length = ranges.stream().mapToInt(ByteRange::getLength).sum();
-    return () -> assemble(reads, length);
+    return new PendingRead(reads, length);
   }
 
   private List<Piece> findPieces(List<ByteRange> ranges, int part) {
@@ -113,10 +136,7 @@ record StripedFile(long loadId, long fileId, int partCount, Map<Integer, Disk> p
   }
 
   private static byte[] assemble(List<DiskRead> reads, int length) {
-    // One wait for all requests costs one wakeup.
-    Futures.await(
-        CompletableFuture.allOf(
-            reads.stream().map(DiskRead::bytes).toArray(CompletableFuture[]::new)));
+
     byte[] result = new byte[length + ByteInput.PADDING_BYTES];
     for (DiskRead read : reads) {
       byte[] bytes = read.bytes.join();

@@ -3,6 +3,7 @@ package dev.trivet.storage;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.io.Futures;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +17,17 @@ final class TableScan implements BatchReader {
   private final ReadAhead readAhead;
   private final PageCursor cursor;
   private final ScanOutput output;
+  private final ScanCounters counters;
   private int selectedCount;
   private int emittedCount;
 
   /** Starts the first reads. */
-  TableScan(ScanRequest request, ReadAhead.Resources resources) {
+  TableScan(
+      ScanRequest request,
+      ReadAhead.Resources resources,
+      ScanCounters counters,
+      CompletableFuture<Void> diskLag) {
+    this.counters = counters;
     batchRowCount = request.batchRowCount();
     outputColumns = request.getTableColumns(request.outputIndexes());
     filters = new FilterChain(request);
@@ -30,8 +37,9 @@ final class TableScan implements BatchReader {
     readAhead =
         new ReadAhead(
             resources,
-            new SlicePlanner(request, sections, filters, resources.cache()),
-            request.account());
+            new SlicePlanner(request, sections, filters, resources.cache(), counters),
+            request.account(),
+            diskLag);
   }
 
   @Override
@@ -63,6 +71,7 @@ final class TableScan implements BatchReader {
   private boolean hasSelectedRows() {
     while (emittedCount == selectedCount) {
       if (cursor.advance()) {
+        counters.readRowCount().addAndGet(cursor.getRowCount());
         selectedCount = filters.select(cursor);
         emittedCount = 0;
       } else if (output.getRowCount() > 0 || !startNextSlice()) {

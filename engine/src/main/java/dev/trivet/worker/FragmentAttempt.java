@@ -55,6 +55,7 @@ final class FragmentAttempt implements FragmentInputs {
   private final long startCpuNanos = OPERATING_SYSTEM.getProcessCpuTime();
   private final Map<Integer, Integer> blockCounts = new ConcurrentHashMap<>();
   private final AtomicLong outputRowCount = new AtomicLong();
+  private final CompletableFuture<Void> diskLag = new CompletableFuture<>();
   private final FragmentExchanges exchanges;
 
   FragmentAttempt(FragmentService worker, WorkerQuery query, RunFragment request) {
@@ -80,7 +81,11 @@ final class FragmentAttempt implements FragmentInputs {
         ExecutionContext context =
             new ExecutionContext(
                 grant, worker.space, worker.cpu, account, request.options().batchRowCount())) {
-      TaskGroup tasks = query.beginAttempt(request.attemptId(), end);
+      TaskGroup tasks =
+          query.beginAttempt(
+              request.attemptId(),
+              end,
+              new AttemptMeters(analysis.getCounters(), account, diskLag));
       FragmentExecutor executor =
           new FragmentExecutor(
               analysis, request.layout(), worker.transport.getNodeId(), context, this, tasks);
@@ -122,7 +127,9 @@ final class FragmentAttempt implements FragmentInputs {
                 scan.outputs(), scan.columns().stream().map(ScanColumn::column).toList()),
             request.options().batchRowCount(),
             request.options().usesBufferCache(),
-            account));
+            account),
+        analysis.getCounters().getScanCounters(scan),
+        diskLag);
   }
 
   @Override

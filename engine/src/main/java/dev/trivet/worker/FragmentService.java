@@ -20,8 +20,10 @@ import dev.trivet.node.QueryMessages.DemoteQuery;
 import dev.trivet.node.QueryMessages.EndQuery;
 import dev.trivet.node.QueryMessages.Failed;
 import dev.trivet.node.QueryMessages.FragmentOutcome;
+import dev.trivet.node.QueryMessages.GetProgress;
 import dev.trivet.node.QueryMessages.MirrorBlock;
 import dev.trivet.node.QueryMessages.ReadBlock;
+import dev.trivet.node.QueryMessages.ReadFromReplicas;
 import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.RateService;
@@ -75,6 +77,13 @@ public final class FragmentService implements AutoCloseable {
     transport.registerWithPayload(MirrorBlock.class, this::mirrorBlock);
     transport.registerWithPayload(AbortAttempt.class, this::abortAttempt);
     transport.registerWithPayload(DemoteQuery.class, this::demoteQuery);
+    transport.registerOnEventLoop(
+        GetProgress.class,
+        request -> queries.get(request.queryId()).getMeters(request.attemptId()).getProgress());
+    transport.registerAction(
+        ReadFromReplicas.class,
+        request ->
+            queries.get(request.queryId()).getMeters(request.attemptId()).diskLag().complete(null));
     transport.registerAction(EndQuery.class, request -> queries.end(request.queryId()));
   }
 

@@ -25,6 +25,7 @@ final class WorkerQuery {
     private final Map<Integer, BlockStore> outputs = new HashMap<>();
     private CompletableFuture<Void> end = CompletableFuture.completedFuture(null);
     private @Nullable MessageWatch watch;
+    private @Nullable AttemptMeters meters;
     private boolean isAborted;
 
     private void closeWatch() {
@@ -63,9 +64,11 @@ final class WorkerQuery {
   }
 
   /** Registers a run of an attempt. The caller completes {@code end} once its memory is free. */
-  synchronized TaskGroup beginAttempt(long attemptId, CompletableFuture<Void> end) {
+  synchronized TaskGroup beginAttempt(
+      long attemptId, CompletableFuture<Void> end, AttemptMeters meters) {
     Attempt attempt = getLiveAttempt(attemptId);
     attempt.end = end;
+    attempt.meters = meters;
     return attempt.tasks;
   }
 
@@ -77,6 +80,15 @@ final class WorkerQuery {
   /** Records that every worker has completed an attempt, so none of its messages is awaited. */
   synchronized void commitAttempt(long attemptId) {
     attempts.computeIfAbsent(attemptId, _ -> new Attempt()).closeWatch();
+  }
+
+  synchronized AttemptMeters getMeters(long attemptId) {
+    AttemptMeters meters = getLiveAttempt(attemptId).meters;
+    if (meters == null) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "attempt " + attemptId + " has not started");
+    }
+    return meters;
   }
 
   /** Returns the store of a lane's output or mirror, creating it if needed. */

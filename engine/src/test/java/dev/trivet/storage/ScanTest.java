@@ -18,9 +18,11 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.io.Disk;
+import dev.trivet.io.TokenBucket;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -114,6 +116,27 @@ class ScanTest {
     assertThat(countRows(cluster.scanRows("a", scan)))
         .isEqualTo(
             countRows(selectRows(row -> days.testRow(row) && variants.testRow(row), outputs)));
+  }
+
+  @Test
+  void readsWhatLaggingDisksHaveQueuedFromTheOtherReplica() {
+    StorageCluster.Node node = cluster.getNode("a");
+    ScanRequest request = StorageCluster.createFullScan(table);
+    ScanCounters counters = new ScanCounters();
+    CompletableFuture<Void> diskLag = new CompletableFuture<>();
+    // At this rate, the local reads would take minutes.
+    node.disks().forEach(disk -> disk.getBucket().setRate(16 << 10));
+    try {
+      BatchReader reader = node.storage().openScan(request, counters, diskLag);
+      diskLag.complete(null);
+      assertThat(StorageCluster.countRows(StorageCluster.readRows(reader, request)))
+          .isEqualTo(StorageCluster.countRows(allRows));
+    } finally {
+      node.disks().forEach(disk -> disk.getBucket().setRate(TokenBucket.UNLIMITED));
+    }
+    assertThat(request.account().getReceivedBytes())
+        .isGreaterThan(request.account().getDiskBytes());
+    assertThat(counters.readRowCount()).hasValue(ROW_COUNT);
   }
 
   @Test

@@ -169,8 +169,12 @@ final class StorageCluster implements AutoCloseable {
   }
 
   List<List<Object>> scanRows(String nodeId, ScanRequest request) {
+    return readRows(getNode(nodeId).storage.openScan(request), request);
+  }
+
+  static List<List<Object>> readRows(BatchReader reader, ScanRequest request) {
     List<List<Object>> rows = new ArrayList<>();
-    try (BatchReader reader = getNode(nodeId).storage.openScan(request)) {
+    try (reader) {
       for (Batch batch = reader.read(); batch != null; batch = reader.read()) {
         if (batch.rowCount() < 1 || batch.rowCount() > request.batchRowCount()) {
           throw new AssertionError("a batch has " + batch.rowCount() + " rows");

@@ -21,6 +21,12 @@ public record OptimizedPlan(
     Replanner replanner) {
   /** Revises a plan whose run has disproved one of its assumptions. */
   public interface Replanner {
+    /**
+     * Returns a plan that ends sooner than the running one, or null. If {@code state} has committed
+     * fragments, the result has the same lanes, and the same fragments up to the last of those.
+     */
+    @Nullable OptimizedPlan revise(RunState state);
+
     /** Returns the plan to start again with, or null if {@code error} is the query's own. */
     @Nullable OptimizedPlan replan(TrivetException error);
   }

@@ -16,6 +16,7 @@ import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.estimate.RowCountCorrection;
 import dev.trivet.optimizer.rewrite.ColumnPruner;
 import dev.trivet.optimizer.rewrite.Rewriter;
+import dev.trivet.optimizer.search.FinishedFragments;
 import dev.trivet.optimizer.search.LateMaterialization;
 import dev.trivet.optimizer.search.PlanSearch;
 import dev.trivet.optimizer.search.SearchContext;
@@ -31,7 +32,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The entry point: from the binder's logical plan to a distributed plan. */
@@ -43,6 +46,14 @@ public final class Optimizer {
 
   /** A plan that may have to be abandoned must be clearly faster. */
   private static final double MAX_LATE_TIME_FRACTION = 0.95;
+
+  /** A new plan must save this part of the remaining time, since both times are predictions. */
+  private static final double MIN_REVISION_GAIN = 0.2;
+
+  /** Stopping an attempt on every worker, and searching. */
+  private static final double REVISION_SECONDS = 0.05;
+
+  private static final int MAX_REVISION_COUNT = 4;
 
   private final PlanNode root;
   private final List<Column> resultColumns;
@@ -65,6 +76,7 @@ public final class Optimizer {
   private LaneLayout searchLayout;
 
   private int correctionCount;
+  private int revisionCount;
 
   private Optimizer(
       PlanNode logicalRoot,
@@ -84,7 +96,7 @@ public final class Optimizer {
             resultColumns,
             allocator,
             scan -> snapshot.getTable(scan.tableId()).getRowCount());
-    estimator = new Estimator(snapshot);
+    estimator = new Estimator(snapshot, settings.rowCountFactors());
     replicas =
         Plans.findNodes(logicalRoot, Scan.class).isEmpty()
             ? Collections.nCopies(
@@ -135,12 +147,19 @@ public final class Optimizer {
   }
 
   private OptimizedPlan choosePlan(long startNanos) {
-    PlanSearch.Result plain = search(root, settings);
-    PlanSearch.Result late = lateRoot == null ? plain : search(lateRoot, settings);
+    return choosePlan(startNanos, logical -> search(logical, settings), this::fitLayout);
+  }
+
+  private OptimizedPlan choosePlan(
+      long startNanos,
+      Function<PlanNode, PlanSearch.Result> searcher,
+      Function<PlanSearch.Result, QueryPlan> finisher) {
+    PlanSearch.Result plain = searcher.apply(root);
+    PlanSearch.Result late = lateRoot == null ? plain : searcher.apply(lateRoot);
     boolean isLate =
         late.prediction().seconds() < MAX_LATE_TIME_FRACTION * plain.prediction().seconds();
     PlanSearch.Result result = isLate ? late : plain;
-    QueryPlan plan = fitLayout(result);
+    QueryPlan plan = finisher.apply(result);
     double planningSeconds = (System.nanoTime() - startNanos) / 1e9;
     return new OptimizedPlan(
         plan,
@@ -148,23 +167,73 @@ public final class Optimizer {
         settings,
         planningSeconds,
         this::predictAlternatives,
-        error -> replan(result, isLate, error));
+        new ChosenPlan(result, plan.layout(), isLate));
   }
 
-  private @Nullable OptimizedPlan replan(
-      PlanSearch.Result failed, boolean isLate, TrivetException error) {
-    if (isLate && error.getSqlState() == SqlState.CARDINALITY_VIOLATION) {
-      lateRoot = null;
-      return choosePlan(System.nanoTime());
+  private final class ChosenPlan implements OptimizedPlan.Replanner {
+    private final PlanSearch.Result result;
+    private final LaneLayout layout;
+    private final boolean isLate;
+
+    ChosenPlan(PlanSearch.Result result, LaneLayout layout, boolean isLate) {
+      this.result = result;
+      this.layout = layout;
+      this.isLate = isLate;
     }
-    for (Map.Entry<Integer, RowCountCorrection> entry : failed.corrections().entrySet()) {
-      if (error.getMessage().equals(Routing.Broadcast.describeExcess(entry.getKey()))) {
-        estimator.addCorrection(entry.getValue());
-        correctionCount++;
+
+    @Override
+    public @Nullable OptimizedPlan revise(RunState state) {
+      List<RowCountCorrection> corrections =
+          settings.allows(Optimization.REPLANNING) && revisionCount < MAX_REVISION_COUNT
+              ? result.trace().findCorrections(state.fragmentId(), state.observations(), estimator)
+              : List.of();
+      if (corrections.isEmpty()) {
+        return null;
+      }
+      estimator.addCorrections(corrections);
+      double remainingSeconds =
+          result
+                  .trace()
+                  .predictRemainingSeconds(
+                      result.prediction(), state.getFirstUnfinishedId(), estimator)
+              - state.runningSeconds();
+      double maxSeconds = (1 - MIN_REVISION_GAIN) * remainingSeconds - REVISION_SECONDS;
+      OptimizedPlan revised = maxSeconds > 0 ? planRemainder(state.committedIds()) : null;
+      if (revised == null || revised.prediction().seconds() > maxSeconds) {
+        return null;
+      }
+      revisionCount++;
+      return revised;
+    }
+
+    @Override
+    public @Nullable OptimizedPlan replan(TrivetException error) {
+      if (isLate && error.getSqlState() == SqlState.CARDINALITY_VIOLATION) {
+        lateRoot = null;
         return choosePlan(System.nanoTime());
       }
+      for (Map.Entry<Integer, RowCountCorrection> entry : result.corrections().entrySet()) {
+        if (error.getMessage().equals(Routing.Broadcast.describeExcess(entry.getKey()))) {
+          estimator.addCorrections(List.of(entry.getValue()));
+          correctionCount++;
+          return choosePlan(System.nanoTime());
+        }
+      }
+      return null;
     }
-    return null;
+
+    /** Committed outputs are partitioned by the running plan's layout, so that has to stay. */
+    private OptimizedPlan planRemainder(Set<Integer> committedIds) {
+      if (committedIds.isEmpty()) {
+        return choosePlan(System.nanoTime());
+      }
+      FinishedFragments finished = result.trace().keepFragments(result, committedIds);
+      CostModel model = new CostModel(assumedResources, layout);
+      return choosePlan(
+          System.nanoTime(),
+          logical -> search(logical, settings, model, finished),
+          PlanSearch.Result::plan);
+    }
   }
 
   /**
@@ -173,7 +242,7 @@ public final class Optimizer {
    */
   private PlanSearch.Result search(PlanNode plan, PlannerSettings restrictions) {
     CostModel model = new CostModel(assumedResources, searchLayout);
-    PlanSearch.Result result = search(plan, restrictions, model);
+    PlanSearch.Result result = search(plan, restrictions, model, FinishedFragments.NONE);
     if (!result.writesToDisk()
         || !model.hasUnevenHashLaneDisks()
         || !settings.allows(Optimization.DISK_WEIGHTED_PARTITIONS)) {
@@ -183,13 +252,15 @@ public final class Optimizer {
         search(
             plan,
             restrictions,
-            new CostModel(assumedResources, searchLayout.withHashingOnScanLanes()));
+            new CostModel(assumedResources, searchLayout.withHashingOnScanLanes()),
+            FinishedFragments.NONE);
     return weighted.prediction().seconds() < result.prediction().seconds() ? weighted : result;
   }
 
-  private PlanSearch.Result search(PlanNode plan, PlannerSettings restrictions, CostModel model) {
+  private PlanSearch.Result search(
+      PlanNode plan, PlannerSettings restrictions, CostModel model, FinishedFragments finished) {
     return new PlanSearch(
-            new SearchContext(estimator, model, restrictions, allocator, correctionCount))
+            new SearchContext(estimator, model, restrictions, allocator, correctionCount, finished))
         .search(plan, resultColumns);
   }
 

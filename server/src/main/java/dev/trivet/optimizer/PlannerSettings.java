@@ -2,6 +2,7 @@ package dev.trivet.optimizer;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.optimizer.estimate.RowCountFactor;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,7 @@ import java.util.stream.Collectors;
  * @param diskRateFactor the search assumes this many times the measured disk rates, which shows the
  *     plan for other hardware. Node shares still follow the measured rates.
  * @param linkRateFactor the same for links
+ * @param rowCountFactors corrects the estimates of joins, or misleads the search on purpose
  */
 public record PlannerSettings(
     Strategy strategy,
@@ -23,7 +25,8 @@ public record PlannerSettings(
     MirrorOutputs mirrorOutputs,
     Set<Optimization> disabledOptimizations,
     double diskRateFactor,
-    double linkRateFactor) {
+    double linkRateFactor,
+    List<RowCountFactor> rowCountFactors) {
   private static final String STRATEGY = "trivet.strategy";
   private static final String JOIN_DISTRIBUTION = "trivet.join_distribution";
   private static final String NODE_SHARES = "trivet.node_shares";
@@ -32,6 +35,7 @@ public record PlannerSettings(
   private static final String DISABLED_OPTIMIZATIONS = "trivet.disabled_optimizations";
   private static final String DISK_RATE_FACTOR = "trivet.disk_rate_factor";
   private static final String LINK_RATE_FACTOR = "trivet.link_rate_factor";
+  private static final String ROW_COUNT_FACTORS = "trivet.row_count_factors";
   private static final double MAX_RATE_FACTOR = 1000;
 
   /** The names that {@link #withValue} and {@link #getValue} accept. */
@@ -44,7 +48,8 @@ public record PlannerSettings(
           MIRROR_OUTPUTS,
           DISABLED_OPTIMIZATIONS,
           DISK_RATE_FACTOR,
-          LINK_RATE_FACTOR);
+          LINK_RATE_FACTOR,
+          ROW_COUNT_FACTORS);
 
   public static final PlannerSettings DEFAULT =
       new PlannerSettings(
@@ -55,7 +60,8 @@ public record PlannerSettings(
           MirrorOutputs.AUTO,
           Set.of(),
           1,
-          1);
+          1,
+          List.of());
 
   /** Which shapes the search may choose. */
   public enum Strategy {
@@ -110,6 +116,12 @@ public record PlannerSettings(
     STORED_BOUNDARIES,
     /** Repartitioning by disk rate in a plan that spills, or that stores outputs on disk. */
     DISK_WEIGHTED_PARTITIONS,
+    /** Replacing a running plan whose row counts differ from their estimates. */
+    REPLANNING,
+    /** Keeping the probe rows of a frequent key where they are, and replicating its build rows. */
+    HOT_KEYS,
+    /** Reading the rest of a scan from the other replicas when a worker's disks fall behind. */
+    REPLICA_READS,
     EAGER_AGGREGATION,
     LATE_LOOKUPS
   }
@@ -136,7 +148,8 @@ public record PlannerSettings(
             : mirrorOutputs,
         name.equals(DISABLED_OPTIMIZATIONS) ? parseOptimizations(value) : disabledOptimizations,
         name.equals(DISK_RATE_FACTOR) ? parseRateFactor(name, value) : diskRateFactor,
-        name.equals(LINK_RATE_FACTOR) ? parseRateFactor(name, value) : linkRateFactor);
+        name.equals(LINK_RATE_FACTOR) ? parseRateFactor(name, value) : linkRateFactor,
+        name.equals(ROW_COUNT_FACTORS) ? RowCountFactor.parseList(name, value) : rowCountFactors);
   }
 
   public PlannerSettings withStrategy(Strategy newStrategy) {
@@ -158,6 +171,8 @@ public record PlannerSettings(
               .collect(Collectors.joining(", "));
       case DISK_RATE_FACTOR -> Double.toString(diskRateFactor);
       case LINK_RATE_FACTOR -> Double.toString(linkRateFactor);
+      case ROW_COUNT_FACTORS ->
+          rowCountFactors.stream().map(String::valueOf).collect(Collectors.joining(", "));
       default ->
           throw new TrivetException(
               SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");

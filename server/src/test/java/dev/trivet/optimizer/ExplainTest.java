@@ -40,6 +40,7 @@ class ExplainTest {
             0,
             3,
             7,
+            0,
             List.of(
                 new FragmentRun(0, 2, 0, 1, Map.of("a", worker)),
                 new FragmentRun(1, 1, 1.5, 1, Map.of("a", worker))));

@@ -1,6 +1,7 @@
 package dev.trivet.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.benchmark.Jdbc;
 import dev.trivet.cluster.InProcessCluster;
@@ -11,9 +12,14 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Runs plans whose assumptions are wrong, and expects the right answer from a second attempt. */
 class ReplanningTest {
@@ -31,8 +37,19 @@ class ReplanningTest {
         CREATE TABLE owners (owner_id int NOT NULL, name text) DISTRIBUTED RANDOMLY;
         INSERT INTO events SELECT i, i % 20000 FROM generate_series(1, 400000) i;
         INSERT INTO owners SELECT i, repeat('x', 200) || i FROM generate_series(0, 19999) i;
-        INSERT INTO owners VALUES (1, 'duplicate')
+        INSERT INTO owners VALUES (1, 'duplicate');
+        CREATE TABLE visits (page text, region int, owner_id int) DISTRIBUTED RANDOMLY;
+        CREATE TABLE pages (page text, region int) DISTRIBUTED RANDOMLY;
+        INSERT INTO visits SELECT CASE WHEN i % 10 < 5 THEN 'home' WHEN i % 10 > 5 THEN 'p' || i % 1000 END,
+          CASE WHEN i % 10 < 5 THEN 0 ELSE i % 2 END, i % 20000 FROM generate_series(1, 5000) i;
+        INSERT INTO pages SELECT 'p' || i, i % 2 FROM generate_series(0, 999) i;
+        INSERT INTO pages VALUES ('home', 0), ('home', 0), ('home', 1), (NULL, 1)
         """);
+  }
+
+  @AfterEach
+  void resetSettings() throws SQLException {
+    Jdbc.execute(connection, "RESET ALL");
   }
 
   @AfterAll
@@ -52,7 +69,44 @@ class ReplanningTest {
     assertThat(queryValue(sql)).isEqualTo("400000");
     assertThat(queryValue("EXPLAIN (ANALYZE, FORMAT JSON) " + sql))
         .contains("\"attempt_count\" : 2");
-    Jdbc.execute(connection, "RESET trivet.query_memory_bytes");
+  }
+
+  @Test
+  void plansTheRemainderFromACommittedOutput() throws SQLException {
+    String sql =
+        "SELECT count(*) FROM visits JOIN pages USING (page) JOIN owners USING (owner_id) JOIN events USING (owner_id)";
+    String expected = queryValue(sql);
+    // Slower links make the predicted times long enough to be worth a revision.
+    Jdbc.execute(
+        connection,
+        """
+        SET trivet.strategy = materialize_all; SET trivet.link_rate_factor = 0.001;
+        SET trivet.row_count_factors = 'owners events = 0.0001'""");
+    assertThat(queryValue(sql)).isEqualTo(expected);
+    JsonNode plan =
+        JsonMapper.shared().readTree(queryValue("EXPLAIN (ANALYZE, FORMAT JSON) " + sql));
+    assertThat(plan.required("replan_count").asInt()).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "v.page = p.page, 10000",
+    "v.page = p.page AND v.region = p.region, 7500",
+    "upper(v.page) = upper(p.page), 10000",
+    "v.page IS NOT DISTINCT FROM p.page, 10000"
+  })
+  void keepsTheRowsOfAHotKeyOfAnyTypeLocal(String condition, String rowCount) throws SQLException {
+    Jdbc.execute(
+        connection, "SET trivet.disabled_optimizations = 'replication, eager_aggregation'");
+    String sql = "SELECT count(*) FROM visits v LEFT JOIN pages p ON " + condition;
+    assertThat(queryValue("EXPLAIN (FORMAT JSON) " + sql)).contains("hot key");
+    assertThat(queryValue(sql)).isEqualTo(rowCount);
+  }
+
+  @Test
+  void rejectsARowCountFactorWithoutANumber() {
+    assertThatThrownBy(() -> Jdbc.execute(connection, "SET trivet.row_count_factors = 'events'"))
+        .hasMessageContaining("expected table names");
   }
 
   @Test

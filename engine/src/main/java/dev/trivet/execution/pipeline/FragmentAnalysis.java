@@ -26,6 +26,7 @@ public final class FragmentAnalysis {
   private static final long ESTIMATED_FILTER_BYTES = 1 << 20;
 
   private final PlanNode root;
+  private final ProgressCounters counters;
   private final Domains domains = new Domains();
   private final List<ExchangeSpec> exchanges = new ArrayList<>();
   private final Map<Integer, JoinSpec> joins = new HashMap<>();
@@ -33,12 +34,17 @@ public final class FragmentAnalysis {
 
   public FragmentAnalysis(PlanNode root) {
     this.root = root;
+    counters = new ProgressCounters(root);
     visit(root, Level.LANE);
   }
 
   /** Returns the plan's exchanges, and those of its global runtime filters. */
   public List<ExchangeSpec> getExchanges() {
     return exchanges;
+  }
+
+  public ProgressCounters getCounters() {
+    return counters;
   }
 
   PlanNode getRoot() {

@@ -121,6 +121,10 @@ public final class FragmentExecutor {
   }
 
   Pipeline prepare(PlanNode node, Scope scope) {
+    return analysis.getCounters().countRows(node, createPipeline(node, scope));
+  }
+
+  private Pipeline createPipeline(PlanNode node, Scope scope) {
     return switch (node) {
       case Scan scan -> sink -> transfer(openScan(scan, scope), sink);
       case ReadOutput read -> sink -> transfer(inputs.openOutput(read, scope.lane), sink);

@@ -52,7 +52,7 @@ final class AttemptRunner {
   }
 
   /** Returns once every worker has stored its output, or throws as soon as one fails. */
-  StoredOutput run() {
+  StoredOutput run(AttemptMonitor monitor) {
     Map<String, CompletableFuture<Completed>> calls = new LinkedHashMap<>();
     runner.runningAttempts.put(request.attemptId(), this);
     try {
@@ -60,7 +60,8 @@ final class AttemptRunner {
           .transport
           .callAll(getWorkerIds(), request)
           .forEach((id, call) -> calls.put(id, call.handle((r, e) -> checkOutcome(id, r, e))));
-      Futures.await(CompletableFuture.anyOf(Futures.combineAll(calls.values()), messageLoss));
+      monitor.monitorUntil(
+          CompletableFuture.anyOf(Futures.combineAll(calls.values()), messageLoss));
     } finally {
       runner.runningAttempts.remove(request.attemptId());
     }

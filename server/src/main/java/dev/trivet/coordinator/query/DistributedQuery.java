@@ -19,12 +19,17 @@ import dev.trivet.node.QueryMessages.EndQuery;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.optimizer.RunState;
+import dev.trivet.optimizer.estimate.InputObservation;
 import dev.trivet.plan.Fragment;
+import dev.trivet.plan.FragmentProgress;
+import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.QueryStatistics;
 import dev.trivet.plan.QueryStatistics.FragmentRun;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -63,6 +68,7 @@ final class DistributedQuery {
   private volatile Priority priority = Priority.URGENT;
   private double planningSeconds;
   private double queuedSeconds;
+  private int replanCount;
 
   /** Plans the query. */
   DistributedQuery(QueryRunner runner, QueryRequest request, long queryId) {
@@ -114,9 +120,16 @@ final class DistributedQuery {
       } catch (RuntimeException e) {
         spool.close();
         Futures.checkInterrupted();
+        if (e instanceof PlanRevision revision) {
+          LOG.info("query {} is planned again: {}", queryId, e.getMessage());
+          replanCount++;
+          continueWith(revision.plan);
+          continue;
+        }
         OptimizedPlan revised = optimized.replanner().replan(TrivetException.from(e));
         if (revised != null) {
           LOG.info("query {} is planned again after: {}", queryId, e.getMessage());
+          replanCount++;
           restartWith(revised);
           continue;
         }
@@ -180,7 +193,13 @@ final class DistributedQuery {
     int attemptCount = attemptCounts.merge(fragment.id(), 1, Integer::sum);
     // Listed first, so that the next fragment or the restart drops it unless it commits.
     releasedAttemptIds.add(call.attemptId());
-    StoredOutput output = attempt.run();
+    StoredOutput output =
+        attempt.run(
+            new AttemptMonitor(
+                runner,
+                call,
+                request.settings(),
+                (progress, seconds) -> checkProgress(fragment, progress, seconds)));
     if (isLast) {
       attempt.fetchResult(output, plan.resultOrder(), spool.openSink());
     } else {
@@ -193,6 +212,40 @@ final class DistributedQuery {
         new FragmentRun(
             fragment.id(), attemptCount, startSeconds, elapsedSeconds, attempt.getStatistics()));
     publishStatistics(0);
+    if (!isLast) {
+      long rowCount =
+          attempt.getStatistics().values().stream()
+              .mapToLong(FragmentStatistics::outputRowCount)
+              .sum();
+      checkPlan(fragment, List.of(InputObservation.ofOutput(rowCount)), 0);
+    }
+  }
+
+  private void checkProgress(Fragment fragment, FragmentProgress progress, double runningSeconds) {
+    List<InputObservation> observations =
+        InputObservation.observeAll(
+            fragment.root(),
+            scheduler.getLayout(),
+            progress,
+            scan -> request.snapshot().getTable(scan.tableId()).getRowCount());
+    checkPlan(fragment, observations, runningSeconds);
+  }
+
+  /** Throws a {@link PlanRevision} if {@code observations} make another plan faster. */
+  private void checkPlan(
+      Fragment fragment, List<InputObservation> observations, double runningSeconds) {
+    OptimizedPlan revised =
+        optimized
+            .replanner()
+            .revise(
+                new RunState(
+                    fragment.id(),
+                    observations,
+                    runningSeconds,
+                    scheduler.getCommittedFragmentIds()));
+    if (revised != null) {
+      throw new PlanRevision(revised);
+    }
   }
 
   private void recover(@Nullable String failedNodeId) {
@@ -207,6 +260,18 @@ final class DistributedQuery {
     long replanStartNanos = runner.clock.getNanoTime();
     restartWith(runner.optimize(request, workers));
     planningSeconds += runner.clock.getSecondsSince(replanStartNanos);
+  }
+
+  private void continueWith(OptimizedPlan plan) {
+    if (scheduler.getCommittedFragmentIds().isEmpty()) {
+      restartWith(plan);
+      return;
+    }
+    optimized = plan;
+    request.progress().setPlan(plan);
+    scheduler.continueWith(plan.plan());
+    int lastKeptId = Collections.max(scheduler.getCommittedFragmentIds());
+    runs.keySet().removeIf(fragmentId -> fragmentId > lastKeptId);
   }
 
   private void restartWith(OptimizedPlan plan) {
@@ -270,6 +335,7 @@ final class DistributedQuery {
             queuedSeconds,
             runner.clock.getSecondsSince(startNanos),
             resultRowCount,
+            replanCount,
             List.copyOf(runs.values()));
     request.progress().setStatistics(statistics);
     return statistics;

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 
 /** Tracks which of a plan's fragments must still run, and on which workers. Does no I/O. */
 final class FragmentScheduler {
-  private final QueryPlan plan;
+  private QueryPlan plan;
   private final Map<Integer, CommittedOutput> outputs = new HashMap<>();
   private LaneLayout layout;
 
@@ -112,6 +112,17 @@ final class FragmentScheduler {
         layout.laneNodeIds().stream().map(id -> findSuccessor(id, nodeIds, intact)).toList();
     layout = new LaneLayout(laneNodeIds, layout.scanLanes(), layout.hashLanes());
     return true;
+  }
+
+  Set<Integer> getCommittedFragmentIds() {
+    return Set.copyOf(outputs.keySet());
+  }
+
+  /**
+   * Continues with a plan that has the same lanes, and the same fragments up to the last committed.
+   */
+  void continueWith(QueryPlan revised) {
+    plan = revised;
   }
 
   List<Long> getCommittedAttemptIds() {

@@ -49,7 +49,8 @@ final class LocalQuery implements FragmentInputs {
       return new QueryResult(
           spool,
           optimized,
-          new QueryStatistics(planningSeconds, 0, elapsedSeconds, spool.getRowCount(), List.of()));
+          new QueryStatistics(
+              planningSeconds, 0, elapsedSeconds, spool.getRowCount(), 0, List.of()));
     } catch (RuntimeException e) {
       spool.close();
       throw e;

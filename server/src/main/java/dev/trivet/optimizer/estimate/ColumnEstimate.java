@@ -85,6 +85,18 @@ public record ColumnEstimate(
         distinctCount, size, nullFraction, range, averageLength, frequentValues, origin);
   }
 
+  /** Returns this column in a relation with {@code factor} times the rows, at least 1. */
+  ColumnEstimate multiplyRows(double factor) {
+    return new ColumnEstimate(
+        Math.max(distinctCount, Math.min(keySpaceSize, distinctCount * factor)),
+        keySpaceSize,
+        nullFraction,
+        range,
+        averageLength,
+        frequentValues,
+        origin == null ? null : new Origin(origin.id, origin.rowCount * factor));
+  }
+
   ColumnEstimate withNullFraction(double fraction) {
     return new ColumnEstimate(
         distinctCount, keySpaceSize, fraction, range, averageLength, frequentValues, origin);

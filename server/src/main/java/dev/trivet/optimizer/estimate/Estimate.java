@@ -31,6 +31,17 @@ public record Estimate(
         : estimate.limitDistinctCount(rowCount);
   }
 
+  /** Returns this relation after its filters turned out to pass {@code newRowCount} rows. */
+  Estimate withRowCount(double newRowCount) {
+    double factor = Math.max(1, newRowCount / rowCount);
+    Map<Column, ColumnEstimate> scaled = new HashMap<>();
+    columns.forEach(
+        (column, estimate) ->
+            scaled.put(column, estimate.multiplyRows(factor).limitDistinctCount(newRowCount)));
+    return new Estimate(
+        Math.max(1, newRowCount), Math.max(newRowCount, unfilteredRowCount), scaled, packedBits);
+  }
+
   public RowSize getSize(List<Column> selected) {
     double bits = 0;
     double stringBytes = 0;

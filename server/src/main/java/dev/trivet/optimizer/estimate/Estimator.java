@@ -1,5 +1,7 @@
 package dev.trivet.optimizer.estimate;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Batch;
@@ -20,13 +22,14 @@ import dev.trivet.plan.PlanNode.TopFilter;
 import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Estimates the nodes of one logical plan, each once. */
 public final class Estimator {
@@ -35,21 +38,37 @@ public final class Estimator {
 
   private final CatalogSnapshot snapshot;
   private final Domains domains = new Domains();
-  private final List<RowCountCorrection> corrections = new ArrayList<>();
+  private final List<RowCountFactor> factors;
+  private final FrequentKeys frequentKeys = new FrequentKeys(this);
+  private final Map<Set<PlanNode>, RowCountCorrection> corrections = new LinkedHashMap<>();
   private final Map<Long, Batch> samples = new HashMap<>();
   private final IdentityHashMap<PlanNode, Estimate> estimates = new IdentityHashMap<>();
   private final IdentityHashMap<Scan, ScanEstimator> scans = new IdentityHashMap<>();
   private final IdentityHashMap<PlanNode, JoinEstimator> joins = new IdentityHashMap<>();
 
-  public Estimator(CatalogSnapshot snapshot) {
+  /** The root of each join estimator, also of those from before a correction. */
+  private final IdentityHashMap<JoinEstimator, PlanNode> joinRoots = new IdentityHashMap<>();
+
+  public Estimator(CatalogSnapshot snapshot, List<RowCountFactor> factors) {
     this.snapshot = snapshot;
+    this.factors = factors;
   }
 
-  /**
-   * Scales the row count of every later estimate of a join that includes the correction's inputs.
-   */
-  public void addCorrection(RowCountCorrection correction) {
-    corrections.add(correction);
+  /** Bases all later estimates on {@code newCorrections} too. Earlier results do not change. */
+  public void addCorrections(List<RowCountCorrection> newCorrections) {
+    for (RowCountCorrection correction : newCorrections) {
+      corrections.merge(
+          correction.inputs(),
+          correction,
+          (old, next) -> next.isLowerBound() && next.rowCount() <= old.rowCount() ? old : next);
+    }
+    estimates.clear();
+    joins.clear();
+  }
+
+  /** Returns the current estimator of the graph that {@code earlier} estimates. */
+  public JoinEstimator findCounterpart(JoinEstimator earlier) {
+    return getJoinEstimator(requireNonNull(joinRoots.get(earlier)));
   }
 
   public Estimate estimate(PlanNode node) {
@@ -65,6 +84,10 @@ public final class Estimator {
   /** Returns the estimated size of the output of {@code node}. */
   public RowSize estimateSize(PlanNode node) {
     return estimate(node).getSize(node.outputs());
+  }
+
+  public FrequentKeys getFrequentKeys() {
+    return frequentKeys;
   }
 
   public ScanEstimator getScanEstimator(Scan scan) {
@@ -85,9 +108,10 @@ public final class Estimator {
           new JoinEstimator(
               graph,
               graph.inputs().stream().map(input -> estimate(input.node())).toList(),
-              corrections,
+              new JoinCorrections(graph, factors, corrections.values()),
               this::countSampledValues);
       joins.put(root, estimator);
+      joinRoots.put(estimator, root);
     }
     return estimator;
   }

@@ -26,7 +26,7 @@ public final class JoinEstimator {
 
   private final JoinGraph graph;
   private final List<Estimate> inputs;
-  private final List<RowCountCorrection> corrections;
+  private final JoinCorrections corrections;
   private final Estimate allColumns;
   private final Selectivity selectivity;
   private final double[] inputFactors;
@@ -40,12 +40,12 @@ public final class JoinEstimator {
 
   JoinEstimator(
       JoinGraph graph,
-      List<Estimate> inputs,
-      List<RowCountCorrection> corrections,
+      List<Estimate> plainInputs,
+      JoinCorrections corrections,
       ToDoubleFunction<Expression> sampledCounts) {
     this.corrections = corrections;
     this.graph = graph;
-    this.inputs = inputs;
+    inputs = corrections.correctInputs(plainInputs);
     Map<Column, ColumnEstimate> columns = new HashMap<>();
     Map<Column, Integer> packedBits = new HashMap<>();
     for (int index = 0; index < inputs.size(); index++) {
@@ -75,6 +75,7 @@ public final class JoinEstimator {
         graph.conditions().stream()
             .mapToDouble(condition -> selectivity.estimate(condition.predicate()))
             .toArray();
+    corrections.computeFactors(this::multiplyFactors);
   }
 
   public JoinGraph getGraph() {
@@ -91,11 +92,8 @@ public final class JoinEstimator {
   }
 
   public double estimateRowCount(long mask) {
-    double rowCount = multiplyFactors(mask);
-    for (RowCountCorrection correction : corrections) {
-      rowCount *= graph.getNodes(mask).containsAll(correction.inputs()) ? correction.factor() : 1;
-    }
-    return rowCount;
+    return Math.clamp(
+        multiplyFactors(mask) * corrections.getFactor(mask), 1, Estimator.MAX_ROW_COUNT);
   }
 
   /**
@@ -104,6 +102,9 @@ public final class JoinEstimator {
    * error.
    */
   public double estimatePessimisticRowCount(long mask, double rowCount) {
+    if (corrections.isMeasured(mask)) {
+      return rowCount;
+    }
     double largestInput = 0;
     for (long rest = mask; rest != 0; rest &= rest - 1) {
       largestInput =

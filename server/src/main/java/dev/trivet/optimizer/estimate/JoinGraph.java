@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,11 +86,41 @@ public record JoinGraph(
     return 1L << requireNonNull(inputIndexes.get(column), () -> "no join input defines " + column);
   }
 
+  /**
+   * Returns the column of the input {@code inputMask} that is or equals {@code column}, or null.
+   */
+  @Nullable Column findEqualColumn(Column column, long inputMask) {
+    for (KeyClass keyClass : keyClasses) {
+      if (contains(keyClass.mask(), inputMask) && keyClass.members().contains(column)) {
+        return keyClass.members().stream()
+            .filter(member -> getMask(member) == inputMask)
+            .findFirst()
+            .orElseThrow();
+      }
+    }
+    return getMask(column) == inputMask ? column : null;
+  }
+
   public List<PlanNode> getNodes(long mask) {
     return IntStream.range(0, inputs.size())
         .filter(index -> contains(mask, 1L << index))
         .mapToObj(index -> inputs.get(index).node())
         .toList();
+  }
+
+  /**
+   * Returns a value for the inputs in {@code mask} that is equal in every search of the query. Each
+   * search gives the calls of an eager aggregate new columns, so the value leaves calls out.
+   */
+  public Set<PlanNode> identifyInputs(long mask) {
+    return getNodes(mask).stream()
+        .map(
+            node ->
+                node instanceof PlanNode.Aggregate aggregate
+                    ? new PlanNode.Aggregate(
+                        aggregate.input(), aggregate.keys(), List.of(), aggregate.partial())
+                    : node)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the set of the inputs that define {@code columns}. */

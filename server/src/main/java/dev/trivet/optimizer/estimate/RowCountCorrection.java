@@ -1,7 +1,16 @@
 package dev.trivet.optimizer.estimate;
 
 import dev.trivet.plan.PlanNode;
-import java.util.List;
+import java.util.Set;
 
-/** What a run has shown: the join of {@code inputs} has {@code factor} times the estimated rows. */
-public record RowCountCorrection(List<PlanNode> inputs, double factor) {}
+/**
+ * What a run has shown about the rows of a join.
+ *
+ * @param inputs the join's inputs, from {@link JoinGraph#identifyInputs}; one for a single input
+ */
+public record RowCountCorrection(Set<PlanNode> inputs, double rowCount, boolean isLowerBound) {
+  /** Returns the row count to assume in place of {@code estimate}. */
+  public double correct(double estimate) {
+    return Math.max(isLowerBound ? estimate : 1, rowCount);
+  }
+}

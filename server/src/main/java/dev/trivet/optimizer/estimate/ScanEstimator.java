@@ -150,6 +150,14 @@ public final class ScanEstimator {
     }
   }
 
+  /** Returns the sample rows that pass the filter, with the scan's columns; all if it fails. */
+  Batch getMatchingSampleRows() {
+    int[] matches = selectSampleRows(scan.filter());
+    return matches == null
+        ? sample
+        : new BatchGatherer(columns.size()).filter(sample, matches, matches.length);
+  }
+
   Estimate estimate() {
     int[] matches = selectSampleRows(scan.filter());
     boolean isReliable =

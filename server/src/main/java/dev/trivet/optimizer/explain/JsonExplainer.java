@@ -35,6 +35,7 @@ final class JsonExplainer {
       root.put("queued_seconds", statistics.queuedSeconds());
       root.put("elapsed_seconds", statistics.elapsedSeconds());
       root.put("row_count", statistics.resultRowCount());
+      root.put("replan_count", statistics.replanCount());
       addNodes(root.putArray("nodes"));
     }
     ArrayNode segments = root.putArray("segments");

@@ -100,6 +100,11 @@ final class TextExplainer {
                   Formats.formatCount((double) statistics.resultRowCount()),
                   Formats.formatSeconds(statistics.planningSeconds()),
                   Formats.formatSeconds(statistics.queuedSeconds())));
+      if (statistics.replanCount() > 0) {
+        lines.add(
+            "Planned again %s, after assumptions proved wrong; this is the last plan"
+                .formatted(Formats.formatCounted(statistics.replanCount(), "time")));
+      }
     }
   }
 

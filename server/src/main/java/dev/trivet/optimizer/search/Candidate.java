@@ -7,6 +7,7 @@ import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.Routing;
 import java.util.BitSet;
 import java.util.List;
@@ -107,6 +108,15 @@ record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, 
   double findResidentFraction(CostModel model) {
     double reservedBytes = Math.max(cost.heldBytes(), 0.6 * model.getMemoryLimitBytes());
     return model.getResidentFraction(reservedBytes, getWorkerBytes());
+  }
+
+  /** Returns the read of this stored output, which a run has committed with {@code actualSize}. */
+  Candidate reread(ReadOutput read, RowSize actualSize) {
+    double ratio = actualSize.rowCount() / size.rowCount();
+    Cost readCost =
+        Cost.ofSource(cost.fixedWork().multiply(ratio))
+            .addStage(Work.NONE, cost.heldBytes() * ratio);
+    return new Candidate(new Step.Source(read), actualSize, distribution, readCost, new BitSet());
   }
 
   Candidate withDistribution(Distribution newDistribution) {

@@ -1,17 +1,16 @@
 package dev.trivet.optimizer.search;
 
-import dev.trivet.columnar.Batch;
-import dev.trivet.columnar.KeyHasher;
-import dev.trivet.columnar.LongVector;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.Lanes;
-import dev.trivet.optimizer.estimate.ColumnEstimate;
+import dev.trivet.optimizer.estimate.FrequentKeys;
+import dev.trivet.optimizer.estimate.FrequentKeys.FrequentKey;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Routing;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 
 /** The exchanges that bring a join's inputs together. */
 final class JoinExchanges {
@@ -20,8 +19,15 @@ final class JoinExchanges {
 
   private final CostModel model;
 
-  JoinExchanges(CostModel model) {
-    this.model = model;
+  private final JoinTask task;
+  private final FrequentKeys finder;
+  private final Map<JoinTask.Side, List<FrequentKey>> frequentKeys =
+      new EnumMap<>(JoinTask.Side.class);
+
+  JoinExchanges(SearchContext context, JoinTask task) {
+    this.task = task;
+    model = context.model();
+    finder = context.estimator().getFrequentKeys();
   }
 
   /**
@@ -46,14 +52,14 @@ final class JoinExchanges {
     }
     List<Column> columns = new ArrayList<>(keys.size());
     List<BitSet> equalIds = new ArrayList<>(keys.size());
-    double largestFraction = 1;
+
     boolean hasNulls = false;
     boolean nullSafe = false;
     for (JoinTask.Key key : keys) {
       JoinTask.Operand operand = key.getOperand(side);
       columns.add(operand.column());
       equalIds.add(operand.equalIds());
-      largestFraction *= operand.estimate().getLargestFraction();
+
       hasNulls |= operand.estimate().nullFraction() > 0;
       nullSafe |= key.nullSafe();
     }
@@ -63,20 +69,19 @@ final class JoinExchanges {
             columns, lanes.owners(), lanes.laneCount(), nullKeysLocal, List.of(), false);
     return input.addExchange(
         routing,
-        new Distribution(model.addSkew(lanes, largestFraction), equalIds, nullKeysLocal, false),
+        new Distribution(
+            model.addSkew(lanes, estimateLargestFraction(side, keys)),
+            equalIds,
+            nullKeysLocal,
+            false),
         model);
   }
 
-  /** Returns the probe values of {@code key} that would overload one of {@code lanes}. */
-  static List<Long> findHotValues(JoinTask.Key key, Lanes lanes) {
-    List<ColumnEstimate.FrequentValue> frequentValues = key.probe().estimate().frequentValues();
-    if (frequentValues.isEmpty()
-        || frequentValues.getFirst().fraction() * lanes.laneCount() < HOT_KEY_LANE_SHARE) {
-      return List.of();
-    }
-    return frequentValues.stream()
-        .filter(frequent -> frequent.fraction() * lanes.laneCount() >= HOT_KEY_LANE_SHARE)
-        .map(ColumnEstimate.FrequentValue::value)
+  /** Returns the hashes of the probe keys that would overload one of {@code lanes}. */
+  List<Long> findHotHashes(Lanes lanes) {
+    return getFrequentKeys(JoinTask.Side.PROBE).stream()
+        .takeWhile(frequent -> frequent.fraction() * lanes.laneCount() >= HOT_KEY_LANE_SHARE)
+        .map(FrequentKey::hash)
         .toList();
   }
 
@@ -84,25 +89,46 @@ final class JoinExchanges {
    * Repartitions one side, except that hot probe rows stay and their build rows go to every lane.
    */
   Candidate repartitionAroundHotKeys(
-      Candidate input, JoinTask.Side side, JoinTask.Key key, List<Long> hotValues, Lanes lanes) {
-    JoinTask.Operand operand = key.getOperand(side);
-    long[] values = hotValues.stream().mapToLong(Long::longValue).toArray();
-    long[] hashes =
-        new KeyHasher(List.of(operand.column().type()), new int[] {0})
-            .hash(new Batch(values.length, new LongVector(values, null)));
+      Candidate input, JoinTask.Side side, List<Long> hotHashes, Lanes lanes) {
     Routing routing =
         new Routing.Hash(
-            List.of(operand.column()),
+            task.keys().stream().map(key -> key.getOperand(side).column()).toList(),
             lanes.owners(),
             lanes.laneCount(),
-            !key.nullSafe(),
-            Arrays.stream(hashes, 0, values.length).boxed().toList(),
+            !isNullSafe(),
+            hotHashes,
             side == JoinTask.Side.BUILD);
     Lanes receivers = lanes;
     if (side == JoinTask.Side.BUILD) {
-      double hotFraction = operand.estimate().getLargestFraction() * values.length;
+      double hotFraction = estimateLargestFraction(side, task.keys()) * hotHashes.size();
       receivers = model.addSkew(lanes, Math.min(1, hotFraction));
     }
     return input.addExchange(routing, Distribution.ofLanes(receivers), model);
+  }
+
+  /** Returns the part of one side's rows that has the most frequent value of {@code keys}. */
+  private double estimateLargestFraction(JoinTask.Side side, List<JoinTask.Key> keys) {
+    double independentFraction = 1;
+    for (JoinTask.Key key : keys) {
+      independentFraction *= key.getOperand(side).estimate().getLargestFraction();
+    }
+    // Rows that agree on all of the join's keys also agree on some of them.
+    List<FrequentKey> frequent = getFrequentKeys(side);
+    return Math.max(independentFraction, frequent.isEmpty() ? 0 : frequent.getFirst().fraction());
+  }
+
+  private List<FrequentKey> getFrequentKeys(JoinTask.Side side) {
+    return frequentKeys.computeIfAbsent(
+        side,
+        _ ->
+            finder.find(
+                task.estimator(),
+                side == JoinTask.Side.PROBE ? task.probeMask() : task.buildMask(),
+                task.keys().stream().map(key -> key.getOperand(side).definition()).toList(),
+                isNullSafe()));
+  }
+
+  private boolean isNullSafe() {
+    return task.keys().stream().anyMatch(JoinTask.Key::nullSafe);
   }
 }

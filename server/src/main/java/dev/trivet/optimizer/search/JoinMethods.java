@@ -33,7 +33,7 @@ final class JoinMethods {
     this.builds = builds;
     this.results = results;
     model = context.model();
-    exchanges = new JoinExchanges(model);
+    exchanges = new JoinExchanges(context, task);
   }
 
   void offerAll() {
@@ -153,8 +153,10 @@ final class JoinMethods {
         offerRepartitioned(List.of(key), lanes);
       }
     }
-    if (task.keys().size() == 1 && !task.type().tracksRightMatches() && !lanes.isSingle()) {
-      offerAroundHotKeys(task.keys().getFirst(), lanes);
+    if (!task.type().tracksRightMatches()
+        && !lanes.isSingle()
+        && context.settings().allows(Optimization.HOT_KEYS)) {
+      offerAroundHotKeys(lanes);
     }
   }
 
@@ -170,14 +172,14 @@ final class JoinMethods {
     }
   }
 
-  private void offerAroundHotKeys(JoinTask.Key key, Lanes lanes) {
-    List<Long> hotValues = JoinExchanges.findHotValues(key, lanes);
-    if (!hotValues.isEmpty()) {
+  private void offerAroundHotKeys(Lanes lanes) {
+    List<Long> hotHashes = exchanges.findHotHashes(lanes);
+    if (!hotHashes.isEmpty()) {
       offer(
           exchanges.repartitionAroundHotKeys(
-              probes.getFastest(), JoinTask.Side.PROBE, key, hotValues, lanes),
+              probes.getFastest(), JoinTask.Side.PROBE, hotHashes, lanes),
           exchanges.repartitionAroundHotKeys(
-              builds.getFastest(), JoinTask.Side.BUILD, key, hotValues, lanes),
+              builds.getFastest(), JoinTask.Side.BUILD, hotHashes, lanes),
           JoinCosts.Locality.PER_LANE);
     }
   }

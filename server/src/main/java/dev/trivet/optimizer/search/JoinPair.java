@@ -156,6 +156,7 @@ final class JoinPair {
         outputSize,
         matchFraction,
         estimator,
+        (swapped ? right : left).mask(),
         (swapped ? left : right).mask());
   }
 
@@ -199,13 +200,14 @@ final class JoinPair {
   private JoinTask.Operand createOperand(
       Expression expression, Map<Column, Expression> computedKeys) {
     if (expression instanceof Column column) {
-      return new JoinTask.Operand(column, columns.getEqualIds(column), estimator.describe(column));
+      return new JoinTask.Operand(
+          column, column, columns.getEqualIds(column), estimator.describe(column));
     }
     Column key =
         context.allocator().allocate(ExpressionPrinter.print(expression), expression.type());
     computedKeys.put(key, expression);
     return new JoinTask.Operand(
-        key, Distribution.getIds(List.of(key)), estimator.describe(expression));
+        key, expression, Distribution.getIds(List.of(key)), estimator.describe(expression));
   }
 
   private static Frontier addComputedKeys(JoinSet set, Map<Column, Expression> computedKeys) {

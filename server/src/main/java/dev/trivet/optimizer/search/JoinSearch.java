@@ -127,6 +127,10 @@ final class JoinSearch {
 
   /** Adds the candidates that end a fragment after this set's last operator. */
   private JoinSet addBoundaries(JoinSet set) {
+    Candidate committed = context.finished().findOutput(graph, set);
+    if (committed != null) {
+      set.frontier().add(committed);
+    }
     Frontier frontier = set.frontier().trim();
     if (strategy == Strategy.MATERIALIZE_ALL
         && set.mask() != graph.getFullMask()

@@ -25,6 +25,7 @@ record JoinTask(
     RowSize outputSize,
     double matchFraction,
     JoinEstimator estimator,
+    long probeMask,
     long buildMask) {
   /** One equality between the sides. */
   record Key(Operand probe, Operand build, boolean nullSafe, double matchFraction) {
@@ -33,8 +34,8 @@ record JoinTask(
     }
   }
 
-  /** One side of a key, with the ids of the columns that equal it. */
-  record Operand(Column column, BitSet equalIds, ColumnEstimate estimate) {}
+  /** One side of a key, with the ids of the columns that equal it, and its definition. */
+  record Operand(Column column, Expression definition, BitSet equalIds, ColumnEstimate estimate) {}
 
   /** An input of the join. */
   enum Side {

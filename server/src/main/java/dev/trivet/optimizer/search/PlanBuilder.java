@@ -45,8 +45,8 @@ final class PlanBuilder {
   private final List<Fragment> fragments = new ArrayList<>();
   private final List<Segment> segments = new ArrayList<>();
   private final Map<Integer, Double> rowCounts = new HashMap<>();
-  private final Map<Integer, Step.HashJoin> joins = new HashMap<>();
-  private int nextNodeId = 1;
+  private final PlanTrace trace;
+  private int nextNodeId;
   private double sharedSeconds;
   private double sharedPeakBytes;
   private double sharedResidentBytes;
@@ -71,6 +71,17 @@ final class PlanBuilder {
 
   PlanBuilder(SearchContext context) {
     this.context = context;
+    FinishedFragments finished = context.finished();
+    trace = new PlanTrace(context.model(), finished);
+    fragments.addAll(finished.fragments());
+    segments.addAll(finished.prediction().segments());
+    rowCounts.putAll(finished.prediction().rowCounts());
+    corrections.putAll(finished.corrections());
+    nextNodeId = rowCounts.size() + 1;
+  }
+
+  PlanTrace getTrace() {
+    return trace;
   }
 
   /** Adds the fragment that {@code materialized} reads, whose cost no other candidate includes. */
@@ -117,10 +128,13 @@ final class PlanBuilder {
     Fragment fragment =
         addFragment(
             step.input(), step.writeWork(), residentFraction, shouldMirror(step.input()), boundary);
-    return new ReadOutput(
-        fragment.id(),
-        fragment.root().outputs(),
-        Domains.getFields(fragment.root()).stream().map(Field::domain).toList());
+    ReadOutput read =
+        new ReadOutput(
+            fragment.id(),
+            fragment.root().outputs(),
+            Domains.getFields(fragment.root()).stream().map(Field::domain).toList());
+    trace.reads.put(step, read);
+    return read;
   }
 
   private boolean shouldMirror(Candidate output) {
@@ -146,13 +160,14 @@ final class PlanBuilder {
     SegmentState state = new SegmentState(new ArrayList<>());
     PlanNode root = build(output, new Position(state, false, 1));
     if (context.usesRuntimeFilters()) {
-      root = new RuntimeFilterPlacer(context, joins).placeFilters(root);
+      root = new RuntimeFilterPlacer(context, trace.joins).placeFilters(root);
     }
     state.nestedWork = state.nestedWork.add(writeWork.multiply(-1));
     addSegment(state, output, Segment.NO_JOIN, boundary);
     // Fragments that this one reads were added while it was built, so its id is known only now.
     Fragment fragment = new Fragment(fragments.size(), root, residentFraction, mirrored);
     fragments.add(fragment);
+    trace.fragmentRoots.put(fragment.id(), output);
     state.fragmentSegments.forEach(segment -> segments.add(segment.withFragmentId(fragment.id())));
     return fragment;
   }
@@ -201,7 +216,7 @@ final class PlanBuilder {
   private PlanNode buildJoin(Candidate candidate, Step.HashJoin step, Position position) {
     JoinTask task = step.task();
     int id = allocateNodeId(candidate, position);
-    joins.put(id, step);
+    trace.joins.put(id, step);
     position.segment().joinCount++;
     double passFraction =
         position.passFraction() * (step.globalFilter() ? task.matchFraction() : 1);
@@ -256,11 +271,13 @@ final class PlanBuilder {
             MIN_BROADCAST_LIMIT,
             size.rowCount() * Math.max(MIN_BROADCAST_EXCESS, Math.min(timeRatio, memoryRatio)));
     // The run shows only a lower bound of the row count.
-    double factor = MIN_BROADCAST_EXCESS * maxRowCount / size.rowCount();
+
     corrections.put(
         joinId,
         new RowCountCorrection(
-            step.task().estimator().getGraph().getNodes(step.task().buildMask()), factor));
+            step.task().estimator().getGraph().identifyInputs(step.task().buildMask()),
+            MIN_BROADCAST_EXCESS * maxRowCount,
+            true));
     return (long) maxRowCount;
   }
 

@@ -31,7 +31,8 @@ public final class PlanSearch {
       QueryPlan plan,
       Prediction prediction,
       Map<Integer, RowCountCorrection> corrections,
-      boolean writesToDisk) {}
+      boolean writesToDisk,
+      PlanTrace trace) {}
 
   public PlanSearch(SearchContext context) {
     this.context = context;
@@ -79,7 +80,8 @@ public final class PlanSearch {
         plan,
         builder.createPrediction(result, model.getDeliverySeconds(result.size())),
         builder.getCorrections(),
-        builder.writesToDisk(result));
+        builder.writesToDisk(result),
+        builder.getTrace());
   }
 
   private static @Nullable Sort findResultSort(PlanNode node) {

@@ -10,6 +10,7 @@ import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.search.FinishedFragments.StoredInput;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
@@ -47,17 +48,12 @@ final class RelationPlanner {
   private final SortPlanner sorts;
   private final PlanBuilder builder;
 
-  /** For each shared input that is already planned, its stored output. */
-  private final Map<Integer, StoredInput> storedInputs = new HashMap<>();
-
   /** Eager aggregation plans the same join inputs again. */
   private final IdentityHashMap<PlanNode, Map<List<List<Column>>, Frontier>> frontiers =
       new IdentityHashMap<>();
 
   /** The aggregates that eager aggregation created, which are not split again. */
   private final Set<Aggregate> eagerAggregates = Collections.newSetFromMap(new IdentityHashMap<>());
-
-  private record StoredInput(ReadOutput read, Candidate candidate) {}
 
   RelationPlanner(SearchContext context, PlanBuilder builder) {
     this.context = context;
@@ -237,12 +233,12 @@ final class RelationPlanner {
 
   /** The first use computes the input as a fragment. Every use reads that fragment's output. */
   private Candidate planShared(Shared shared) {
-    StoredInput stored = storedInputs.get(shared.id());
+    StoredInput stored = builder.getTrace().sharedOutputs.get(shared.id());
     if (stored == null) {
       Candidate computed = plan(shared.input()).getFastest();
       Candidate materialized = computed.materialize(computed.findResidentFraction(model));
       stored = new StoredInput(builder.addSharedFragment(materialized), materialized);
-      storedInputs.put(shared.id(), stored);
+      builder.getTrace().sharedOutputs.put(shared.id(), stored);
     }
     Candidate candidate = stored.candidate();
     ReadOutput read =

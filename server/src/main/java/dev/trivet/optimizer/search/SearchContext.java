@@ -10,13 +10,15 @@ import dev.trivet.plan.ColumnAllocator;
  * What all parts of one search share.
  *
  * @param correctionCount how many of the query's runs ended because an estimate was wrong
+ * @param finished what the plan keeps of an earlier one
  */
 public record SearchContext(
     Estimator estimator,
     CostModel model,
     PlannerSettings settings,
     ColumnAllocator allocator,
-    int correctionCount) {
+    int correctionCount,
+    FinishedFragments finished) {
   /**
    * After this many broadcasts that exceeded their estimates, a query runs to its end as planned.
    */

@@ -1,0 +1,123 @@
+package dev.trivet.coordinator.query;
+
+import dev.trivet.io.Futures;
+import dev.trivet.node.QueryMessages.GetProgress;
+import dev.trivet.node.QueryMessages.ReadFromReplicas;
+import dev.trivet.node.QueryMessages.RunFragment;
+import dev.trivet.node.QueryMessages.WorkerProgress;
+import dev.trivet.optimizer.PlannerSettings;
+import dev.trivet.optimizer.PlannerSettings.NodeShares;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
+import dev.trivet.plan.FragmentProgress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ObjDoubleConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Polls the workers' progress while an attempt runs, at growing intervals. */
+final class AttemptMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(AttemptMonitor.class);
+
+  /** A poll costs two messages for each worker, so a short attempt gets none. */
+  private static final double MIN_INTERVAL_SECONDS = 0.05;
+
+  private static final double MIN_INTERVAL_SECONDS_PER_WORKER = 0.0004;
+
+  /** An error is noticed at most this fraction of the attempt's time after it shows. */
+  private static final double INTERVAL_GROWTH = 0.3;
+
+  private final QueryRunner runner;
+  private final RunFragment request;
+  private final Set<String> workerIds;
+  private final @Nullable DiskLagDetector lagDetector;
+  private final ObjDoubleConsumer<FragmentProgress> listener;
+
+  /** {@code listener} gets the summed counters and the attempt's seconds so far, and may throw. */
+  AttemptMonitor(
+      QueryRunner runner,
+      RunFragment request,
+      PlannerSettings settings,
+      ObjDoubleConsumer<FragmentProgress> listener) {
+    this.runner = runner;
+    this.request = request;
+    this.listener = listener;
+    workerIds = Set.copyOf(request.layout().laneNodeIds());
+    lagDetector =
+        settings.nodeShares() == NodeShares.MEASURED && settings.allows(Optimization.REPLICA_READS)
+            ? new DiskLagDetector(request.layout(), this::getLinkRate)
+            : null;
+  }
+
+  /** Returns once {@code end} is done, and throws if it fails. */
+  void monitorUntil(CompletableFuture<?> end) {
+    long startNanos = runner.clock.getNanoTime();
+    double minSeconds =
+        Math.max(MIN_INTERVAL_SECONDS, MIN_INTERVAL_SECONDS_PER_WORKER * workerIds.size());
+    while (true) {
+      double seconds =
+          Math.max(minSeconds, INTERVAL_GROWTH * runner.clock.getSecondsSince(startNanos));
+      Futures.await(
+          end.copy().completeOnTimeout(null, (long) (seconds * 1e6), TimeUnit.MICROSECONDS));
+      Map<String, WorkerProgress> reports = end.isDone() ? Map.of() : pollWorkers(end);
+      if (end.isDone()) {
+        Futures.await(end);
+        return;
+      }
+      if (reports.size() == workerIds.size()) {
+        acceptReports(reports, runner.clock.getSecondsSince(startNanos));
+      }
+    }
+  }
+
+  private void acceptReports(Map<String, WorkerProgress> reports, double seconds) {
+    listener.accept(
+        reports.values().stream()
+            .map(WorkerProgress::counters)
+            .reduce(FragmentProgress::add)
+            .orElseThrow(),
+        seconds);
+    if (lagDetector != null) {
+      for (String nodeId : lagDetector.findNewLaggingWorkers(reports, seconds)) {
+        LOG.info(
+            "the disks of worker {} lag in query {}, so it reads from other replicas",
+            nodeId,
+            request.queryId());
+        var _ =
+            runner.transport.call(
+                nodeId, new ReadFromReplicas(request.queryId(), request.attemptId()));
+      }
+    }
+  }
+
+  private double getLinkRate(String nodeId) {
+    return runner
+        .membership
+        .findWorker(nodeId)
+        .map(worker -> worker.rates().linkBytesPerSecond())
+        .orElse(0.0);
+  }
+
+  /** A worker that fails or has not started is left out. Its failure also ends the attempt. */
+  private Map<String, WorkerProgress> pollWorkers(CompletableFuture<?> end) {
+    Map<String, CompletableFuture<WorkerProgress>> calls =
+        runner.transport.callAll(
+            workerIds, new GetProgress(request.queryId(), request.attemptId()));
+    CompletableFuture<?> replies =
+        CompletableFuture.allOf(calls.values().toArray(CompletableFuture[]::new))
+            .exceptionally(_ -> null);
+    Futures.await(CompletableFuture.anyOf(replies, end));
+    Map<String, WorkerProgress> reports = new HashMap<>();
+    calls.forEach(
+        (nodeId, call) -> {
+          if (call.state() == CompletableFuture.State.SUCCESS) {
+            reports.put(nodeId, call.join());
+          }
+        });
+    return reports;
+  }
+}

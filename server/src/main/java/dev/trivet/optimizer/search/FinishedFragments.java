@@ -1,0 +1,60 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.optimizer.Prediction;
+import dev.trivet.optimizer.estimate.JoinGraph;
+import dev.trivet.optimizer.estimate.RowCountCorrection;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Fragment;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.ReadOutput;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fragments of an earlier plan with which a revised one starts. They keep their identifiers and
+ * their plans, so that an output which is lost later can be computed again.
+ *
+ * @param prediction the earlier plan's, with only the segments of {@code fragments}
+ * @param corrections the earlier plan's, for the broadcast limits in {@code fragments}
+ * @param joinOutputs the committed outputs that hold a set of a join graph's inputs
+ * @param sharedOutputs the committed outputs of shared inputs, by their identifier
+ */
+public record FinishedFragments(
+    List<Fragment> fragments,
+    Prediction prediction,
+    Map<Integer, RowCountCorrection> corrections,
+    Map<JoinedInputs, StoredInput> joinOutputs,
+    Map<Integer, StoredInput> sharedOutputs) {
+  public static final FinishedFragments NONE =
+      new FinishedFragments(
+          List.of(), new Prediction(0, List.of(), Map.of()), Map.of(), Map.of(), Map.of());
+
+  /** Determines the rows of a set of inputs, also in another graph of the same query. */
+  record JoinedInputs(Set<PlanNode> inputs, Set<Expression> conditions, List<Column> columns) {
+    static JoinedInputs of(JoinGraph graph, long mask, List<Column> columns) {
+      return new JoinedInputs(
+          graph.identifyInputs(mask),
+          graph.conditions().stream()
+              .filter(condition -> graph.isEvaluated(condition, mask))
+              .map(JoinGraph.Condition::predicate)
+              .collect(Collectors.toSet()),
+          columns);
+    }
+  }
+
+  /** A fragment's output, and the candidate that was chosen to compute and read it. */
+  record StoredInput(ReadOutput read, Candidate candidate) {}
+
+  /** Returns the candidate that reads the rows of {@code set} from a committed output, or null. */
+  @Nullable Candidate findOutput(JoinGraph graph, JoinSet set) {
+    StoredInput stored =
+        joinOutputs.isEmpty()
+            ? null
+            : joinOutputs.get(JoinedInputs.of(graph, set.mask(), set.columns()));
+    return stored == null ? null : stored.candidate.reread(stored.read, set.size());
+  }
+}

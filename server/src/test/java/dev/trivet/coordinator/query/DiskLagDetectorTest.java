@@ -1,0 +1,47 @@
+package dev.trivet.coordinator.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.node.QueryMessages.WorkerProgress;
+import dev.trivet.plan.FragmentProgress;
+import dev.trivet.plan.LaneLayout;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class DiskLagDetectorTest {
+  /** Worker c has half the buckets of the others. */
+  private static final LaneLayout LAYOUT =
+      new LaneLayout(List.of("a", "b", "c"), new int[] {0, 0, 1, 1, 2}, new int[5]);
+
+  @Test
+  void reportsADiskThatSlowsDownDuringTheAttemptOnce() {
+    DiskLagDetector detector = new DiskLagDetector(LAYOUT, _ -> 3000);
+    assertThat(detector.findNewLaggingWorkers(createReports(1000, 1, 1), 1)).isEmpty();
+    assertThat(detector.findNewLaggingWorkers(createReports(1250, 2, 2), 2)).containsExactly("a");
+    assertThat(detector.findNewLaggingWorkers(createReports(1500, 3, 3), 3)).isEmpty();
+  }
+
+  @Test
+  void ignoresASlowDiskThatIsMostlyIdle() {
+    DiskLagDetector detector = new DiskLagDetector(LAYOUT, _ -> 3000);
+    assertThat(detector.findNewLaggingWorkers(createReports(50, 0.2, 1), 1)).isEmpty();
+  }
+
+  @Test
+  void ignoresASlowDiskWhoseLinkIsNoFaster() {
+    DiskLagDetector detector = new DiskLagDetector(LAYOUT, _ -> 300);
+    assertThat(detector.findNewLaggingWorkers(createReports(250, 1, 1), 1)).isEmpty();
+  }
+
+  /** Workers b and c read at the rates that their shares assume. */
+  private static Map<String, WorkerProgress> createReports(
+      long bytesOfA, double busySecondsOfA, int seconds) {
+    long[] none = {};
+    FragmentProgress counters = new FragmentProgress(none, none, none, none, none);
+    return Map.of(
+        "a", new WorkerProgress(counters, bytesOfA, busySecondsOfA),
+        "b", new WorkerProgress(counters, 1000L * seconds, seconds),
+        "c", new WorkerProgress(counters, 500L * seconds, seconds));
+  }
+}
