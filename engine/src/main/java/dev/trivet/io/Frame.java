@@ -36,7 +36,9 @@ record Frame(
     REPLY,
     FAILURE,
     /** A one-way message. */
-    MESSAGE
+    MESSAGE,
+    /** In place of a reply: the request was not run, because of a {@link Deduplicator} miss. */
+    RESEND
   }
 
   Frame(Type type, long id, byte[] body, byte[] payload) {

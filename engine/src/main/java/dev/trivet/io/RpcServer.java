@@ -23,14 +23,14 @@ final class RpcServer {
 
   private record Handler<Q>(
       Class<Q> requestClass, Mode mode, Function<Call<Q>, ? extends Reply<?>> function) {
-    Reply<?> invoke(Peer peer, Frame frame, IoAccount account) {
+    Reply<?> invoke(Peer peer, Frame frame, IoAccount account, Deduplicator received) {
       if (peer.getTokenScope() != null && mode != Mode.VIRTUAL_THREAD_WITH_TOKENS) {
         throw new TrivetException(
             SqlState.INSUFFICIENT_PRIVILEGE, "a token does not permit " + frame.name());
       }
       return function.apply(
           new Call<>(
-              Serialization.fromBytes(frame.body(), requestClass),
+              Serialization.fromBytes(frame.body(), requestClass, received),
               frame.payload(),
               account,
               peer.getNodeId(),
@@ -41,6 +41,7 @@ final class RpcServer {
 
   private final Network network;
   private final Map<String, Handler<?>> handlers = new ConcurrentHashMap<>();
+  private final Deduplicator received = new Deduplicator(Deduplicator.RECEIVER_CAPACITY_BYTES);
 
   RpcServer(Network network) {
     this.network = network;
@@ -70,9 +71,9 @@ final class RpcServer {
     }
   }
 
-  private static Frame runHandler(Handler<?> handler, Peer peer, Frame request, IoAccount account) {
+  private Frame runHandler(Handler<?> handler, Peer peer, Frame request, IoAccount account) {
     try {
-      Reply<?> reply = handler.invoke(peer, request, account);
+      Reply<?> reply = handler.invoke(peer, request, account, received);
       byte[] body = Serialization.toBytes(reply.response());
       return Transport.checkSize(
           new Frame(
@@ -83,6 +84,8 @@ final class RpcServer {
               "",
               body,
               reply.payload()));
+    } catch (Deduplicator.UnknownDigestException _) {
+      return new Frame(Frame.Type.RESEND, request.id());
     } catch (RuntimeException | Error e) {
       TrivetException error = TrivetException.from(e);
       if (error.getSqlState() == SqlState.INTERNAL_ERROR) {

@@ -43,15 +43,30 @@ public final class Serialization {
     return MAPPER.writeValueAsBytes(value);
   }
 
-  /** Throws DATA_CORRUPTED if {@code bytes} do not encode a {@code type}. */
-  public static <T> T fromBytes(byte[] bytes, Class<T> type) {
-    return type.cast(fromBytes(bytes, MAPPER.constructType(type)));
+  /** Omits the marked values that {@code sent} has seen. */
+  static byte[] toBytes(Object value, Deduplicator sent) {
+    return MAPPER.writer().withAttribute(Deduplicator.class, sent).writeValueAsBytes(value);
   }
 
-  static Object fromBytes(byte[] bytes, JavaType type) {
+  /** Throws DATA_CORRUPTED if {@code bytes} do not encode a {@code type}. */
+  public static <T> T fromBytes(byte[] bytes, Class<T> type) {
+    return type.cast(fromBytes(bytes, MAPPER.constructType(type), null));
+  }
+
+  /** Takes the marked values that {@code bytes} omit from {@code received}. */
+  static <T> T fromBytes(byte[] bytes, Class<T> type, Deduplicator received) {
+    return type.cast(fromBytes(bytes, MAPPER.constructType(type), received));
+  }
+
+  static Object fromBytes(byte[] bytes, JavaType type, @Nullable Deduplicator received) {
     try {
-      return MAPPER.readValue(bytes, type);
+      return received == null
+          ? MAPPER.readValue(bytes, type)
+          : MAPPER.readerFor(type).withAttribute(Deduplicator.class, received).readValue(bytes);
     } catch (JacksonException e) {
+      if (e.getCause() instanceof Deduplicator.UnknownDigestException unknown) {
+        throw unknown;
+      }
       throw new TrivetException(
           SqlState.DATA_CORRUPTED,
           "cannot decode " + type.getRawClass().getSimpleName() + ": " + e.getOriginalMessage(),

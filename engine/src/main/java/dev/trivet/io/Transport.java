@@ -30,7 +30,7 @@ public final class Transport implements AutoCloseable {
   /** The limit on a request or reply, with its payload. */
   public static final int MAX_FRAME_BYTES = 64 << 20;
 
-  static final long PROTOCOL_VERSION = 1;
+  static final long PROTOCOL_VERSION = 2;
 
   /** The receiver of one-way messages. Its methods run on I/O threads and must not block. */
   public interface MessageHandler {
@@ -141,19 +141,19 @@ public final class Transport implements AutoCloseable {
 
   /** Calls a node, which may be this one, without a charge. */
   public <R> CompletableFuture<R> call(String nodeId, Request<R> request) {
-    return callEncoded(nodeId, new EncodedRequest<>(request));
+    return callEncoded(nodeId, client.encodeRequest(request));
   }
 
   /** Calls a node, and charges the payloads of request and reply to {@code account}. */
   public <R> CompletableFuture<Reply<R>> call(
       String nodeId, Request<R> request, byte[] payload, IoAccount account) {
-    return client.call(nodeId, new EncodedRequest<>(request), payload, account, Reply::new);
+    return client.call(nodeId, client.encodeRequest(request), payload, account, Reply::new);
   }
 
   /** Calls each node with a request that is serialized once. The map has the order of nodeIds. */
   public <R> Map<String, CompletableFuture<R>> callAll(
       Collection<String> nodeIds, Request<R> request) {
-    EncodedRequest<R> encoded = new EncodedRequest<>(request);
+    EncodedRequest<R> encoded = client.encodeRequest(request);
     Map<String, CompletableFuture<R>> responses = new LinkedHashMap<>();
     nodeIds.forEach(nodeId -> responses.put(nodeId, callEncoded(nodeId, encoded)));
     return responses;
@@ -262,7 +262,7 @@ public final class Transport implements AutoCloseable {
       IoAccount account = resolveAccount(frame);
       network.chargeReceivedFrame(
           peer, frame, account, () -> server.dispatchRequest(peer, frame, account));
-    } else if (frame.type() == Frame.Type.REPLY || frame.type() == Frame.Type.FAILURE) {
+    } else if (frame.type() == Frame.Type.REPLY || frame.type() == Frame.Type.FAILURE || frame.type() == Frame.Type.RESEND) {
       peer.completeCall(frame);
     } else {
       network.failPeer(peer, "it sent an unexpected " + frame.type() + " frame");

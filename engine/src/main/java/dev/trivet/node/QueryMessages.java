@@ -3,6 +3,7 @@ package dev.trivet.node;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Priority;
+import dev.trivet.io.Deduplicator;
 import dev.trivet.io.Request;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentProgress;
@@ -11,6 +12,8 @@ import dev.trivet.plan.LaneLayout;
 import dev.trivet.storage.TableVersion;
 import java.util.List;
 import java.util.Map;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
  * The calls that run a query. Each run of a fragment has a new attempt identifier, which names its
@@ -31,8 +34,8 @@ public final class QueryMessages {
       long queryId,
       long attemptId,
       Fragment fragment,
-      LaneLayout layout,
-      List<TableVersion> tables,
+      @JsonSerialize(using = Deduplicator.Writer.class) @JsonDeserialize(using = Deduplicator.Reader.class) LaneLayout layout,
+      @JsonSerialize(contentUsing = Deduplicator.Writer.class) @JsonDeserialize(contentUsing = Deduplicator.Reader.class) List<TableVersion> tables,
       Map<Integer, StoredOutput> inputs,
       List<String> mirrorNodeIds,
       int firstBlockRowCount,
