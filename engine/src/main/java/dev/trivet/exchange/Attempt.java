@@ -53,7 +53,7 @@ final class Attempt {
   private final long id;
   private final LaneLayout layout;
   private final BufferBudget budget;
-  private final int batchRowCount;
+  private final ExchangeOptions options;
   private final IoAccount account;
   private final List<String> workerIds;
   private final int[] laneWorkers;
@@ -69,13 +69,13 @@ final class Attempt {
       long id,
       LaneLayout layout,
       BufferBudget budget,
-      int batchRowCount,
+      ExchangeOptions options,
       IoAccount account) {
     this.transport = transport;
     this.id = id;
     this.layout = layout;
     this.budget = budget;
-    this.batchRowCount = batchRowCount;
+    this.options = options;
     this.account = account;
     Map<String, Integer> workers = new LinkedHashMap<>();
     laneWorkers = new int[layout.getLaneCount()];
@@ -100,7 +100,11 @@ final class Attempt {
   }
 
   int getBatchRowCount() {
-    return batchRowCount;
+    return options.batchRowCount();
+  }
+
+  ExchangeOptions getOptions() {
+    return options;
   }
 
   IoAccount getAccount() {

@@ -186,7 +186,7 @@ final class BlockWriter {
     Blocks.wrap(block)
         .putInt(block.length)
         .putInt(byteCount / rowBytes)
-        .putInt(origin)
+        .putInt(target)
         .put(regions, start, byteCount);
     strings.moveTo(target, block, stringOffset);
     cursors[target] = start;

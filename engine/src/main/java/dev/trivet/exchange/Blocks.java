@@ -10,7 +10,8 @@ import java.nio.ByteOrder;
  * The block format. A payload is one or more blocks, each of them, in little-endian order:
  *
  * <ol>
- *   <li>its length, its row count, and the worker (in a broadcast) or lane that wrote it, as ints;
+ *   <li>its length, its row count, and its address, as ints. The address is the worker that wrote
+ *       it in a broadcast, and its receiving lane otherwise;
  *   <li>for each row, the used bits of its words, rounded up to whole bytes;
  *   <li>padding, so that a reader may load a long at any byte of a row;
  *   <li>each row's strings: a varint that is 0 for NULL or else the length plus 1, then the bytes.
@@ -36,7 +37,11 @@ final class Blocks {
     return payload.getInt(blockOffset + Integer.BYTES);
   }
 
-  static int getOrigin(ByteBuffer payload, int blockOffset) {
+  static void setAddress(byte[] block, int address) {
+    wrap(block).putInt(2 * Integer.BYTES, address);
+  }
+
+  static int getAddress(ByteBuffer payload, int blockOffset) {
     return payload.getInt(blockOffset + 2 * Integer.BYTES);
   }
 

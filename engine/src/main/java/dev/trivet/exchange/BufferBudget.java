@@ -36,6 +36,11 @@ final class BufferBudget {
           getStreamBytes() / (1 + Messenger.MIN_WINDOW), MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
     }
 
+    /** Returns the bytes of all the exchange's windows together. */
+    int acquireWindowBytes() {
+      return acquireBlockBytes() * Messenger.MIN_WINDOW * streamCount;
+    }
+
     /** Returns how many blocks a stream may have in flight. */
     int getWindow() {
       return Math.clamp(getStreamBytes() / MAX_BLOCK_BYTES - 1, Messenger.MIN_WINDOW, MAX_WINDOW);

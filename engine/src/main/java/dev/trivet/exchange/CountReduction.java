@@ -1,10 +1,12 @@
 package dev.trivet.exchange;
 
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
  * Tells every lane how many messages it was sent, once all senders have finished: each worker adds
- * its children's counts to its own lanes' and sends them up, and the root sends the totals down.
+ * its children's counts to its own lanes' and sends them up, and the root sends the totals down. An
+ * empty array stands for all zeros.
  */
 final class CountReduction {
   private static final int FAN_OUT = 16;
@@ -37,17 +39,18 @@ final class CountReduction {
   /** Adds the counts of one local lane or one child. */
   void addCounts(int[] counts) {
     synchronized (this) {
-      for (int target = 0; target < sums.length; target++) {
+      for (int target = 0; target < counts.length; target++) {
         sums[target] += counts[target];
       }
       if (--missingCount > 0) {
         return;
       }
     }
+    int[] message = Arrays.stream(sums).allMatch(sum -> sum == 0) ? new int[0] : sums;
     if (worker == 0) {
-      publishTotals(sums);
+      publishTotals(message);
     } else {
-      messenger.sendCounts(tree.getParent(worker), exchangeId, sums);
+      messenger.sendCounts(tree.getParent(worker), exchangeId, message);
     }
   }
 

@@ -2,17 +2,16 @@ package dev.trivet.exchange;
 
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
+import java.util.Map;
 
-/** One worker's part of one exchange. The {@code on} methods run on I/O threads and never block. */
+/** One worker's part of one exchange. */
 sealed interface Exchange permits PartitionedExchange, BroadcastExchange {
   BatchSink openSender(int lane);
 
   BatchReader openReceiver(int lane);
 
-  void onMessage(Header header, byte[] payload);
-
-  /** Handles the release of one message that this worker sent with these header fields. */
-  void onCredit(int source, int target);
+  /** Returns the exchange's channels, by identifiers that are unique in the fragment. */
+  Map<Integer, Channel> getChannels();
 
   /** Drops present and future rows for local receivers, and keeps serving the other workers. */
   void discardInput();

@@ -61,15 +61,14 @@ public final class ExchangeService {
    * Opens this worker's part of a fragment's exchanges. Every worker of {@code layout} must do so.
    *
    * @param attemptId unique in the cluster for this run of this fragment
-   * @param batchRowCount the size of the batches that receivers return
    */
   public FragmentExchanges open(
       long attemptId,
       LaneLayout layout,
       List<ExchangeSpec> specs,
-      int batchRowCount,
+      ExchangeOptions options,
       IoAccount account) {
-    Attempt attempt = new Attempt(transport, attemptId, layout, budget, batchRowCount, account);
+    Attempt attempt = new Attempt(transport, attemptId, layout, budget, options, account);
     FragmentExchanges exchanges =
         new FragmentExchanges(attempt, specs, () -> closeAttempt(attemptId));
     EarlyArrivals arrivals;

@@ -1,5 +1,7 @@
 package dev.trivet.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.SqlState;
@@ -20,6 +22,7 @@ public final class FragmentExchanges implements AutoCloseable {
   private final Attempt attempt;
   private final Runnable onClose;
   private final Map<Integer, Exchange> exchanges = new HashMap<>();
+  private final Map<Integer, Channel> channels = new HashMap<>();
 
   FragmentExchanges(Attempt attempt, List<ExchangeSpec> specs, Runnable onClose) {
     this.attempt = attempt;
@@ -32,6 +35,7 @@ public final class FragmentExchanges implements AutoCloseable {
               ? new BroadcastExchange(attempt, messenger, spec, broadcast.estimatedBytes())
               : new PartitionedExchange(attempt, messenger, spec));
     }
+    exchanges.values().forEach(exchange -> channels.putAll(exchange.getChannels()));
   }
 
   /** Opens the input of an exchange. Every lane must open one and finish it, even if empty. */
@@ -79,11 +83,11 @@ public final class FragmentExchanges implements AutoCloseable {
       int[] values = header.values();
       if (header.kind() != Header.Kind.COUNTS) {
         for (int i = 0; i < values.length; i += Messenger.CREDIT_LENGTH) {
-          getExchange(values[i]).onCredit(values[i + 1], values[i + 2]);
+          getChannel(values[i]).onCredit(values[i + 1], values[i + 2]);
         }
       }
       if (header.kind() != Header.Kind.CREDITS) {
-        getExchange(header.exchangeId()).onMessage(header, payload);
+        getChannel(header.channelId()).onMessage(header, payload);
       }
     } catch (RuntimeException e) {
       attempt.fail(
@@ -98,6 +102,10 @@ public final class FragmentExchanges implements AutoCloseable {
     if (!exchanges.isEmpty() && attempt.getWorkerIds().contains(nodeId)) {
       attempt.fail(error);
     }
+  }
+
+  private Channel getChannel(int channelId) {
+    return requireNonNull(channels.get(channelId), "the fragment has no such channel");
   }
 
   private Exchange getExchange(int exchangeId) {

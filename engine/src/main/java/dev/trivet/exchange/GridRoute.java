@@ -33,7 +33,8 @@ final class GridRoute implements Relay.Distributor {
     this.share = share;
     this.inboxes = inboxes;
     grid = new WorkerGrid(attempt.getWorkerIds().size());
-    relay = new Relay(attempt, messenger, channelId, grid.createGraph(attempt.getLocalWorker()), this);
+    relay =
+        new Relay(attempt, messenger, channelId, grid.createGraph(attempt.getLocalWorker()), this);
   }
 
   /**
@@ -43,7 +44,8 @@ final class GridRoute implements Relay.Distributor {
   static boolean isWorthwhile(Attempt attempt, int targetCount) {
     int workerCount = attempt.getWorkerIds().size();
     long streamCount = (long) attempt.getLayout().getLaneCount() * targetCount;
-    return workerCount > 1 && streamCount > 2L * workerCount * new WorkerGrid(workerCount).getEdgeCount();
+    return workerCount > 1
+        && streamCount > 2L * workerCount * new WorkerGrid(workerCount).getEdgeCount();
   }
 
   Relay getRelay() {
@@ -65,7 +67,8 @@ final class GridRoute implements Relay.Distributor {
       } else {
         deliveredCounts.merge(lane, 1, Integer::sum);
         relay.deliverBlocks(
-            inbox, end - start == payload.length ? payload : Arrays.copyOfRange(payload, start, end));
+            inbox,
+            end - start == payload.length ? payload : Arrays.copyOfRange(payload, start, end));
       }
     }
   }

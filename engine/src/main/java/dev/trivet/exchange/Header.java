@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
  * @param finalCount on the last message of a stream, the stream's message count; otherwise 0
  * @param values the sums of COUNTS, and otherwise credits (see {@link Messenger})
  */
-record Header(Kind kind, int exchangeId, int source, int target, int finalCount, int[] values) {
+record Header(Kind kind, int channelId, int source, int target, int finalCount, int[] values) {
   private static final Kind[] KINDS = Kind.values();
   private static final int FIXED_BYTES = 1 + 4 * Integer.BYTES;
 
@@ -38,7 +38,7 @@ record Header(Kind kind, int exchangeId, int source, int target, int finalCount,
   byte[] encode() {
     ByteBuffer output = ByteBuffer.allocate(FIXED_BYTES + values.length * Integer.BYTES);
     output.put((byte) kind.ordinal());
-    output.putInt(exchangeId).putInt(source).putInt(target).putInt(finalCount);
+    output.putInt(channelId).putInt(source).putInt(target).putInt(finalCount);
     output.asIntBuffer().put(values);
     return output.array();
   }

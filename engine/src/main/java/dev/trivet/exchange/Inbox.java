@@ -6,20 +6,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The payloads that wait for one receiver. Their senders' credits bound it. */
 final class Inbox {
-  private static final long UNKNOWN_COUNT = -1;
-
   private record Entry(byte[] payload, Runnable onRelease) {}
 
   private final Attempt.Signal signal;
   private final Runnable onEnd;
   private final Queue<Entry> entries = new ArrayDeque<>();
   private long addedCount;
-  private long totalCount = UNKNOWN_COUNT;
-  private long queuedBytes;
+  private long totalCount;
+  private int openSourceCount;
   private boolean discarding;
 
   /** Creates an inbox. {@code onEnd} runs at least once after its last payload is released. */
-  Inbox(Attempt attempt, Runnable onEnd) {
+  Inbox(Attempt attempt, int sourceCount, Runnable onEnd) {
+    openSourceCount = sourceCount;
     signal = attempt.createSignal();
     this.onEnd = onEnd;
   }
@@ -32,7 +31,6 @@ final class Inbox {
       queued = !discarding;
       if (queued) {
         entries.add(new Entry(payload, onRelease));
-        queuedBytes += payload.length;
       }
     }
     if (queued) {
@@ -43,10 +41,11 @@ final class Inbox {
     }
   }
 
-  /** Sets the number of payloads that the inbox receives in all. Some may still be in flight. */
-  void setTotalCount(long count) {
+  /** Ends one source, which adds {@code count} payloads in all. Some may still be in flight. */
+  void addSourceCount(long count) {
     synchronized (this) {
-      totalCount = count;
+      totalCount += count;
+      openSourceCount--;
     }
     signal.wake();
     reportEnd();
@@ -67,23 +66,18 @@ final class Inbox {
     while (releaseNextEntry() != null) {}
   }
 
-  synchronized long getQueuedBytes() {
-    return queuedBytes;
-  }
-
   synchronized boolean hasEnded() {
-    return addedCount == totalCount && entries.isEmpty();
+    return openSourceCount == 0 && addedCount == totalCount && entries.isEmpty();
   }
 
   private synchronized boolean isReadable() {
-    return !entries.isEmpty() || addedCount == totalCount || discarding;
+    return !entries.isEmpty() || hasEnded() || discarding;
   }
 
   private @Nullable Entry releaseNextEntry() {
     Entry entry;
     synchronized (this) {
       entry = entries.poll();
-      queuedBytes -= entry == null ? 0 : entry.payload.length;
     }
     if (entry != null) {
       entry.onRelease.run();

@@ -10,12 +10,19 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
 
-/** A gather or hash exchange: one stream from every lane to every lane that can receive rows. */
-final class PartitionedExchange implements Exchange {
+/**
+ * A gather or hash exchange: one stream from every lane to every lane that can receive rows.
+ *
+ * <p>A block that is large enough to justify a message goes directly. If the exchange has many
+ * streams, the others take a {@link GridRoute}.
+ */
+final class PartitionedExchange implements Exchange, Channel {
   /** The sending ends of one local lane's streams. */
   private final class Outbox implements BlockWriter.Output {
     private final int lane;
+    private final Relay.@Nullable LaneInput gridInput;
     private final Attempt.Signal signal = attempt.createSignal();
     private final int[] sentCounts = new int[targetCount];
     private final AtomicIntegerArray creditCounts = new AtomicIntegerArray(targetCount);
@@ -28,10 +35,26 @@ final class PartitionedExchange implements Exchange {
 
     Outbox(int lane) {
       this.lane = lane;
+      gridInput = gridRelay == null ? null : gridRelay.getLaneInput(lane);
     }
 
     @Override
     public void emitBlock(int target, byte[] block, boolean isLast) {
+      if (gridInput != null && block.length < attempt.getOptions().minDirectBlockBytes()) {
+        gridInput.addBlock(block);
+      } else {
+        sendBlock(target, block, isLast);
+      }
+    }
+
+    void finish() {
+      reduction.addCounts(sentCounts);
+      if (gridInput != null) {
+        gridInput.finish();
+      }
+    }
+
+    private void sendBlock(int target, byte[] block, boolean isLast) {
       awaitedTarget = target;
       signal.await(
           () ->
@@ -75,6 +98,7 @@ final class PartitionedExchange implements Exchange {
   private final CountReduction reduction;
   private final Map<Integer, Outbox> outboxes = new HashMap<>();
   private final Map<Integer, Inbox> inboxes = new HashMap<>();
+  private final @Nullable Relay gridRelay;
   private volatile boolean countsKnown;
 
   PartitionedExchange(Attempt attempt, Messenger messenger, ExchangeSpec spec) {
@@ -90,9 +114,18 @@ final class PartitionedExchange implements Exchange {
             .createShare(
                 attempt.getLayout().getLaneCount() * Math.min(targetCount, localLanes.length));
     reduction = new CountReduction(attempt, messenger, spec.id(), targetCount, this::onTotals);
+    boolean usesGrid =
+        attempt.getOptions().minDirectBlockBytes() > 0
+            && GridRoute.isWorthwhile(attempt, targetCount);
+    for (int lane : localLanes) {
+      if (lane < targetCount) {
+        inboxes.put(lane, new Inbox(attempt, usesGrid ? 2 : 1, this::checkCompletion));
+      }
+    }
+    gridRelay =
+        usesGrid ? new GridRoute(attempt, messenger, ~spec.id(), share, inboxes).getRelay() : null;
     for (int lane : localLanes) {
       outboxes.put(lane, new Outbox(lane));
-      inboxes.put(lane, new Inbox(attempt, this::checkCompletion));
     }
   }
 
@@ -108,15 +141,21 @@ final class PartitionedExchange implements Exchange {
         layout,
         partitioning,
         new BlockWriter(layout, targetCount, lane, share::acquireBlockBytes, outbox),
-        () -> reduction.addCounts(outbox.sentCounts));
+        outbox::finish);
   }
 
   @Override
   public BatchReader openReceiver(int lane) {
-    if (lane >= targetCount) {
-      getInbox(lane).setTotalCount(0);
-    }
-    return new BlockReader(layout, attempt.getBatchRowCount(), getInbox(lane));
+    return lane < targetCount
+        ? new BlockReader(layout, attempt.getBatchRowCount(), getInbox(lane))
+        : () -> null;
+  }
+
+  @Override
+  public Map<Integer, Channel> getChannels() {
+    return gridRelay == null
+        ? Map.of(spec.id(), this)
+        : Map.of(spec.id(), this, ~spec.id(), gridRelay);
   }
 
   @Override
@@ -125,7 +164,8 @@ final class PartitionedExchange implements Exchange {
       reduction.onCounts(header.source(), header.values());
     } else {
       int worker = attempt.getLaneWorker(header.source());
-      getInbox(header.target()).add(payload, () -> messenger.returnCredit(worker, header));
+      getInbox(header.target())
+          .add(payload, () -> messenger.returnCredit(worker, header, Messenger.MIN_WINDOW));
     }
   }
 
@@ -141,7 +181,7 @@ final class PartitionedExchange implements Exchange {
 
   @Override
   public boolean isComplete() {
-    return countsKnown && inboxes.values().stream().allMatch(Inbox::hasEnded);
+    return hasReceivedAll() && (gridRelay == null || gridRelay.isComplete());
   }
 
   @Override
@@ -151,11 +191,16 @@ final class PartitionedExchange implements Exchange {
 
   private void onTotals(int[] totals) {
     countsKnown = true;
-    inboxes.forEach((lane, inbox) -> inbox.setTotalCount(lane < targetCount ? totals[lane] : 0));
+    inboxes.forEach((lane, inbox) -> inbox.addSourceCount(totals.length == 0 ? 0 : totals[lane]));
+    checkCompletion();
+  }
+
+  private boolean hasReceivedAll() {
+    return countsKnown && inboxes.values().stream().allMatch(Inbox::hasEnded);
   }
 
   private void checkCompletion() {
-    if (isComplete()) {
+    if (hasReceivedAll()) {
       share.release();
       attempt.getCompletionSignal().wake();
     }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Forwards encoded {@link Blocks blocks} over a {@link RelayGraph}, and merges those for one edge
@@ -21,11 +22,14 @@ import java.util.Queue;
  */
 final class Relay implements Channel {
   /** The messages that an edge may have in flight. */
-  static final int WINDOW = Integer.getInteger("window", 4);
+  static final int WINDOW = 4;
 
   /** Decides where blocks go. Its methods run under the relay's lock. */
   interface Distributor {
-    /** Passes each block to {@link #forwardBlocks}, over some of {@code edges}, or {@link #deliverBlocks}. */
+    /**
+     * Passes each block to {@link #forwardBlocks}, over some of {@code edges}, or {@link
+     * #deliverBlocks}.
+     */
     void distributeBlocks(byte[] payload, List<RelayGraph.Edge> edges);
 
     /** Returns the size at which an edge's buffer is sent, and counts as in use from then on. */
@@ -112,12 +116,17 @@ final class Relay implements Channel {
   private final List<Input> waitingInputs = new ArrayList<>();
 
   private volatile int messageBytes = BufferBudget.MIN_BLOCK_BYTES;
-  private volatile int openOutputCount;
-  private volatile int openInputCount;
+  private final AtomicInteger openOutputCount = new AtomicInteger();
+  private final AtomicInteger openInputCount = new AtomicInteger();
   private long unreadBytes;
   private boolean accepting;
 
-  Relay(Attempt attempt, Messenger messenger, int channelId, RelayGraph graph, Distributor distributor) {
+  Relay(
+      Attempt attempt,
+      Messenger messenger,
+      int channelId,
+      RelayGraph graph,
+      Distributor distributor) {
     this.attempt = attempt;
     this.messenger = messenger;
     this.channelId = channelId;
@@ -132,8 +141,8 @@ final class Relay implements Channel {
       edge.inputWorkers().forEach(worker -> output.addInput(getPart(workerInputs, worker)));
       outputs.put(edge.worker(), output);
     }
-    openInputCount = laneInputs.size() + workerInputs.size();
-    openOutputCount = outputs.size();
+    openInputCount.set(laneInputs.size() + workerInputs.size());
+    openOutputCount.set(outputs.size());
   }
 
   LaneInput getLaneInput(int lane) {
@@ -157,7 +166,8 @@ final class Relay implements Channel {
   public void onMessage(Header header, byte[] payload) {
     addArrival(
         getPart(workerInputs, header.source()),
-        new Arrival(List.of(payload), () -> messenger.returnCredit(header.source(), header)),
+        new Arrival(
+            List.of(payload), () -> messenger.returnCredit(header.source(), header, WINDOW - 1)),
         header.finalCount());
   }
 
@@ -171,7 +181,7 @@ final class Relay implements Channel {
 
   /** Returns whether every block has been delivered or sent. */
   boolean isComplete() {
-    return openInputCount == 0 && openOutputCount == 0;
+    return openInputCount.get() == 0 && openOutputCount.get() == 0;
   }
 
   private synchronized boolean isDrained(Input input) {
@@ -238,7 +248,7 @@ final class Relay implements Channel {
       output.openInputCount--;
       trySend(output);
     }
-    if (--openInputCount == 0) {
+    if (openInputCount.decrementAndGet() == 0) {
       distributor.endDistribution();
       attempt.getCompletionSignal().wake();
     }
@@ -246,9 +256,7 @@ final class Relay implements Channel {
 
   private void trySend(Output output) {
     boolean isLast = output.openInputCount == 0;
-    if (output.ended
-        || !output.hasCredit()
-        || !(isLast || isFull(output.buffer.size()))) {
+    if (output.ended || !output.hasCredit() || !(isLast || isFull(output.buffer.size()))) {
       return;
     }
     byte[] payload = output.buffer.size() == 0 ? Reply.NO_PAYLOAD : output.buffer.toByteArray();
@@ -259,7 +267,7 @@ final class Relay implements Channel {
     messenger.sendRows(worker, stream, isLast ? output.sentCount : 0, payload, () -> {});
     if (isLast) {
       output.ended = true;
-      openOutputCount--;
+      openOutputCount.decrementAndGet();
       attempt.getCompletionSignal().wake();
     }
   }

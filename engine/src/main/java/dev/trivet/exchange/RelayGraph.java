@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * One worker's edges in a graph that takes every worker's blocks to every other exactly once. The
- * dependencies among edges have no cycle.
+ * One worker's edges in a graph along which a {@link Relay} forwards blocks. The dependencies among
+ * edges have no cycle.
  *
  * @param inputWorkers the workers from which this one receives
  */
@@ -14,23 +14,11 @@ record RelayGraph(List<Integer> inputWorkers, List<Edge> outputs) {
   private static final int TREE_FAN_OUT = 8;
   private static final int ALL_GATHER_RADIX = 4;
 
-  /** The size up to which a tree's inner workers send their copies in a negligible time. */
-  private static final long MAX_TREE_BYTES = 16 << 10;
-
-  /**
-   * An edge to {@code worker}. It carries the local blocks and those from {@code inputWorkers}, if
-   * their origin lies fewer than {@code maxOriginDistance} workers behind this one.
-   */
-  record Edge(int worker, List<Integer> inputWorkers, int maxOriginDistance) {}
-
-  static RelayGraph create(int workerCount, int worker, long estimatedBytes) {
-    return estimatedBytes <= MAX_TREE_BYTES
-        ? createTree(workerCount, worker)
-        : createAllGather(workerCount, worker);
-  }
+  /** An edge to {@code worker}. It may carry local blocks and those from {@code inputWorkers}. */
+  record Edge(int worker, List<Integer> inputWorkers) {}
 
   /** Floods a tree. It needs as few as 2N messages, but inner workers send several copies. */
-  private static RelayGraph createTree(int workerCount, int worker) {
+  static RelayGraph createTree(int workerCount, int worker) {
     WorkerTree tree = new WorkerTree(workerCount, TREE_FAN_OUT);
     List<Integer> neighbors =
         new ArrayList<>(Arrays.stream(tree.getChildren(worker)).boxed().toList());
@@ -41,7 +29,7 @@ record RelayGraph(List<Integer> inputWorkers, List<Edge> outputs) {
     for (int neighbor : neighbors) {
       List<Integer> others = new ArrayList<>(neighbors);
       others.remove(Integer.valueOf(neighbor));
-      outputs.add(new Edge(neighbor, others, workerCount));
+      outputs.add(new Edge(neighbor, others));
     }
     return new RelayGraph(neighbors, outputs);
   }
@@ -50,7 +38,7 @@ record RelayGraph(List<Integer> inputWorkers, List<Edge> outputs) {
    * Bruck's all-gather, in which every link sends about one copy. In the round with stride s, a
    * worker holds the blocks of the s workers up to itself, and sends them s, 2s and 3s ahead.
    */
-  private static RelayGraph createAllGather(int workerCount, int worker) {
+  static RelayGraph createAllGather(int workerCount, int worker) {
     List<Integer> inputs = new ArrayList<>();
     List<Edge> outputs = new ArrayList<>();
     for (int stride = 1; stride < workerCount; stride *= ALL_GATHER_RADIX) {
@@ -58,8 +46,7 @@ record RelayGraph(List<Integer> inputWorkers, List<Edge> outputs) {
       int end = Math.min(workerCount, stride * ALL_GATHER_RADIX);
       for (int distance = stride; distance < end; distance += stride) {
         inputs.add(Math.floorMod(worker - distance, workerCount));
-        outputs.add(
-            new Edge((worker + distance) % workerCount, earlierInputs, workerCount - distance));
+        outputs.add(new Edge((worker + distance) % workerCount, earlierInputs));
       }
     }
     return new RelayGraph(inputs, outputs);

@@ -45,7 +45,8 @@ final class RpcClient {
         RpcServer.Failure failure = Serialization.fromBytes(reply.body(), RpcServer.Failure.class);
         throw new TrivetException(failure.sqlState(), failure.message());
       }
-      return (R) Serialization.fromBytes(reply.body(), RESPONSE_TYPES.get(request.getClass()), null);
+      return (R)
+          Serialization.fromBytes(reply.body(), RESPONSE_TYPES.get(request.getClass()), null);
     }
   }
 
@@ -77,7 +78,11 @@ final class RpcClient {
             .thenCompose(
                 reply ->
                     reply.type() == Frame.Type.RESEND
-                        ? sendRequest(peer, createFrame(request, request.getFullBody(), payload, account), account, end)
+                        ? sendRequest(
+                            peer,
+                            createFrame(request, request.getFullBody(), payload, account),
+                            account,
+                            end)
                         : CompletableFuture.completedFuture(reply))
             .thenCompose(reply -> chargeReply(peer, reply, account))
             .thenApply(reply -> combiner.apply(request.decodeResponse(reply), reply.payload()));
@@ -85,7 +90,8 @@ final class RpcClient {
     return result;
   }
 
-  private Frame createFrame(EncodedRequest<?> request, byte[] body, byte[] payload, IoAccount account) {
+  private Frame createFrame(
+      EncodedRequest<?> request, byte[] body, byte[] payload, IoAccount account) {
     return Transport.checkSize(
         new Frame(
             Frame.Type.REQUEST,

@@ -262,7 +262,9 @@ public final class Transport implements AutoCloseable {
       IoAccount account = resolveAccount(frame);
       network.chargeReceivedFrame(
           peer, frame, account, () -> server.dispatchRequest(peer, frame, account));
-    } else if (frame.type() == Frame.Type.REPLY || frame.type() == Frame.Type.FAILURE || frame.type() == Frame.Type.RESEND) {
+    } else if (frame.type() == Frame.Type.REPLY
+        || frame.type() == Frame.Type.FAILURE
+        || frame.type() == Frame.Type.RESEND) {
       peer.completeCall(frame);
     } else {
       network.failPeer(peer, "it sent an unexpected " + frame.type() + " frame");

@@ -8,11 +8,22 @@ import dev.trivet.columnar.Batch;
  * @param memoryBytes the size at which a query's operators spill on each worker; 0 to spill only
  *     when the worker's pool is full
  * @param sharesFairly whether the query gets an equal share of each resource in place of a rank
+ * @param minDirectBlockBytes smaller exchange blocks travel in two hops; 0 for one hop only
  */
 public record ExecutionOptions(
-    int batchRowCount, long memoryBytes, boolean usesBufferCache, boolean sharesFairly) {
+    int batchRowCount,
+    long memoryBytes,
+    boolean usesBufferCache,
+    boolean sharesFairly,
+    int minDirectBlockBytes) {
+  /**
+   * About where a message's CPU time equals a second hop's link time; see
+   * journal/two-hop-exchanges.md.
+   */
+  public static final int DEFAULT_MIN_DIRECT_BLOCK_BYTES = 4096;
+
   public static final ExecutionOptions DEFAULT =
-      new ExecutionOptions(Batch.DEFAULT_ROW_COUNT, 0, true, false);
+      new ExecutionOptions(Batch.DEFAULT_ROW_COUNT, 0, true, false, DEFAULT_MIN_DIRECT_BLOCK_BYTES);
 
   public long getGrantBytes() {
     return memoryBytes == 0 ? Long.MAX_VALUE : memoryBytes;

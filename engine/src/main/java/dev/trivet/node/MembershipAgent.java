@@ -26,6 +26,11 @@ public final class MembershipAgent implements AutoCloseable {
   /** A multiple of the idle interval, so that the first idle heartbeat announces the gap. */
   private static final int QUIET_INTERVALS_UNTIL_IDLE = Heartbeat.IDLE_INTERVAL_COUNT;
 
+  /**
+   * In a larger cluster most blocks are relayed, so a worker dials only the peers that it needs.
+   */
+  private static final int MAX_MESH_WORKER_COUNT = 512;
+
   private final Node node;
   private final Transport transport;
   private final WorkerDescription description;
@@ -145,7 +150,9 @@ public final class MembershipAgent implements AutoCloseable {
       isCalibrated = true;
       triggerHeartbeats();
       // After calibration, whose CPU measurement the handshakes would disturb.
-      transport.connectMesh(workerIds);
+      if (workerIds.size() <= MAX_MESH_WORKER_COUNT) {
+        transport.connectMesh(workerIds);
+      }
     }
     return requireNonNull(rateService.updateRates());
   }

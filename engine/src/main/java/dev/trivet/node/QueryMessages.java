@@ -2,8 +2,8 @@ package dev.trivet.node;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.trivet.columnar.SqlState;
-import dev.trivet.io.Priority;
 import dev.trivet.io.Deduplicator;
+import dev.trivet.io.Priority;
 import dev.trivet.io.Request;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentProgress;
@@ -34,8 +34,12 @@ public final class QueryMessages {
       long queryId,
       long attemptId,
       Fragment fragment,
-      @JsonSerialize(using = Deduplicator.Writer.class) @JsonDeserialize(using = Deduplicator.Reader.class) LaneLayout layout,
-      @JsonSerialize(contentUsing = Deduplicator.Writer.class) @JsonDeserialize(contentUsing = Deduplicator.Reader.class) List<TableVersion> tables,
+      @JsonSerialize(using = Deduplicator.Writer.class)
+          @JsonDeserialize(using = Deduplicator.Reader.class)
+          LaneLayout layout,
+      @JsonSerialize(contentUsing = Deduplicator.Writer.class)
+          @JsonDeserialize(contentUsing = Deduplicator.Reader.class)
+          List<TableVersion> tables,
       Map<Integer, StoredOutput> inputs,
       List<String> mirrorNodeIds,
       int firstBlockRowCount,

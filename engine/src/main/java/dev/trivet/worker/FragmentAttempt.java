@@ -7,6 +7,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
+import dev.trivet.exchange.ExchangeOptions;
 import dev.trivet.exchange.FragmentExchanges;
 import dev.trivet.execution.BlockDecoder;
 import dev.trivet.execution.BlockEncoder;
@@ -70,7 +71,8 @@ final class FragmentAttempt implements FragmentInputs {
             request.attemptId(),
             request.layout(),
             analysis.getExchanges(),
-            request.options().batchRowCount(),
+            new ExchangeOptions(
+                request.options().batchRowCount(), request.options().minDirectBlockBytes()),
             account);
   }
 

@@ -27,6 +27,7 @@ final class ExchangeCluster implements AutoCloseable {
   private final LaneLayout layout;
   private final int lanesPerWorker;
   private long attemptId;
+  private int minDirectBlockBytes = 500;
 
   ExchangeCluster(int workerCount, int lanesPerWorker, int bufferBytes) {
     this.lanesPerWorker = lanesPerWorker;
@@ -45,6 +46,10 @@ final class ExchangeCluster implements AutoCloseable {
             IntStream.range(0, BUCKET_COUNT).map(bucket -> bucket / 2 % laneCount).toArray());
   }
 
+  void setMinDirectBlockBytes(int byteCount) {
+    minDirectBlockBytes = byteCount;
+  }
+
   LaneLayout getLayout() {
     return layout;
   }
@@ -58,7 +63,14 @@ final class ExchangeCluster implements AutoCloseable {
   }
 
   FragmentExchanges openAttempt(int worker, List<ExchangeSpec> specs) {
-    return services.get(worker).open(attemptId, layout, specs, BATCH_ROW_COUNT, new IoAccount());
+    return services
+        .get(worker)
+        .open(
+            attemptId,
+            layout,
+            specs,
+            new ExchangeOptions(BATCH_ROW_COUNT, minDirectBlockBytes),
+            new IoAccount());
   }
 
   /** Sends each lane's input through all exchanges. Returns the rows that each lane ends with. */

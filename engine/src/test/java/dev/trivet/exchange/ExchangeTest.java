@@ -136,6 +136,26 @@ class ExchangeTest {
     assertSameRows(flatten(cluster.runChain(specs, input)), formatInput(input));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 2147483647", "300000, 1000", "300000, 2147483647"})
+  void oneAndTwoHopsDeliverTheSameRowsOnAGridWithAShortRow(int bufferBytes, int minDirectBytes) {
+    cluster = new ExchangeCluster(7, 2, bufferBytes);
+    Routing routing = new Routing.Hash(List.of(), Owners.HASH_LANES, 0, false, List.of(), false);
+    List<ExchangeSpec> specs =
+        List.of(
+            createSpec(0, routing, 4),
+            new ExchangeSpec(1, TestRows.FIELDS, routing, new int[] {1}));
+    IntFunction<List<Batch>> input = lane -> TestRows.generateBatches(lane, lane % 3 * 400, 4);
+    cluster.setMinDirectBlockBytes(0);
+    List<List<String>> expected = cluster.runChain(specs, input);
+    cluster.setMinDirectBlockBytes(minDirectBytes);
+    List<List<String>> lanes = cluster.runChain(specs, input);
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      assertSameRows(lanes.get(lane), expected.get(lane));
+    }
+    assertSameRows(flatten(lanes), formatInput(input));
+  }
+
   @Test
   void emptyExchangesEndOnMoreWorkersThanOneTreeLevel() {
     cluster = new ExchangeCluster(20, 1, ExchangeService.DEFAULT_BUFFER_BYTES);

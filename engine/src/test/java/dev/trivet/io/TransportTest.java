@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.assertj.core.api.ThrowableAssertAlternative;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 @Timeout(60)
 class TransportTest {
@@ -34,6 +37,12 @@ class TransportTest {
   record Split(String text) implements Request<List<Item>> {}
 
   record Echo() implements Request<Void> {}
+
+  record JoinTexts(
+      @JsonSerialize(contentUsing = Deduplicator.Writer.class)
+          @JsonDeserialize(contentUsing = Deduplicator.Reader.class)
+          List<Item> items)
+      implements Request<String> {}
 
   @AutoClose private final TestNetwork network = new TestNetwork();
   private final Transport client = network.addNode("client");
@@ -51,6 +60,24 @@ class TransportTest {
     assertThat(callSplit(client, "server")).containsExactly(new Item("a"), new Item("b"));
     assertThat(callSplit(server, "server")).hasSize(2);
     assertThat(client.getPeerIncarnation("server")).isEqualTo(server.getIncarnation());
+  }
+
+  @Test
+  void aRepeatedValueTravelsAsItsDigestAndIsResentToANodeThatLacksIt() {
+    AtomicInteger runCount = new AtomicInteger();
+    Transport latePeer = network.addNode("late");
+    for (Transport peer : List.of(server, latePeer)) {
+      peer.register(
+          JoinTexts.class,
+          call ->
+              runCount.incrementAndGet() + call.items.getFirst().text + call.items.getLast().text);
+    }
+    String text = "x".repeat(100_000);
+    JoinTexts request = new JoinTexts(List.of(new Item(text), new Item(text)));
+    assertThat(Futures.await(client.call("server", request))).isEqualTo(1 + text + text);
+    assertThat(Futures.await(client.call("server", request))).isEqualTo(2 + text + text);
+    assertThat(client.getLink().getControlBytes()).isBetween(100_000L, 101_000L);
+    assertThat(Futures.await(client.call("late", request))).isEqualTo(3 + text + text);
   }
 
   @Test

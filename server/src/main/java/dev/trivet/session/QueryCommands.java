@@ -157,7 +157,8 @@ record QueryCommands(StatementContext context, QueryRecord record) {
             Integer.parseInt(settings.getValue(SettingDefinitions.BATCH_ROW_COUNT)),
             Long.parseLong(settings.getValue(SettingDefinitions.QUERY_MEMORY_BYTES)),
             settings.isOn(SettingDefinitions.BUFFER_CACHE),
-            settings.getValue(SettingDefinitions.SCHEDULING).equals("fair")),
+            settings.getValue(SettingDefinitions.SCHEDULING).equals("fair"),
+            Integer.parseInt(settings.getValue(SettingDefinitions.MIN_DIRECT_BLOCK_BYTES))),
         record.getProgress());
   }
 }

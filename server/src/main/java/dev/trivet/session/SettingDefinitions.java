@@ -7,6 +7,7 @@ import static dev.trivet.session.SettingValues.requireSpelling;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.node.ExecutionOptions;
 import dev.trivet.optimizer.PlannerSettings;
 import java.util.Collection;
 import java.util.Optional;
@@ -58,6 +59,11 @@ final class SettingDefinitions {
           requireInteger(1, 8192));
   static final Setting QUERY_MEMORY_BYTES =
       new Setting("trivet.query_memory_bytes", "0", SettingValues::normalizeBytes);
+  static final Setting MIN_DIRECT_BLOCK_BYTES =
+      new Setting(
+          "trivet.min_direct_block_bytes",
+          Integer.toString(ExecutionOptions.DEFAULT_MIN_DIRECT_BLOCK_BYTES),
+          requireInteger(0, Integer.MAX_VALUE));
 
   private static final int MAX_TEXT_LENGTH = 256;
   private static final SortedMap<String, Setting> BY_NAME = indexSettings();
@@ -91,7 +97,13 @@ final class SettingDefinitions {
                 ISOLATION,
                 DEFAULT_READ_ONLY,
                 READ_ONLY),
-            Stream.of(LOAD_LABEL, BUFFER_CACHE, SCHEDULING, BATCH_ROW_COUNT, QUERY_MEMORY_BYTES),
+            Stream.of(
+                LOAD_LABEL,
+                BUFFER_CACHE,
+                SCHEDULING,
+                BATCH_ROW_COUNT,
+                QUERY_MEMORY_BYTES,
+                MIN_DIRECT_BLOCK_BYTES),
             PlannerSettings.NAMES.stream().map(SettingDefinitions::definePlannerSetting),
             defineFixedSettings(),
             defineIneffectiveSettings())
