@@ -29,6 +29,19 @@ public final class JavaCommand {
   private static final long COORDINATOR_BASE_HEAP_BYTES = 2048 * MEGABYTE;
   private static final long MAX_YOUNG_BYTES_PER_LANE = 128 * MEGABYTE;
 
+  /**
+   * By default, code that runs once per query is interpreted for the first 200 queries. A worker
+   * with one lane has no core to spare for compiling it earlier.
+   */
+  private static final List<String> EARLY_COMPILATION_OPTIONS =
+      List.of(
+          "-XX:Tier0InvokeNotifyFreqLog=1",
+          "-XX:Tier0BackedgeNotifyFreqLog=6",
+          "-XX:Tier3InvocationThreshold=4",
+          "-XX:Tier3MinInvocationThreshold=2",
+          "-XX:Tier3CompileThreshold=100",
+          "-XX:Tier3LoadFeedback=1000");
+
   private JavaCommand() {}
 
   /** Returns the command that runs the node of {@code configFile}. */
@@ -46,9 +59,7 @@ public final class JavaCommand {
         "-XX:CompilerDirectivesFile=" + directivesFile,
         // By default a thread of each idle JVM wakes four times a second.
         "-XX:AsyncDeflationInterval=10000",
-        "-XX:FreqInlineSize=70",
-        "-XX:MaxInlineLevel=6",
-        "-XX:InlineSmallCode=700",
+
         // A kernel returns after one batch, so on-stack replacement only compiles it twice.
         "-XX:Tier4BackEdgeThreshold=400000");
   }
@@ -67,7 +78,14 @@ public final class JavaCommand {
             "-Dorg.slf4j.simpleLogger.showDateTime=true",
             "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
             "-Dorg.slf4j.simpleLogger.showShortLogName=true",
-            "-Dio.netty.leakDetection.level=disabled"));
+            "-Dio.netty.leakDetection.level=disabled",
+            // Kernels are small loops, so deeper inlining only delays their compilation.
+            "-XX:FreqInlineSize=70",
+            "-XX:MaxInlineLevel=6",
+            "-XX:InlineSmallCode=700"));
+    if (isCoordinator || config.laneCount() > 1) {
+      command.addAll(EARLY_COMPILATION_OPTIONS);
+    }
     command.addAll(isCoordinator ? getCoordinatorOptions(config) : getWorkerOptions(config));
     command.addAll(extraOptions);
     String variable = isCoordinator ? "TRIVET_COORDINATOR_OPTIONS" : "TRIVET_WORKER_OPTIONS";
@@ -84,7 +102,8 @@ public final class JavaCommand {
   private static List<String> getCoordinatorOptions(NodeConfig config) {
     return List.of(
         "-XX:+UseG1GC",
-        "-Xms128m",
+        "-Xms512m",
+        "-XX:MetaspaceSize=256m",
         "-Xmx" + (COORDINATOR_BASE_HEAP_BYTES + config.memoryBytes() * 3 / 2) / MEGABYTE + "m",
         "-Xss8m",
         "-XX:ActiveProcessorCount=" + Math.max(2, 2 * config.laneCount()));
