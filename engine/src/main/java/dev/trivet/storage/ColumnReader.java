@@ -1,5 +1,6 @@
 package dev.trivet.storage;
 
+import dev.trivet.columnar.encoding.PageRows;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.columnar.encoding.ChunkDecoder;
@@ -24,11 +25,11 @@ final class ColumnReader {
   }
 
   /** Returns a page of the current slice, at most once. It is valid until the next call. */
-  Vector readPage(int page, int rowCount) {
+  Vector readPage(int page, PageRows rows) {
     if (pendingHeader != null) {
       decoder.readHeader(pendingHeader);
       pendingHeader = null;
     }
-    return decoder.readPage(blocks[page + 1], rowCount);
+    return decoder.readPage(blocks[page + 1], rows);
   }
 }

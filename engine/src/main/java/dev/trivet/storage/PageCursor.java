@@ -1,5 +1,6 @@
 package dev.trivet.storage;
 
+import dev.trivet.columnar.encoding.PageRows;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.Batch;
@@ -56,22 +57,26 @@ final class PageCursor {
     return getRowGroup().getPageRowCount(page);
   }
 
-  /** Returns the current page's rows in the table columns {@code columns}. */
-  Batch readColumns(int[] columns) {
+  /**
+   * Returns the current page in the table columns {@code columns}. Only the first {@code count}
+   * rows of {@code selection} are valid, and a later call for the page must select among those.
+   */
+  Batch readColumns(int[] columns, int[] selection, int count) {
+    PageRows rows = new PageRows(getRowCount(), selection, count);
     Vector[] vectors = new Vector[columns.length];
     for (int i = 0; i < columns.length; i++) {
-      vectors[i] = readColumn(columns[i]);
+      vectors[i] = readColumn(columns[i], rows);
     }
     return new Batch(getRowCount(), vectors);
   }
 
-  private Vector readColumn(int column) {
+  private Vector readColumn(int column, PageRows rows) {
     Vector vector = decodedColumns[column];
     if (vector == null) {
-      vector = getReader(column).readPage(page, getRowCount());
+      vector = getReader(column).readPage(page, rows);
       ColumnReference reference = getRowGroup().getChunk(column).reference();
       if (reference.isPresent()) {
-        long[] referenced = ((LongVector) readColumn(reference.column())).values();
+        long[] referenced = ((LongVector) readColumn(reference.column(), rows)).values();
         ColumnReference.addMultiple(
             ((LongVector) vector).values(), referenced, reference.multiplier(), getRowCount());
       }

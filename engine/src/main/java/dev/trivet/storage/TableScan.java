@@ -46,7 +46,7 @@ final class TableScan implements BatchReader {
   public @Nullable Batch read() {
     output.clear();
     while (output.getRowCount() * 2L < batchRowCount && hasSelectedRows()) {
-      Batch page = cursor.readColumns(outputColumns);
+      Batch page = cursor.readColumns(outputColumns, filters.getSelection(), selectedCount);
       int end = (int) Math.min(selectedCount, (long) emittedCount + getFreeRowCount());
       int start = emittedCount;
       emittedCount = end;

@@ -6,6 +6,10 @@ import java.util.Arrays;
 /** Decodes what {@link BinEncoder} wrote, into reused arrays. A NULL row's value is 0. */
 final class BinDecoder {
   private static final int GROUP_SIZE = 4;
+
+  /** Up to this mean width of the offsets, nearly every group fits one load. */
+  private static final int MAX_NARROW_MEAN_WIDTH = 11;
+
   private static final int WIDTH_MASK = 0xFF;
 
   private final SymbolDecoder symbolDecoder = new SymbolDecoder();
@@ -16,6 +20,11 @@ final class BinDecoder {
   private long[] packedBins = new long[0];
 
   private boolean isPackable;
+  private boolean hasNarrowOffsets;
+
+  /** Whether a symbol's label is its value's distance from the minimum, and not its bin. */
+  private boolean hasValueLabels;
+
   private long[] values = new long[0];
   private boolean[] nulls = new boolean[0];
   private int binCount;
@@ -39,30 +48,41 @@ final class BinDecoder {
       binWidths[bin] = (byte) input.readGamma();
       maxWidth = Math.max(maxWidth, binWidths[bin]);
       packedBins[bin] = (minimum << Byte.SIZE) | binWidths[bin];
-      isPackable &= (packedBins[bin] >> Byte.SIZE) == minimum && binWidths[bin] < Long.SIZE;
+      isPackable &= (packedBins[bin] >> Byte.SIZE) == minimum && binWidths[bin] <= BitPacking.MAX_SINGLE_LOAD_WIDTH;
     }
     binMinimums[binCount] = 0;
     binWidths[binCount] = 0;
     packedBins[binCount] = 0;
     input.alignToByte();
     if (symbolCount > 1) {
-      symbolDecoder.readModel(input, symbolCount);
+      long range = binMinimums[binCount - 1] - binMinimums[0];
+      hasValueLabels = maxWidth == 0 && Long.compareUnsigned(range, SymbolDecoder.MAX_LABEL) < 0;
+      SymbolWeights weights = SymbolWeights.read(input, symbolCount);
+      hasNarrowOffsets = weights.computeMean(binWidths) <= MAX_NARROW_MEAN_WIDTH;
+      symbolDecoder.setModel(weights, this::getLabel);
     }
   }
 
-  /** Returns {@code count} values, valid until the next call. */
-  LongVector readValues(ByteInput input, int count) {
+  /** Returns the values of {@code rows}, valid until the next call. */
+  LongVector readValues(ByteInput input, PageRows rows) {
+    int count = rows.rowCount();
     if (values.length < count) {
       values = new long[count];
       nulls = new boolean[count];
     }
     boolean hasNulls = symbolCount > binCount;
     if (symbolCount == 1) {
-      BitPacking.unpack(input, binWidths[0], binMinimums[0], values, 0, count);
+      if (rows.isSparse()) {
+        BitPacking.unpackSelected(input, binWidths[0], binMinimums[0], values, rows);
+      } else {
+        BitPacking.unpack(input, binWidths[0], binMinimums[0], values, 0, count);
+      }
       Arrays.fill(nulls, 0, hasNulls ? count : 0, true);
     } else {
       int[] entries = symbolDecoder.decode(input, count);
-      if (maxWidth == 0) {
+      if (hasValueLabels) {
+        addMinimum(entries, binMinimums[0], values, count);
+      } else if (maxWidth == 0) {
         lookUpBins(entries, count);
       } else {
         addOffsets(input, entries, count);
@@ -74,25 +94,58 @@ final class BinDecoder {
     return new LongVector(values, hasNulls ? nulls : null);
   }
 
+  private int getLabel(int symbol) {
+    if (!hasValueLabels) {
+      return symbol;
+    }
+    return symbol == binCount
+        ? SymbolDecoder.MAX_LABEL
+        : (int) (binMinimums[symbol] - binMinimums[0]);
+  }
+
+  private static void addMinimum(int[] entries, long minimum, long[] output, int count) {
+    for (int row = 0; row < count; row++) {
+      long label = SymbolDecoder.getLabel(entries[row]);
+      output[row] = (label + minimum) & ((label - SymbolDecoder.MAX_LABEL) >> (Long.SIZE - 1));
+    }
+  }
+
   private void lookUpBins(int[] entries, int count) {
     long[] output = values;
     long[] minimums = binMinimums;
     for (int row = 0; row < count; row++) {
-      output[row] = minimums[SymbolDecoder.getSymbol(entries[row])];
+      output[row] = minimums[SymbolDecoder.getLabel(entries[row])];
     }
   }
 
   private void addOffsets(ByteInput input, int[] entries, int count) {
     int row = 0;
-    while (row < count) {
-      row = isPackable ? addOffsetGroups(input, entries, row, count) : row;
+    while (isPackable && row < count) {
+      row = hasNarrowOffsets ? addOffsetGroups(input, entries, row, count) : row;
       // The tail, or a group that is too wide for one load.
-      for (int end = Math.min(row + GROUP_SIZE, count); row < end; row++) {
-        int bin = SymbolDecoder.getSymbol(entries[row]);
-        values[row] = binMinimums[bin] + input.readBits(binWidths[bin]);
-      }
+      int end = hasNarrowOffsets ? Math.min(row + GROUP_SIZE, count) : count;
+      addSingleOffsets(input, entries, row, end);
+      row = end;
+    }
+    for (; row < count; row++) {
+      int bin = SymbolDecoder.getLabel(entries[row]);
+      values[row] = binMinimums[bin] + input.readBits(binWidths[bin]);
     }
     input.alignToByte();
+  }
+
+  private void addSingleOffsets(ByteInput input, int[] entries, int firstRow, int endRow) {
+    long[] output = values;
+    long[] bins = packedBins;
+    byte[] data = input.data;
+    int start = input.position;
+    int bitOffset = input.bitOffset;
+    for (int row = firstRow; row < endRow; row++) {
+      long bin = bins[SymbolDecoder.getLabel(entries[row])];
+      output[row] = addOffset(bin, BitPacking.loadBits(data, start, bitOffset));
+      bitOffset += (int) bin & WIDTH_MASK;
+    }
+    input.skipBits(bitOffset - input.bitOffset);
   }
 
   /** Decodes four rows per load for as long as they fit one, and returns the next row. */
@@ -104,10 +157,10 @@ final class BinDecoder {
     int bitOffset = input.bitOffset;
     int row = firstRow;
     for (; row < count - (GROUP_SIZE - 1); row += GROUP_SIZE) {
-      long bin0 = bins[SymbolDecoder.getSymbol(entries[row])];
-      long bin1 = bins[SymbolDecoder.getSymbol(entries[row + 1])];
-      long bin2 = bins[SymbolDecoder.getSymbol(entries[row + 2])];
-      long bin3 = bins[SymbolDecoder.getSymbol(entries[row + 3])];
+      long bin0 = bins[SymbolDecoder.getLabel(entries[row])];
+      long bin1 = bins[SymbolDecoder.getLabel(entries[row + 1])];
+      long bin2 = bins[SymbolDecoder.getLabel(entries[row + 2])];
+      long bin3 = bins[SymbolDecoder.getLabel(entries[row + 3])];
       int width = (int) (bin0 + bin1 + bin2 + bin3) & WIDTH_MASK;
       if (width > BitPacking.MAX_SINGLE_LOAD_WIDTH) {
         break;
@@ -132,9 +185,9 @@ final class BinDecoder {
 
   private void flagNulls(int[] entries, int count) {
     boolean[] output = nulls;
-    int nullSymbol = binCount;
+    int nullLabel = getLabel(binCount);
     for (int row = 0; row < count; row++) {
-      output[row] = SymbolDecoder.getSymbol(entries[row]) == nullSymbol;
+      output[row] = SymbolDecoder.getLabel(entries[row]) == nullLabel;
     }
   }
 }

@@ -14,8 +14,8 @@ final class BinSelector {
   /** Leaves one symbol for NULL. */
   private static final int MAX_BIN_COUNT = SymbolWeights.MAX_SYMBOL_COUNT - 1;
 
-  /** One bin needs no entropy decoding, which is worth this much size. */
-  private static final double SINGLE_BIN_TOLERANCE = 1.02;
+  /** One bin needs no entropy decoding and allows random access, which is worth this much size. */
+  private static final double SINGLE_BIN_TOLERANCE = 1.06;
 
   /** Bins of one value each need no offsets, which is worth this much size. */
   private static final double DICTIONARY_TOLERANCE = 1.02;

@@ -63,6 +63,16 @@ final class BitPacking {
     unpack(input, input.readByte(), minimum, values, offset, count);
   }
 
+  /** Like {@link #unpack}, for the selected rows only. */
+  static void unpackSelected(ByteInput input, int width, long base, long[] values, PageRows rows) {
+    int[] selection = rows.selection();
+    for (int i = 0; i < rows.selectedCount(); i++) {
+      int row = selection[i];
+      values[row] = base + readField(input.data, input.position, row * width, width);
+    }
+    input.position += Math.ceilDiv(rows.rowCount() * width, Byte.SIZE);
+  }
+
   /** Reads {@code count} fields of {@code width} bits and adds {@code base} to each. */
   static void unpack(ByteInput input, int width, long base, long[] values, int offset, int count) {
     byte[] data = input.data;
@@ -72,7 +82,13 @@ final class BitPacking {
       Arrays.fill(values, offset, offset + count, base);
     } else if (width <= MAX_SINGLE_LOAD_WIDTH) {
       long mask = (1L << width) - 1;
-      for (int i = 0; i < count; i++) {
+      int first = 2 * width > MAX_SINGLE_LOAD_WIDTH ? 0 : count & -2;
+      for (int i = 0, bitOffset = 0; i < first; i += 2, bitOffset += 2 * width) {
+        long bits = loadBits(data, start, bitOffset);
+        values[offset + i] = base + (bits & mask);
+        values[offset + i + 1] = base + ((bits >>> width) & mask);
+      }
+      for (int i = first; i < count; i++) {
         values[offset + i] = base + (loadBits(data, start, i * width) & mask);
       }
     } else {

@@ -34,11 +34,11 @@ public final class ChunkDecoder {
    * Returns a page of the current chunk, valid until the next call. All pages of a chunk share one
    * dictionary, or all are flat.
    */
-  public Vector readPage(ByteInput input, int rowCount) {
+  public Vector readPage(ByteInput input, PageRows rows) {
     if (!isLong && dictionary == null) {
-      return stringDecoder.readPage(input, rowCount);
+      return stringDecoder.readPage(input, rows.rowCount());
     }
-    LongVector longs = longDecoder.readPage(input, rowCount);
+    LongVector longs = longDecoder.readPage(input, rows);
     return dictionary == null
         ? longs
         : new DictionaryVector(longs.values(), dictionary, longs.nulls());

@@ -20,13 +20,13 @@ final class FlatStringDecoder {
     lengthDecoder.readModel(input);
     compression = COMPRESSIONS[input.readByte()];
     if (compression == StringCompression.ENTROPY) {
-      byteDecoder.readModel(input, StringCompression.BYTE_SYMBOL_COUNT);
+      byteDecoder.setModel(SymbolWeights.read(input, StringCompression.BYTE_SYMBOL_COUNT), symbol -> symbol);
     }
   }
 
   /** Returns a page of {@code count} rows, valid until the next call. */
   BytesVector readPage(ByteInput input, int count) {
-    LongVector lengths = lengthDecoder.readPage(input, count);
+    LongVector lengths = lengthDecoder.readPage(input, PageRows.ofAll(count));
     if (offsets.length <= count) {
       offsets = new int[count + 1];
     }
@@ -55,7 +55,7 @@ final class FlatStringDecoder {
       int count = Math.min(StringCompression.SEGMENT_BYTES, byteCount - offset);
       int[] entries = byteDecoder.decode(input, count);
       for (int i = 0; i < count; i++) {
-        output[offset + i] = (byte) SymbolDecoder.getSymbol(entries[i]);
+        output[offset + i] = (byte) SymbolDecoder.getLabel(entries[i]);
       }
     }
   }

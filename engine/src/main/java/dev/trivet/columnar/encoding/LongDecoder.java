@@ -26,18 +26,19 @@ final class LongDecoder {
     residualDecoder.readModel(input, (flags & LongEncoder.HAS_NULLS) != 0);
   }
 
-  /** Returns a page of {@code rowCount} rows, valid until the next call. */
-  LongVector readPage(ByteInput input, int rowCount) {
+  /** Returns a page, valid until the next call. */
+  LongVector readPage(ByteInput input, PageRows rows) {
+    int rowCount = rows.rowCount();
     if (!hasRuns) {
-      return readValues(input, rowCount);
+      return readValues(input, transform == Transform.DELTA ? PageRows.ofAll(rowCount) : rows);
     }
     if (expandedValues.length < rowCount) {
       expandedValues = new long[rowCount];
       expandedNulls = new boolean[rowCount];
     }
     int runCount = input.readVarInt();
-    long[] lengths = lengthDecoder.readValues(input, runCount).values();
-    LongVector runs = readValues(input, runCount);
+    long[] lengths = lengthDecoder.readValues(input, PageRows.ofAll(runCount)).values();
+    LongVector runs = readValues(input, PageRows.ofAll(runCount));
     expandValues(runs.values(), lengths, runCount, rowCount);
     boolean[] runNulls = runs.nulls();
     for (int run = 0, row = 0; runNulls != null && run < runCount; run++) {
@@ -47,9 +48,10 @@ final class LongDecoder {
     return new LongVector(expandedValues, runNulls == null ? null : expandedNulls);
   }
 
-  private LongVector readValues(ByteInput input, int count) {
+  private LongVector readValues(ByteInput input, PageRows rows) {
+    int count = rows.rowCount();
     long base = transform == Transform.NONE ? 0 : input.readSignedVarLong();
-    LongVector vector = residualDecoder.readValues(input, count);
+    LongVector vector = residualDecoder.readValues(input, rows);
     transform.invert(vector.values(), count, base);
     if (divisor != 1) {
       multiply(vector.values(), count, divisor);

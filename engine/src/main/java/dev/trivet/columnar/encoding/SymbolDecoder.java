@@ -1,24 +1,28 @@
 package dev.trivet.columnar.encoding;
 
+import java.util.function.IntUnaryOperator;
 /** Decodes what {@link SymbolEncoder} wrote. Its table and output are reused between models. */
 final class SymbolDecoder {
-  // A table entry holds, from the low end: the refill width, the symbol, the next state's base.
-  private static final int WIDTH_MASK = 0xF;
-  private static final int SYMBOL_SHIFT = 4;
-  private static final int SYMBOL_MASK = (1 << SymbolWeights.MAX_STATE_BITS) - 1;
-  private static final int BASE_SHIFT = SYMBOL_SHIFT + SymbolWeights.MAX_STATE_BITS;
+  /** The largest label of a symbol. */
+  static final int MAX_LABEL = (1 << SymbolWeights.MAX_STATE_BITS) - 1;
+
+  // A table entry holds, from the low end: the refill width, the label, the next state's base. A
+  // shift uses only the low bits of its distance, so the entry itself serves as the width.
+  private static final int LABEL_SHIFT = 6;
+  private static final int WIDTH_MASK = (1 << LABEL_SHIFT) - 1;
+  private static final int BASE_SHIFT = LABEL_SHIFT + SymbolWeights.MAX_STATE_BITS;
 
   private int[] table = new int[0];
   private int[] entries = new int[0];
   private int stateBits;
 
-  /** Returns the symbol of an element of {@link #decode}'s result. */
-  static int getSymbol(int entry) {
-    return (entry >>> SYMBOL_SHIFT) & SYMBOL_MASK;
+  /** Returns the label of the symbol in an element of {@link #decode}'s result. */
+  static int getLabel(int entry) {
+    return (entry >>> LABEL_SHIFT) & MAX_LABEL;
   }
 
-  void readModel(ByteInput input, int symbolCount) {
-    SymbolWeights model = SymbolWeights.read(input, symbolCount);
+  /** Prepares to decode each symbol as its label. Overwrites the weights of {@code model}. */
+  void setModel(SymbolWeights model, IntUnaryOperator labels) {
     stateBits = model.stateBits();
     int stateCount = 1 << stateBits;
     if (table.length < stateCount) {
@@ -31,11 +35,11 @@ final class SymbolDecoder {
       int rank = nextRanks[symbol]++;
       int width = Integer.numberOfLeadingZeros(rank) - Integer.numberOfLeadingZeros(stateCount);
       int base = (rank << width) - stateCount;
-      table[state] = (base << BASE_SHIFT) | (symbol << SYMBOL_SHIFT) | width;
+      table[state] = (base << BASE_SHIFT) | (labels.applyAsInt(symbol) << LABEL_SHIFT) | width;
     }
   }
 
-  /** Returns {@code count} entries for {@link #getSymbol}, valid until the next call. */
+  /** Returns {@code count} entries for {@link #getLabel}, valid until the next call. */
   int[] decode(ByteInput input, int count) {
     if (entries.length < count + SymbolEncoder.STATE_COUNT) {
       entries = new int[count + SymbolEncoder.STATE_COUNT];
@@ -65,19 +69,18 @@ final class SymbolDecoder {
       output[i + 1] = entry1;
       output[i + 2] = entry2;
       output[i + 3] = entry3;
-      int end0 = entry0 & WIDTH_MASK;
-      int end1 = end0 + (entry1 & WIDTH_MASK);
-      int end2 = end1 + (entry2 & WIDTH_MASK);
-      bitOffset += end2 + (entry3 & WIDTH_MASK);
+      bitOffset += (entry0 + entry1 + entry2 + entry3) & WIDTH_MASK;
       state0 = getNextState(entry0, bits);
-      state1 = getNextState(entry1, bits >>> end0);
-      state2 = getNextState(entry2, bits >>> end1);
-      state3 = getNextState(entry3, bits >>> end2);
+      bits >>>= entry0;
+      state1 = getNextState(entry1, bits);
+      bits >>>= entry1;
+      state2 = getNextState(entry2, bits);
+      state3 = getNextState(entry3, bits >>> entry2);
     }
     return bitOffset;
   }
 
   private static int getNextState(int entry, long bits) {
-    return (entry >>> BASE_SHIFT) + ((int) bits & ((1 << (entry & WIDTH_MASK)) - 1));
+    return (entry >>> BASE_SHIFT) + ((int) bits & ~(-1 << entry));
   }
 }

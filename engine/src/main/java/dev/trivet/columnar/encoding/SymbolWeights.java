@@ -53,6 +53,15 @@ record SymbolWeights(int stateBits, int[] weights) {
     output.flushBits();
   }
 
+  /** Returns the expected value of a quantity of which each symbol has one element. */
+  double computeMean(byte[] quantities) {
+    long sum = 0;
+    for (int symbol = 0; symbol < weights.length; symbol++) {
+      sum += (long) weights[symbol] * quantities[symbol];
+    }
+    return (double) sum / (1 << stateBits);
+  }
+
   /** Writes each state's symbol to {@code symbols}, scattering a symbol over the whole table. */
   void spreadSymbols(int[] symbols) {
     int stateCount = 1 << stateBits;

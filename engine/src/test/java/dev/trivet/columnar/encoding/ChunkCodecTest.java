@@ -1,5 +1,7 @@
 package dev.trivet.columnar.encoding;
 
+import dev.trivet.columnar.VectorGatherer;
+import java.util.stream.IntStream;
 import static dev.trivet.columnar.encoding.ChunkEncoder.PAGE_ROW_COUNT;
 import static dev.trivet.columnar.encoding.RandomColumns.toValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -81,8 +83,13 @@ class ChunkCodecTest {
     for (int page = ends.length - 2; page >= 0; page--) {
       int start = page * PAGE_ROW_COUNT;
       int count = Math.min(PAGE_ROW_COUNT, rowCount - start);
+      int[] rows = IntStream.range(0, count).filter(_ -> random.nextInt(10) == 0).toArray();
+      Vector sparse =
+          decoder.readPage(new ByteInput(data, ends[page]), new PageRows(count, rows, rows.length));
+      assertThat(toValues(new VectorGatherer().gather(sparse, rows, rows.length), rows.length))
+          .isEqualTo(Arrays.stream(rows).mapToObj(row -> expected.get(start + row)).toList());
       ByteInput input = new ByteInput(data, ends[page]);
-      Vector decoded = decoder.readPage(input, count);
+      Vector decoded = decoder.readPage(input, PageRows.ofAll(count));
       assertThat(toValues(decoded, count)).isEqualTo(expected.subList(start, start + count));
       assertThat(input.getPosition()).isEqualTo(ends[page + 1]);
       if (decoded instanceof DictionaryVector coded) {
