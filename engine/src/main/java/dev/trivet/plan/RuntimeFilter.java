@@ -12,6 +12,10 @@ import java.util.List;
  *     so each target must be read on the lane (or bucket) whose build rows have its keys.
  */
 public record RuntimeFilter(int id, List<Integer> keyIndexes, boolean global) {
-  /** Applies filter {@code id} to a scan's columns, one for each of the filter's keys. */
-  public record Target(int id, List<Column> columns) {}
+  /**
+   * Applies filter {@code id} to a scan's columns, one for each of the filter's keys.
+   *
+   * @param isDistributionKey whether the hash of {@code columns} chose each row's bucket
+   */
+  public record Target(int id, List<Column> columns, boolean isDistributionKey) {}
 }

@@ -1,9 +1,9 @@
 package dev.trivet.storage;
 
-import dev.trivet.columnar.encoding.PageRows;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.columnar.encoding.ChunkDecoder;
+import dev.trivet.columnar.encoding.PageRows;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the pages of one column of a scan. A chunk with no decoded page costs no decoding. */

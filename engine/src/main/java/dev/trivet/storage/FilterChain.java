@@ -91,7 +91,8 @@ final class FilterChain {
       if (stages[i].suspendedPageCount > 0) {
         stages[i].suspendedPageCount--;
       } else {
-        count = applyStage(stages[i], cursor.readColumns(stages[i].columns, selection, count), count);
+        count =
+            applyStage(stages[i], cursor.readColumns(stages[i].columns, selection, count), count);
       }
     }
     return count;

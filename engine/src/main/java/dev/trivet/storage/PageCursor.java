@@ -1,12 +1,12 @@
 package dev.trivet.storage;
 
-import dev.trivet.columnar.encoding.PageRows;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
+import dev.trivet.columnar.encoding.PageRows;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

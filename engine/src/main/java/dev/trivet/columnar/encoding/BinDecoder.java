@@ -48,7 +48,9 @@ final class BinDecoder {
       binWidths[bin] = (byte) input.readGamma();
       maxWidth = Math.max(maxWidth, binWidths[bin]);
       packedBins[bin] = (minimum << Byte.SIZE) | binWidths[bin];
-      isPackable &= (packedBins[bin] >> Byte.SIZE) == minimum && binWidths[bin] <= BitPacking.MAX_SINGLE_LOAD_WIDTH;
+      isPackable &=
+          (packedBins[bin] >> Byte.SIZE) == minimum
+              && binWidths[bin] <= BitPacking.MAX_SINGLE_LOAD_WIDTH;
     }
     binMinimums[binCount] = 0;
     binWidths[binCount] = 0;

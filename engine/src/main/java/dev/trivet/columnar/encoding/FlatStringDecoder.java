@@ -20,7 +20,8 @@ final class FlatStringDecoder {
     lengthDecoder.readModel(input);
     compression = COMPRESSIONS[input.readByte()];
     if (compression == StringCompression.ENTROPY) {
-      byteDecoder.setModel(SymbolWeights.read(input, StringCompression.BYTE_SYMBOL_COUNT), symbol -> symbol);
+      byteDecoder.setModel(
+          SymbolWeights.read(input, StringCompression.BYTE_SYMBOL_COUNT), symbol -> symbol);
     }
   }
 

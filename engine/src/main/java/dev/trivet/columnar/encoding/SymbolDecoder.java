@@ -1,6 +1,7 @@
 package dev.trivet.columnar.encoding;
 
 import java.util.function.IntUnaryOperator;
+
 /** Decodes what {@link SymbolEncoder} wrote. Its table and output are reused between models. */
 final class SymbolDecoder {
   /** The largest label of a symbol. */

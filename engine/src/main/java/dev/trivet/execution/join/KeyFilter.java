@@ -5,22 +5,35 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.storage.ScanFilter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The value of a runtime filter: each key's range, and a bitmap of one dense key or else a Bloom
- * filter of the key hashes. Immutable.
+ * The value of a runtime filter: each key's range, and a {@link KeyBitmap} of one dense key or else
+ * a {@link BloomFilter} of the key hashes. A filter of few keys also lists them, in order to skip
+ * whole buckets and pages. Immutable.
  */
 public final class KeyFilter {
-  private static final int BLOOM_BITS_PER_KEY = 12;
   private static final long MIN_BITMAP_BITS = 1 << 18;
+  private static final int BITMAP_BITS_PER_KEY = 32;
+  private static final int MAX_LISTED_KEY_COUNT = 2048;
 
   private final long[] minimums;
   private final long[] maximums;
   private final boolean isEmpty;
-  private final boolean isBitmap;
-  private final long[] bits;
+  private final KeySet keySet;
+  private final long @Nullable [] sortedValues;
+  private final long @Nullable [] listedHashes;
+
+  /** A superset of the keys. */
+  sealed interface KeySet permits KeyBitmap, BloomFilter {
+    /** Sets each flag to 1 if its key may be in the set, and otherwise to 0. */
+    void testKeys(long[] keys, int count, int[] flags);
+
+    long getRetainedBytes();
+  }
 
   /**
    * Creates a filter of {@code count} keys.
@@ -31,33 +44,50 @@ public final class KeyFilter {
     this.minimums = minimums;
     this.maximums = maximums;
     isEmpty = count == 0;
-    long range = maximums[0] - minimums[0];
-    long bloomBits = (long) count * BLOOM_BITS_PER_KEY;
     boolean usesValues = usesValues(types);
-    isBitmap = usesValues && range >= 0 && range < Math.max(MIN_BITMAP_BITS, 2 * bloomBits);
-    bits = new long[(int) ((isBitmap ? range + 1 : bloomBits) / Long.SIZE) + 1];
-    for (int i = 0; i < count; i++) {
-      if (isBitmap) {
-        long offset = keys[i] - minimums[0];
-        bits[(int) (offset >>> 6)] |= 1L << offset;
-      } else {
-        long hash = usesValues ? KeyHasher.mix(keys[i]) : keys[i];
-        bits[getBloomWord(hash)] |= getBloomMask(hash);
-      }
+    boolean isListed = count <= MAX_LISTED_KEY_COUNT;
+    long range = maximums[0] - minimums[0];
+    long maxBitmapBits = Math.max(MIN_BITMAP_BITS, (long) count * BITMAP_BITS_PER_KEY);
+    long[] hashes = keys;
+    boolean isBitmap = usesValues && !isEmpty && range >= 0 && range < maxBitmapBits;
+    if (usesValues && (isListed || !isBitmap)) {
+      hashes = createHasher(types).hash(new Batch(count, new LongVector(keys, null)));
     }
+    keySet =
+        isBitmap
+            ? new KeyBitmap(minimums[0], maximums[0], keys, count)
+            : new BloomFilter(hashes, count);
+    sortedValues = usesValues && isListed ? Arrays.stream(keys, 0, count).sorted().toArray() : null;
+    listedHashes = isListed ? Arrays.copyOf(hashes, count) : null;
   }
 
   static boolean usesValues(List<DataType> types) {
     return types.size() == 1 && types.getFirst().isOrderedLong();
   }
 
+  static KeyHasher createHasher(List<DataType> types) {
+    return new KeyHasher(types, IntStream.range(0, types.size()).toArray());
+  }
+
   long getRetainedBytes() {
-    return (long) bits.length * Long.BYTES;
+    return keySet.getRetainedBytes() + (listedHashes == null ? 0 : 16L * listedHashes.length);
+  }
+
+  /** Returns those of {@code buckets} that may have a key, in a table distributed by the keys. */
+  public int[] retainBuckets(int[] buckets, int bucketCount) {
+    if (listedHashes == null) {
+      return buckets;
+    }
+    boolean[] hasKey = new boolean[bucketCount];
+    for (long hash : listedHashes) {
+      hasKey[KeyHasher.getBucket(hash, bucketCount)] = true;
+    }
+    return Arrays.stream(buckets).filter(bucket -> hasKey[bucket]).toArray();
   }
 
   /** Returns a filter for one scan, whose key columns are at {@code columnIndexes}. */
   public ScanFilter bind(List<DataType> types, int[] columnIndexes) {
-    KeyHasher hasher = new KeyHasher(types, IntStream.range(0, types.size()).toArray());
+    KeyHasher hasher = createHasher(types);
     return new ScanFilter() {
       @Override
       public int[] getColumnIndexes() {
@@ -72,14 +102,12 @@ public final class KeyFilter {
       // A NULL key has an arbitrary value, so its row may pass; the join drops it.
       @Override
       public int select(Batch columns, int[] selection) {
-        int rowCount = columns.rowCount();
-        if (!usesValues(types)) {
-          return selectByBloom(hasher.hash(columns), false, rowCount, selection);
-        }
-        long[] values = ((LongVector) columns.getColumn(0)).values();
-        return isBitmap
-            ? selectByBitmap(values, rowCount, selection)
-            : selectByBloom(values, true, rowCount, selection);
+        long[] keys =
+            keySet instanceof KeyBitmap
+                ? ((LongVector) columns.getColumn(0)).values()
+                : hasher.hash(columns);
+        keySet.testKeys(keys, columns.rowCount(), selection);
+        return RowFinder.compactFlags(selection, columns.rowCount());
       }
 
       @Override
@@ -95,54 +123,13 @@ public final class KeyFilter {
         return false;
       }
     }
-    if (!isBitmap) {
-      return true;
+    if (sortedValues != null) {
+      int index = Arrays.binarySearch(sortedValues, pageMinimums[0]);
+      // The ranges overlap, so some value is at least the page's minimum.
+      return index >= 0 || sortedValues[-index - 1] <= pageMaximums[0];
     }
-    long first = Math.max(pageMinimums[0], minimums[0]) - minimums[0];
-    long last = Math.min(pageMaximums[0], maximums[0]) - minimums[0];
-    for (long word = first >>> 6; word <= last >>> 6; word++) {
-      long low = word == first >>> 6 ? -1L << first : -1L;
-      long high = word == last >>> 6 ? -1L >>> ~last : -1L;
-      if ((bits[(int) word] & low & high) != 0) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private int selectByBitmap(long[] values, int rowCount, int[] selection) {
-    long minimum = minimums[0];
-    // The bit after the maximum is always present and clear.
-    long limit = maximums[0] - minimum + 1;
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      long offset = values[row] - minimum;
-      long outside = (offset | (limit - offset)) >> (Long.SIZE - 1);
-      offset = (offset & ~outside) | (limit & outside);
-      selection[count] = row;
-      count += (int) (bits[(int) (offset >>> 6)] >>> offset) & 1;
-    }
-    return count;
-  }
-
-  private int selectByBloom(long[] keys, boolean needsHashing, int rowCount, int[] selection) {
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      long hash = needsHashing ? KeyHasher.mix(keys[row]) : keys[row];
-      long missingBits = getBloomMask(hash) & ~bits[getBloomWord(hash)];
-      selection[count] = row;
-      count += (int) (~(missingBits | -missingBits) >>> (Long.SIZE - 1));
-    }
-    return count;
-  }
-
-  /** Uses the low half of the hash, because the high half is nearly constant within a bucket. */
-  private int getBloomWord(long hash) {
-    return (int) (((hash & 0xFFFF_FFFFL) * bits.length) >>> 32);
-  }
-
-  /** All of a key's bits lie in one word, so a test costs one cache miss. */
-  private static long getBloomMask(long hash) {
-    return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 32)) | (1L << (hash >>> 38));
+    return !(keySet instanceof KeyBitmap bitmap)
+        || bitmap.containsAny(
+            Math.max(pageMinimums[0], minimums[0]), Math.min(pageMaximums[0], maximums[0]));
   }
 }

@@ -9,7 +9,6 @@ import dev.trivet.execution.MemoryReservation;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects keys for a {@link KeyFilter}, and gives up on too many: a filter is never needed. */
@@ -27,7 +26,7 @@ public final class KeyFilterBuilder {
   public KeyFilterBuilder(List<DataType> types, MemoryReservation memory) {
     this.types = types;
     this.memory = memory;
-    hasher = new KeyHasher(types, IntStream.range(0, types.size()).toArray());
+    hasher = KeyFilter.createHasher(types);
     minimums = new long[types.size()];
     maximums = new long[types.size()];
     Arrays.setAll(

@@ -30,7 +30,7 @@ record SlotFunction(long minimumCode, int slotCount, boolean isDirect) {
       long[] codes, int count, long minimumCode, long slotCount, int[] slots) {
     for (int i = 0; i < count; i++) {
       long slot = codes[i] - minimumCode;
-      long outside = (codes[i] | slot | (slotCount - slot)) >> (Long.SIZE - 1);
+      long outside = (slot | (slotCount - slot)) >> (Long.SIZE - 1);
       slots[i] = (int) ((slot & ~outside) | (slotCount & outside));
     }
   }

@@ -8,6 +8,7 @@ import dev.trivet.columnar.Field;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.TaskGroup;
 import dev.trivet.execution.aggregation.AggregationOperator;
+import dev.trivet.execution.join.KeyFilter;
 import dev.trivet.execution.sort.SortOperator;
 import dev.trivet.execution.sort.TopFilterOperator;
 import dev.trivet.execution.window.WindowOperator;
@@ -40,6 +41,7 @@ import dev.trivet.storage.ScanFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -212,13 +214,19 @@ public final class FragmentExecutor {
   private BatchReader openScan(Scan scan, Scope scope) {
     List<Column> columns = scan.columns().stream().map(ScanColumn::column).toList();
     List<ScanFilter> filters = new ArrayList<>(PredicateFilter.split(scan.filter(), columns));
+    int[] buckets = scope.buckets;
     for (RuntimeFilter.Target target : scan.runtimeFilters()) {
-      int[] indexes = Column.findIndexes(target.columns(), columns);
-      Futures.await(scope.find(analysis.getFilterLevel(target.id())).getFilter(target.id()))
-          .ifPresent(
-              filter -> filters.add(filter.bind(Column.getTypes(target.columns()), indexes)));
+      Optional<KeyFilter> filter =
+          Futures.await(scope.find(analysis.getFilterLevel(target.id())).getFilter(target.id()));
+      if (filter.isPresent()) {
+        int[] indexes = Column.findIndexes(target.columns(), columns);
+        filters.add(filter.get().bind(Column.getTypes(target.columns()), indexes));
+        if (target.isDistributionKey()) {
+          buckets = filter.get().retainBuckets(buckets, layout.scanLanes().length);
+        }
+      }
     }
-    return inputs.openScan(scan, scope.buckets, filters);
+    return inputs.openScan(scan, buckets, filters);
   }
 
   private void transfer(BatchReader source, BatchSink sink) {

@@ -1,7 +1,5 @@
 package dev.trivet.columnar.encoding;
 
-import dev.trivet.columnar.VectorGatherer;
-import java.util.stream.IntStream;
 import static dev.trivet.columnar.encoding.ChunkEncoder.PAGE_ROW_COUNT;
 import static dev.trivet.columnar.encoding.RandomColumns.toValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,10 +8,12 @@ import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
+import dev.trivet.columnar.VectorGatherer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ChunkCodecTest {

@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.storage.ScanFilter;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyFilterTest {
   @ParameterizedTest
@@ -28,9 +32,11 @@ class KeyFilterTest {
     assertThat(filter.select(others, new int[1000])).isLessThan(30);
   }
 
-  @Test
-  void skipsPagesInGapsBetweenKeys() {
-    ScanFilter filter = createFilter(createBatch(1, new long[] {10, 73, 500}));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void skipsPagesInGapsBetweenKeys(int copyCount) {
+    long[] keys = LongStream.range(0, copyCount).flatMap(_ -> LongStream.of(10, 73, 500)).toArray();
+    ScanFilter filter = createFilter(createBatch(1, keys));
     for (long minimum = 0; minimum < 520; minimum += 3) {
       for (long maximum = minimum; maximum < 520; maximum += 7) {
         long low = minimum;
@@ -41,6 +47,16 @@ class KeyFilterTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 100", "1, 4000000000000", "2, 100"})
+  void retainsExactlyTheBucketsOfFewKeys(int keyCount, long range) {
+    Batch keys = createBatch(keyCount, new Random(range).longs(20, -range, range).toArray());
+    long[] hashes = KeyFilter.createHasher(getTypes(keys)).hash(keys);
+    assertThat(buildFilter(keys).retainBuckets(IntStream.range(0, 96).toArray(), 96))
+        .containsOnly(
+            Arrays.stream(hashes, 0, 20).mapToInt(hash -> KeyHasher.getBucket(hash, 96)).toArray());
+  }
+
   @Test
   void emptyBuildSideRejectsEverything() {
     ScanFilter filter = createFilter(createBatch(1, new long[0]));
@@ -49,11 +65,19 @@ class KeyFilterTest {
   }
 
   private static ScanFilter createFilter(Batch keys) {
-    List<DataType> types = Collections.nCopies(keys.columns().length, DataType.BIGINT);
+    return buildFilter(keys)
+        .bind(getTypes(keys), IntStream.range(0, keys.columns().length).toArray());
+  }
+
+  private static KeyFilter buildFilter(Batch keys) {
     KeyFilterBuilder builder =
-        new KeyFilterBuilder(types, new MemoryPool(1 << 20).createReservation());
+        new KeyFilterBuilder(getTypes(keys), new MemoryPool(1 << 20).createReservation());
     builder.add(keys);
-    return builder.build().orElseThrow().bind(types, IntStream.range(0, types.size()).toArray());
+    return builder.build().orElseThrow();
+  }
+
+  private static List<DataType> getTypes(Batch keys) {
+    return Collections.nCopies(keys.columns().length, DataType.BIGINT);
   }
 
   private static Batch createBatch(int columnCount, long[] values) {

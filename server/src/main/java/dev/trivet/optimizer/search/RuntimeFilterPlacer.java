@@ -198,7 +198,11 @@ final class RuntimeFilterPlacer {
       sources.put(filter.id(), join);
     }
     List<RuntimeFilter.Target> scanTargets = targets.computeIfAbsent(scan, _ -> new ArrayList<>());
-    RuntimeFilter.Target target = new RuntimeFilter.Target(filter.id(), columns);
+    RuntimeFilter.Target target =
+        new RuntimeFilter.Target(
+            filter.id(),
+            columns,
+            columns.equals(new ScanPlanner(context).findDistributionKeys(scan)));
     if (!scanTargets.contains(target)) {
       scanTargets.add(target);
     }
