@@ -29,6 +29,15 @@ They are bound and planned again at each execution, with the parameters as const
 milliseconds against queries of seconds, the optimizer gets exact literals, and no cached plan can
 outlive the value domains that it was specialized to.
 
+## Row-at-a-time inserts
+
+pandas' `to_sql` with SQLAlchemy 2 and psycopg 3 sends one `INSERT` for each row. The tests had two
+rows, so nobody noticed that each was a whole load. With three coordinators and three workers on a
+busy machine, 5,000 rows took 131 s. Now a transaction's consecutive `INSERT`s of literals write to one
+open load, which the next other statement or the commit finishes: 18.2, 12.0 and 10.7 s in three runs
+on new processes. The remaining 2 ms a row were not profiled; each statement still opens a linearizable
+snapshot.
+
 ## `pg_catalog`
 
 Recognizing the text of each client's catalog queries would break with the next client release. So the

@@ -50,5 +50,11 @@ was misread. Five ordinary forms were refused. Four are fixed: a line of spaces,
 grouped digits, and a quoted or a space-only blank in a timestamp column. An extra column still needs
 `--skip-unknown-columns`, because a misspelled header would otherwise load NULLs.
 
+A second run of 75 variants, on a sample with text, boolean and timestamp columns, found one misread:
+with a space after every delimiter, text kept that space. The header now decides that dialect too, and
+such a file is read by one thread, because a quote no longer starts its field. Trying pyarrow's output
+found another: a partitioned directory stores the partition column only in its directory names, and
+that column was silently NULL. It is now read from there, and any other missing column gets a notice.
+
 One guess remains: `1.234` in a fractional column of a file without semicolons is read as a fraction.
 Refusing it would refuse most clean files.
