@@ -4,9 +4,11 @@ import dev.trivet.benchmark.WorkloadFiles;
 import dev.trivet.cluster.ClusterNode;
 import dev.trivet.cluster.Hosts;
 import dev.trivet.cluster.LocalCluster;
+import dev.trivet.cluster.LocalResizer;
 import dev.trivet.cluster.Profile;
 import dev.trivet.cluster.StatusReport;
 import dev.trivet.io.IoControl;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
@@ -213,6 +215,29 @@ final class ClusterCommand {
       @Parameters(paramLabel = "NODE_ID", description = "The node, as status names it.")
           String nodeId) {
     directory.useCluster(cluster -> cluster.startNode(nodeId));
+  }
+
+  @Command(
+      name = "add-workers",
+      description = "Start more workers, and wait until they have their share of the data.",
+      footer = EXAMPLE + "add-workers --directory cluster 2")
+  void addWorkers(
+      @Mixin DirectoryOption directory,
+      @Parameters(paramLabel = "COUNT", description = "How many; each is like worker-0.") int count)
+      throws IOException {
+    LocalResizer.addWorkers(directory.path, count).forEach(spec.commandLine().getOut()::println);
+  }
+
+  @Command(
+      name = "retire-worker",
+      description = "Move a worker's data to the others, and then stop it for good.",
+      footer = EXAMPLE + "retire-worker --directory cluster worker-2")
+  void retireWorker(
+      @Mixin DirectoryOption directory,
+      @Parameters(paramLabel = "NODE_ID", description = "The worker, as status names it.")
+          String nodeId)
+      throws IOException {
+    LocalResizer.retireWorker(directory.path, nodeId);
   }
 
   @Command(

@@ -45,6 +45,7 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
       NodeAddress address = new NodeAddress("worker-" + i, hosts.getWorkerHost(i), port);
       nodes.add(createNode(address, ClusterNode.NO_SQL_PORT, workers.get(i)));
     }
+    nodes.removeIf(node -> settings.retiredNodeIds().contains(node.getNodeId()));
     return nodes;
   }
 

@@ -42,7 +42,8 @@ final class ClusterStarter {
       SelfSignedCertificate.create(
           hosts.coordinatorHosts(), directory.getCertificateFile(), directory.getKeyFile());
     }
-    directory.writeSettings(new ClusterSettings(profile, basePort, true, Map.of(), hosts, null));
+    directory.writeSettings(
+        new ClusterSettings(profile, basePort, true, Map.of(), hosts, null, List.of()));
   }
 
   static LocalCluster startCluster(
@@ -117,7 +118,13 @@ final class ClusterStarter {
     checkBasePort(port);
     Hosts hosts = previous == null ? null : previous.hosts();
     return new ClusterSettings(
-        newProfile, port, true, Map.of(), hosts, chooseLocalHost(previous, host));
+        newProfile,
+        port,
+        true,
+        Map.of(),
+        hosts,
+        chooseLocalHost(previous, host),
+        previous == null ? List.of() : previous.retiredNodeIds());
   }
 
   /** The first start binds a copy of the directory to a host, because it holds that host's data. */

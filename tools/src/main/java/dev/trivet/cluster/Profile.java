@@ -5,6 +5,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.node.TomlTable;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -67,6 +68,20 @@ public record Profile(long timeFactor, int coordinatorCount, List<WorkerGroup> w
             .mapToObj(index -> workers.get(index * workers.size() / workerCount))
             .map(group -> new WorkerGroup(1, group.diskCount, group.throttles, group.memoryBytes))
             .toList();
+    return new Profile(timeFactor, coordinatorCount, groups);
+  }
+
+  /** Returns this profile with {@code count} more workers like the first, after all others. */
+  Profile withAddedWorkers(int count) {
+    int maxCount = MAX_WORKER_COUNT - getWorkerCount();
+    if (count < 1 || count > maxCount) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the count of new workers is " + count + "; expected 1 to " + maxCount);
+    }
+    List<WorkerGroup> groups = new ArrayList<>(workerGroups);
+    WorkerGroup first = groups.getFirst();
+    groups.add(new WorkerGroup(count, first.diskCount, first.throttles, first.memoryBytes));
     return new Profile(timeFactor, coordinatorCount, groups);
   }
 

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -115,6 +116,18 @@ class ClusterCommandTest {
     assertThat(countRows()).isEqualTo(ROW_COUNT);
     runSuccessfully("heal");
     cluster.awaitReady();
+  }
+
+  @Test
+  @Tag("external")
+  void aNewWorkerTakesDataAndRetiresAgain() throws SQLException {
+    runSuccessfully("add-workers", "1");
+    assertThat(readStatus().findValuesAsString("node_id")).contains("worker-3");
+    assertThat(countRows()).isEqualTo(ROW_COUNT);
+    runSuccessfully("retire-worker", "worker-3");
+    runSuccessfully("up");
+    assertThat(readStatus().findValuesAsString("node_id")).doesNotContain("worker-3");
+    assertThat(countRows()).isEqualTo(ROW_COUNT);
   }
 
   @Test

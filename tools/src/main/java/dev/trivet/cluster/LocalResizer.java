@@ -1,0 +1,61 @@
+package dev.trivet.cluster;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Grows and shrinks a running cluster on this machine. Each call returns once the data has moved.
+ */
+public final class LocalResizer {
+  private LocalResizer() {}
+
+  /** Starts {@code count} workers like the profile's first, adds them, and returns their ids. */
+  public static List<String> addWorkers(Path path, int count) throws IOException {
+    ClusterDirectory directory = openDirectory(path);
+    try (var _ = directory.acquireLock()) {
+      try (LocalCluster before = new LocalCluster(directory)) {
+        before.awaitReady();
+      }
+      ClusterSettings settings = directory.readSettings();
+      directory.writeSettings(settings.withProfile(settings.profile().withAddedWorkers(count)));
+      try (LocalCluster cluster = new LocalCluster(directory)) {
+        List<ClusterNode> workers = cluster.getWorkers();
+        List<String> nodeIds =
+            workers.stream().skip(workers.size() - count).map(ClusterNode::getNodeId).toList();
+        nodeIds.forEach(cluster::startNode);
+        cluster.awaitReady();
+        ResizeClient client = new ResizeClient(cluster.getUrl());
+        client.addWorkers(nodeIds);
+        client.awaitBalance();
+        return nodeIds;
+      }
+    }
+  }
+
+  /** Retires a worker, stops it, and leaves it out of later starts. Its directory stays. */
+  public static void retireWorker(Path path, String nodeId) throws IOException {
+    ClusterDirectory directory = openDirectory(path);
+    try (var _ = directory.acquireLock();
+        LocalCluster cluster = new LocalCluster(directory)) {
+      ClusterNode worker = cluster.getNode(nodeId);
+      ResizeClient client = new ResizeClient(cluster.getUrl());
+      client.retireWorkers(List.of(nodeId));
+      client.awaitBalance();
+      directory.writeSettings(directory.readSettings().withRetiredNode(nodeId));
+      LocalCluster.stopNodes(List.of(worker));
+    }
+  }
+
+  private static ClusterDirectory openDirectory(Path path) {
+    if (LocalCluster.spansHosts(path)) {
+      throw new TrivetException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the cluster spans several machines; use \"trivet worker\" and CALL trivet.add_workers"
+              + " or trivet.retire_workers");
+    }
+    return ClusterDirectory.open(path);
+  }
+}
