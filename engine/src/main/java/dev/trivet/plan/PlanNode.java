@@ -83,6 +83,8 @@ public sealed interface PlanNode {
    * @param residual the rest of the join condition; TRUE for none
    * @param outputs any of the columns that the join type makes visible, in any order
    * @param mark the column that a MARK join defines
+   * @param maxResidentBytes the most memory for each of its hash tables. Builds run at once, so a
+   *     join that is planned to spill would otherwise take the memory of one that is not.
    */
   record Join(
       int id,
@@ -93,8 +95,11 @@ public sealed interface PlanNode {
       Expression residual,
       List<Column> outputs,
       @Nullable Column mark,
-      List<RuntimeFilter> runtimeFilters)
+      List<RuntimeFilter> runtimeFilters,
+      long maxResidentBytes)
       implements PlanNode {
+    public static final long NO_MEMORY_LIMIT = Long.MAX_VALUE;
+
     @Override
     public List<PlanNode> children() {
       return List.of(left, right);

@@ -19,6 +19,7 @@ class ExplainTest {
   void fitsANineTableJoinOnOneScreen() {
     List<String> lines = Explain.toText(PLAN, null);
     assertThat(lines).hasSizeLessThan(50);
+    assertThat(lines.indexOf("Stages of segment 1:")).isBetween(8, 24);
     assertThat(String.join("\n", lines))
         .contains(
             "output result",

@@ -69,7 +69,9 @@ public final class JoinBuilder implements BatchSink {
   void acceptPacked(Batch packed) {
     rowCount += packed.rowCount();
     distribute(packed);
-    while (resident.exceedsTableLimit() || !memory.tryResize(resident.getTableBytes())) {
+    while (resident.exceedsTableLimit()
+        || exceedsPlannedLimit()
+        || !memory.tryResize(resident.getTableBytes())) {
       evictPartition();
     }
   }
@@ -85,6 +87,11 @@ public final class JoinBuilder implements BatchSink {
       spilled.finish();
     }
     consumer.accept(new BuildSide(table, memory, spilled, residentCount, depth, rowCount));
+  }
+
+  /** A spilled partition is joined after the earlier joins have released their memory. */
+  private boolean exceedsPlannedLimit() {
+    return depth == 0 && resident.getTableBytes() > spec.join.maxResidentBytes();
   }
 
   private void distribute(Batch packed) {

@@ -108,6 +108,24 @@ class JoinOperatorTest {
   }
 
   @Test
+  void spillsOnceBeyondItsPlannedMemoryAlthoughThePoolHasMore() {
+    Random random = new Random(3);
+    Scenario scenario =
+        new Scenario(
+            JoinType.FULL,
+            createRows(random, 150, 20_000, 1),
+            createRows(random, 12_000, 20_000, 1),
+            Domain.ANY,
+            false,
+            false);
+    TestOperatorContext context = new TestOperatorContext(256, 1 << 30);
+    assertThat(run(scenario, context, 1000).stream().sorted().toList())
+        .isEqualTo(runNestedLoop(scenario).stream().sorted().toList());
+    assertThat(context.getSpillFileCount()).isEqualTo(2 * SpillPartitions.COUNT);
+    context.assertReleased();
+  }
+
+  @Test
   void singleJoinFailsOnlyIfAProbeRowHasTwoMatches() {
     List<Row> right = List.of(new Row(1L, 0, "a"), new Row(2L, 0, "b"), new Row(2L, 0, "c"));
     List<Row> left = List.of(new Row(1L, 0, "x"), new Row(3L, 0, "y"));
@@ -126,6 +144,11 @@ class JoinOperatorTest {
   }
 
   private static List<String> run(Scenario scenario, TestOperatorContext context) {
+    return run(scenario, context, Join.NO_MEMORY_LIMIT);
+  }
+
+  private static List<String> run(
+      Scenario scenario, TestOperatorContext context, long maxResidentBytes) {
     Expression residual =
         scenario.hasResidual
             ? new Call("<", List.of(LEFT.get(1), RIGHT.get(1)), DataType.BOOLEAN)
@@ -147,7 +170,8 @@ class JoinOperatorTest {
             residual,
             outputs,
             MARK,
-            List.of());
+            List.of(),
+            maxResidentBytes);
     JoinSpec spec = new JoinSpec(join, createFields(Domain.ANY), createFields(scenario.keyDomain));
     List<String> rows = new ArrayList<>();
     push(

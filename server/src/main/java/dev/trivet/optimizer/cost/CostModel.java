@@ -71,6 +71,21 @@ public final class CostModel {
     return isNegligible ? 1 : Math.clamp((memoryLimitBytes - usedBytes) / bytes, 0, 1);
   }
 
+  /**
+   * Returns the size of the largest hash table of {@code rows} that a worker can build beside
+   * {@code usedBytes}. Building it briefly needs a second copy of the rows, which may exceed the
+   * limit for plans but not the worker's memory.
+   */
+  public double getTableCapacityBytes(double usedBytes, RowSize rows) {
+    double buildCapacity =
+        (memoryLimitBytes / USABLE_MEMORY_FRACTION - usedBytes)
+            * rows.getTableBytes()
+            / rows.getBuildPeakBytes();
+    return Math.max(
+        NEGLIGIBLE_MEMORY_FRACTION * memoryLimitBytes,
+        Math.min(memoryLimitBytes - usedBytes, buildCapacity));
+  }
+
   /** Returns the time to start a query and to bring its {@code result} to the coordinator. */
   public double getDeliverySeconds(RowSize result) {
     return QUERY_LATENCY_SECONDS + result.getEncodedBytes() * getSingleLane().linkSecondsPerByte();

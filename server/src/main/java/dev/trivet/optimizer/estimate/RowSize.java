@@ -22,6 +22,11 @@ public record RowSize(double rowCount, int columnCount, double packedBits, doubl
             + TABLE_OVERHEAD_BYTES_PER_ROW);
   }
 
+  /** Returns the bytes of that table and of the rows from which it is being built. */
+  public double getBuildPeakBytes() {
+    return 2 * getTableBytes() - rowCount * TABLE_OVERHEAD_BYTES_PER_ROW;
+  }
+
   public RowSize withRowCount(double newRowCount) {
     return new RowSize(newRowCount, columnCount, packedBits, stringBytes);
   }

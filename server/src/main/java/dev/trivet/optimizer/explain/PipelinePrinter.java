@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Prints a segment's operators in the order in which rows pass them, one line each. */
@@ -55,13 +56,32 @@ final class PipelinePrinter {
   }
 
   List<String> print(Segment segment) {
-    if (segment.consumerJoinId() == Segment.NO_JOIN) {
-      return print(plan.plan().fragments().get(segment.fragmentId()).root(), false);
-    }
-    Join consumer = requireNonNull(joins.get(segment.consumerJoinId()));
+    Join consumer = joins.get(segment.consumerJoinId());
     return print(
-        skipExchange(consumer.right()),
-        perBucketJoinIds.contains(consumer.id()) && !consumer.isReplicated());
+        findRoot(segment),
+        consumer != null && perBucketJoinIds.contains(consumer.id()) && !consumer.isReplicated());
+  }
+
+  /** Returns the tables and earlier segments that {@code segment} reads, its probe input first. */
+  List<String> listInputs(Segment segment) {
+    return listInputs(findRoot(segment)).toList();
+  }
+
+  private Stream<String> listInputs(PlanNode node) {
+    return switch (node) {
+      case Scan scan -> Stream.of(scan.tableName());
+      case Values _ -> Stream.of("values");
+      case ReadOutput read -> Stream.of(nameSegment(read.fragmentId(), Segment.NO_JOIN));
+      case Join join when findBuildSegment(join) != null ->
+          Stream.concat(listInputs(join.left()), Stream.ofNullable(findBuildSegment(join)));
+      default -> node.children().stream().flatMap(this::listInputs);
+    };
+  }
+
+  private PlanNode findRoot(Segment segment) {
+    return segment.consumerJoinId() == Segment.NO_JOIN
+        ? plan.plan().fragments().get(segment.fragmentId()).root()
+        : skipExchange(requireNonNull(joins.get(segment.consumerJoinId())).right());
   }
 
   private void indexJoins(PlanNode node, boolean perBucket) {
@@ -115,9 +135,10 @@ final class PipelinePrinter {
             ? ""
             : " (" + Formats.formatName(join.type()).replace('_', ' ') + ")";
     String suffix =
-        ", %s, on %s%s"
+        ", %s%s, on %s%s"
             .formatted(
                 describeDistribution(join, perBucket),
+                join.maxResidentBytes() == Join.NO_MEMORY_LIMIT ? "" : ", spilling",
                 conditions.isEmpty() ? "true" : String.join(", ", conditions),
                 describeRows(join.id()));
     String prefix = "Join #" + join.id() + kind + " build ";

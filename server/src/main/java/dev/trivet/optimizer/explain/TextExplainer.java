@@ -15,7 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
-/** The text format: a summary, each segment's pipeline, and why the other shapes lost. */
+/** The text format: the segments and why the other shapes lost, and then each segment's stages. */
 final class TextExplainer {
   /** Predictions that differ by less are the same to the cost model. */
   private static final double SAME_TIME_FRACTION = 0.01;
@@ -36,8 +36,7 @@ final class TextExplainer {
     PipelinePrinter printer = new PipelinePrinter(plan, measurements);
     for (int index = 0; index < prediction.segments().size(); index++) {
       Segment segment = prediction.segments().get(index);
-      addSegmentHeader(index + 1, segment);
-      printer.print(segment).forEach(line -> lines.add("  " + line));
+      addSegmentHeader(index + 1, segment, printer.listInputs(segment));
     }
     if (prediction.segments().stream().anyMatch(segment -> segment.joinCount() > 0)) {
       lines.add("Other shapes:");
@@ -50,6 +49,10 @@ final class TextExplainer {
                           + Formats.formatName(entry.getKey())
                           + ": "
                           + describeAlternative(prediction, entry.getValue())));
+    }
+    for (int index = 0; index < prediction.segments().size(); index++) {
+      lines.add("Stages of segment " + (index + 1) + ":");
+      printer.print(prediction.segments().get(index)).forEach(line -> lines.add("  " + line));
     }
     return lines;
   }
@@ -108,18 +111,19 @@ final class TextExplainer {
     }
   }
 
-  private void addSegmentHeader(int number, Segment segment) {
+  private void addSegmentHeader(int number, Segment segment, List<String> inputs) {
     lines.add(
-        "Segment %d: %s, output %s (%s rows, %s)"
+        "Segment %d (%s): %s, output %s"
             .formatted(
                 number,
+                String.join(", ", inputs),
                 Formats.formatCounted(segment.joinCount(), "join"),
-                describeBoundary(segment),
-                Formats.formatCount(segment.rowCount()),
-                Formats.formatBytes(segment.outputBytes())));
+                describeBoundary(segment)));
     lines.add(
-        "  Predicted: %s; bottleneck %s"
+        "  Predicted: %s rows, %s; %s; bottleneck %s"
             .formatted(
+                Formats.formatCount(segment.rowCount()),
+                Formats.formatBytes(segment.outputBytes()),
                 Formats.formatWork(segment.work()),
                 Formats.formatName(segment.work().getBottleneck())));
     FragmentRun run = measurements.findRun(segment.fragmentId());
@@ -135,7 +139,7 @@ final class TextExplainer {
 
   private String describeBoundary(Segment segment) {
     if (segment.consumerJoinId() != Segment.NO_JOIN) {
-      return "memory, as the build side of join #" + segment.consumerJoinId();
+      return "memory, as the table of join #" + segment.consumerJoinId();
     }
     Fragment fragment = plan.plan().fragments().get(segment.fragmentId());
     String residentShare =

@@ -54,7 +54,8 @@ public final class PlanNodes {
               join.residual(),
               join.outputs(),
               join.mark(),
-              join.runtimeFilters());
+              join.runtimeFilters(),
+              join.maxResidentBytes());
     };
   }
 
@@ -176,7 +177,8 @@ public final class PlanNodes {
       Expression condition,
       List<Column> outputs,
       @Nullable Column mark) {
-    return new Join(0, type, left, right, List.of(), condition, outputs, mark, List.of());
+    return new Join(
+        0, type, left, right, List.of(), condition, outputs, mark, List.of(), Join.NO_MEMORY_LIMIT);
   }
 
   static Scan replaceFilter(Scan scan, Expression filter) {

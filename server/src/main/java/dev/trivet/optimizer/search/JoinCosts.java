@@ -8,6 +8,7 @@ import dev.trivet.optimizer.cost.Lanes;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode.Join;
 
 /** The cost and output distribution of one hash join whose inputs are already in place. */
 final class JoinCosts {
@@ -20,6 +21,15 @@ final class JoinCosts {
    * A smaller table is replicated instead, which also filters and does not rely on the estimate.
    */
   private static final double MIN_GLOBAL_FILTER_TABLE_BYTES = 256 * 1024;
+
+  /** A join evicts its table in this many equal parts. */
+  private static final int SPILL_PARTITION_COUNT = 8;
+
+  /** A lane builds the next bucket's table while it probes this one's. */
+  private static final int CONCURRENT_BUCKET_COUNT = 2;
+
+  /** Operators with less of the memory fit in the part that plans leave unused. */
+  private static final double CONTENTION_MEMORY_FRACTION = 0.05;
 
   /** Which rows one hash table holds. */
   enum Locality {
@@ -44,9 +54,16 @@ final class JoinCosts {
         };
     double workerBytes =
         build.getLanes().memoryFactor()
-            * (locality == Locality.PER_BUCKET ? tableBytes * lanes.laneCount() : totalBytes);
+            * (locality == Locality.PER_BUCKET
+                ? tableBytes * lanes.laneCount() * CONCURRENT_BUCKET_COUNT
+                : totalBytes);
+    double freeBytes =
+        model.getTableCapacityBytes(
+            probe.cost().peakBytes() + build.cost().heldBytes(), build.size());
     double residentFraction =
-        model.getResidentFraction(probe.cost().peakBytes() + build.cost().heldBytes(), workerBytes);
+        workerBytes <= freeBytes
+            ? 1
+            : Math.floor(SPILL_PARTITION_COUNT * freeBytes / workerBytes) / SPILL_PARTITION_COUNT;
     if (residentFraction < 1
         && probe.cost().heldBytes() > 0
         && context.settings().strategy() == Strategy.SEGMENTED_BY_MEMORY) {
@@ -76,8 +93,14 @@ final class JoinCosts {
     if (residentFraction < 1) {
       cost = addSpill(cost, probe, build, 1 - residentFraction);
     }
+    cost = addContention(cost, model, probe, build);
+    long maxResidentBytes =
+        residentFraction == 1
+            ? Join.NO_MEMORY_LIMIT
+            : (long) (freeBytes * tableBytes / workerBytes);
     return new Candidate(
-        new Step.HashJoin(task, probe, build, locality == Locality.PER_BUCKET, globalFilter),
+        new Step.HashJoin(
+            task, probe, build, locality == Locality.PER_BUCKET, globalFilter, maxResidentBytes),
         task.outputSize(),
         getDistribution(task.type(), probe.distribution(), build.distribution(), locality),
         cost,
@@ -107,6 +130,19 @@ final class JoinCosts {
             .add(CostModel.getFileWork(build.size(), build.getLanes()))
             .multiply(spilledFraction);
     return cost.addStage(fileWork, 0).addSerialWork(fileWork);
+  }
+
+  /**
+   * Each input was priced as if it had all memory, but both run at once. If their own operators do
+   * not fit together, the pool refuses either one's, and the probe input is the costlier to spill.
+   */
+  private static Cost addContention(Cost cost, CostModel model, Candidate probe, Candidate build) {
+    double residentFraction =
+        model.getResidentFraction(build.cost().peakBytes(), probe.cost().peakBytes());
+    return residentFraction == 1
+            || build.cost().peakBytes() < CONTENTION_MEMORY_FRACTION * model.getMemoryLimitBytes()
+        ? cost
+        : addSpill(cost, probe, build, 1 - residentFraction);
   }
 
   private static boolean canUseGlobalFilter(

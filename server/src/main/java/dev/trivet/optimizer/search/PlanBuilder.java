@@ -113,9 +113,11 @@ final class PlanBuilder {
     return Math.max(sharedPeakBytes, result.cost().getQueryPeakBytes() + sharedResidentBytes);
   }
 
-  /** An operator spills exactly when it is planned with all the memory that is left. */
+  /** An aggregate or a sort spills exactly when it is planned with all the memory that is left. */
   boolean writesToDisk(Candidate result) {
     return getPeakBytes(result) >= FULL_MEMORY_FRACTION * context.model().getMemoryLimitBytes()
+        || trace.joins.values().stream()
+            .anyMatch(join -> join.maxResidentBytes() != Join.NO_MEMORY_LIMIT)
         || fragments.stream().anyMatch(fragment -> fragment.residentFraction() < 1);
   }
 
@@ -253,7 +255,8 @@ final class PlanBuilder {
         Expressions.combineConjuncts(task.residual()),
         task.outputs(),
         task.mark(),
-        List.of());
+        List.of(),
+        step.maxResidentBytes());
   }
 
   /** Returns the row count at which planning again costs less than replicating the rest. */

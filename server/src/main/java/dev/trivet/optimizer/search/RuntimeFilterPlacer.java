@@ -228,7 +228,8 @@ final class RuntimeFilterPlacer {
               join.residual(),
               join.outputs(),
               join.mark(),
-              filters.getOrDefault(join.id(), List.of()));
+              filters.getOrDefault(join.id(), List.of()),
+              join.maxResidentBytes());
       default -> node;
     };
   }

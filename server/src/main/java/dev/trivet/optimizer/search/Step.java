@@ -26,7 +26,12 @@ sealed interface Step {
    * worker.
    */
   record HashJoin(
-      JoinTask task, Candidate probe, Candidate build, boolean perBucket, boolean globalFilter)
+      JoinTask task,
+      Candidate probe,
+      Candidate build,
+      boolean perBucket,
+      boolean globalFilter,
+      long maxResidentBytes)
       implements Step {}
 
   /** The end of a fragment, and the read of its output in a later one. */

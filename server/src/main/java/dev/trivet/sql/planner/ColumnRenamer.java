@@ -45,7 +45,8 @@ public final class ColumnRenamer {
               renameExpression(join.residual()),
               outputs,
               renameOptional(join.mark()),
-              join.runtimeFilters());
+              join.runtimeFilters(),
+              join.maxResidentBytes());
       case PlanNode.Union union ->
           new PlanNode.Union(union.children().stream().map(this::renameNode).toList(), outputs);
       case PlanNode.Unary unary -> renameUnary(unary, renameNode(unary.input()), outputs);

@@ -67,13 +67,32 @@ public final class Plans {
         type == JoinType.SEMI || type == JoinType.ANTI
             ? left.outputs()
             : concatenate(left.outputs(), right.outputs());
-    return new PlanNode.Join(0, type, left, right, List.of(), condition, outputs, null, List.of());
+    return new PlanNode.Join(
+        0,
+        type,
+        left,
+        right,
+        List.of(),
+        condition,
+        outputs,
+        null,
+        List.of(),
+        PlanNode.Join.NO_MEMORY_LIMIT);
   }
 
   static PlanNode markJoin(PlanNode left, PlanNode right, Expression condition, Column mark) {
     List<Column> outputs = concatenate(left.outputs(), List.of(mark));
     return new PlanNode.Join(
-        0, JoinType.MARK, left, right, List.of(), condition, outputs, mark, List.of());
+        0,
+        JoinType.MARK,
+        left,
+        right,
+        List.of(),
+        condition,
+        outputs,
+        mark,
+        List.of(),
+        PlanNode.Join.NO_MEMORY_LIMIT);
   }
 
   /** Returns a join of the same type as {@code original}, with new inputs. */

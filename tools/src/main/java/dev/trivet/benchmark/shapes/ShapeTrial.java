@@ -45,9 +45,8 @@ final class ShapeTrial {
     return connection;
   }
 
-  /** Node shares do not show in a plan's stages. */
   boolean hasSamePlan(ShapeTrial other) {
-    return variant.hasUniformShares() == other.variant.hasUniformShares()
+    return variant.listShareAssignments().equals(other.variant.listShareAssignments())
         && listShapeValues().equals(other.listShapeValues());
   }
 

@@ -49,8 +49,13 @@ public record ShapeVariant(String name, List<String> assignments) {
     return variants;
   }
 
-  boolean hasUniformShares() {
-    return assignments.contains(UNIFORM);
+  /** Returns the assignments that change node shares, which do not show in a plan's stages. */
+  List<String> listShareAssignments() {
+    return assignments.stream()
+        .filter(
+            assignment ->
+                assignment.equals(UNIFORM) || assignment.endsWith("disk_weighted_partitions"))
+        .toList();
   }
 
   private static ShapeVariant parse(String name, Profile profile) {
