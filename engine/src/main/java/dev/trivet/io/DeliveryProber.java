@@ -11,6 +11,9 @@ import java.util.function.BiConsumer;
 
 /** Drives the {@link DeliveryTracker} of every session, and fails the sessions that lose frames. */
 final class DeliveryProber {
+  /** A full collection on a saturated host silences a healthy node for a few seconds. */
+  private static final int PROBE_TIMEOUT_TICKS = 8;
+
   private final class Watch implements MessageWatch {
     private final long startNanos = System.nanoTime();
     private final BiConsumer<String, TrivetException> listener;
@@ -29,6 +32,7 @@ final class DeliveryProber {
   private final Collection<Peer> peers;
   private final ScheduledExecutorService eventLoop;
   private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
+  private final CongestionTimeout timeout = new CongestionTimeout(PROBE_TIMEOUT_TICKS);
   private volatile Duration interval = Duration.ofSeconds(1);
 
   DeliveryProber(Network network, Collection<Peer> peers, ScheduledExecutorService eventLoop) {
@@ -47,6 +51,10 @@ final class DeliveryProber {
     return watch;
   }
 
+  void acceptProbeReply(Peer peer, Frame reply) {
+    peer.getDeliveries().onProbeReply(reply.context(), timeout);
+  }
+
   void reportLoss(String nodeId, TrivetException error) {
     watches.forEach(watch -> watch.listener.accept(nodeId, error));
   }
@@ -58,6 +66,7 @@ final class DeliveryProber {
 
   private void probePeers() {
     scheduleTick();
+    timeout.advanceTick();
     long watchedSinceNanos =
         watches.stream().mapToLong(watch -> watch.startNanos).min().orElse(Long.MAX_VALUE);
     for (Peer peer : peers) {
@@ -66,7 +75,7 @@ final class DeliveryProber {
       if (peer.isConnected() && deliveries.advanceTick(peer.hasPendingCalls(), watchedSinceNanos)) {
         network.writeFrame(peer, new Frame(Frame.Type.PROBE, 0));
       }
-      if (deliveries.hasFailed()) {
+      if (deliveries.hasFailed(timeout.getTicks())) {
         network.failPeer(peer, "it does not receive what this node sends");
       }
     }

@@ -15,9 +15,6 @@ package dev.trivet.io;
 final class DeliveryTracker {
   private static final int PROBE_DELAY_TICKS = 3;
 
-  /** A full collection on a saturated host silences a healthy node for a few seconds. */
-  private static final int MAX_UNANSWERED_TICKS = 8;
-
   private static final int MAX_SHORT_REPLIES = 3;
   private static final long DATA_FRAME = 1L << Integer.SIZE;
 
@@ -58,7 +55,8 @@ final class DeliveryTracker {
     return receivedCounts;
   }
 
-  synchronized void onProbeReply(long peerReceivedCounts) {
+  synchronized void onProbeReply(long peerReceivedCounts, CongestionTimeout timeout) {
+    timeout.recordReply(unansweredTicks);
     confirmFrames(peerReceivedCounts);
     awaitingReply = false;
     unansweredTicks = 0;
@@ -90,8 +88,8 @@ final class DeliveryTracker {
     return awaitingReply;
   }
 
-  synchronized boolean hasFailed() {
-    return unansweredTicks >= MAX_UNANSWERED_TICKS || shortReplyCount >= MAX_SHORT_REPLIES;
+  synchronized boolean hasFailed(long timeoutTicks) {
+    return unansweredTicks >= timeoutTicks || shortReplyCount >= MAX_SHORT_REPLIES;
   }
 
   private void confirmFrames(long peerReceivedCounts) {

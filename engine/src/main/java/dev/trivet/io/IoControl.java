@@ -31,6 +31,9 @@ public final class IoControl {
   /** Has every disk {@link Disk#cutPower lose power}. The caller then kills the node. */
   public record CutPower() implements Request<Void> {}
 
+  /** Pauses the node for a full collection, and counts the objects that survive it. */
+  public record CountObjects() implements Request<HeapCensus> {}
+
   /** Reads the node's totals. */
   public record GetCounters() implements Request<Counters> {}
 
@@ -54,6 +57,10 @@ public final class IoControl {
     this.disks = disks;
     this.faultInjection = faultInjection;
     transport.register(GetCounters.class, _ -> getCounters());
+    transport.register(CountObjects.class, _ -> {
+ checkFaultInjection();
+ return HeapCensus.countObjects();
+});
     registerFault(SetThrottled.class, request -> setThrottled(request.throttled));
     registerFault(SetRates.class, this::setRates);
     CpuAffinity affinity = new CpuAffinity();
@@ -105,12 +112,16 @@ public final class IoControl {
     transport.registerAction(
         requestClass,
         request -> {
+checkFaultInjection();
+          handler.accept(request);
+        });
+  }
+
+  private void checkFaultInjection() {
           if (!faultInjection) {
             throw new TrivetException(
                 SqlState.INSUFFICIENT_PRIVILEGE,
                 "node " + transport.getNodeId() + " runs with fault_injection = false");
           }
-          handler.accept(request);
-        });
-  }
+}
 }

@@ -208,7 +208,7 @@ final class Network implements AutoCloseable {
     switch (frame.type()) {
       case PROBE ->
           writeFrame(peer, new Frame(Frame.Type.PROBE_REPLY, 0, deliveries.getReceivedCounts()));
-      case PROBE_REPLY -> deliveries.onProbeReply(frame.context());
+      case PROBE_REPLY -> prober.acceptProbeReply(peer, frame);
       default -> {
         deliveries.countReceivedFrame(frame);
         frameHandler.accept(peer, frame);

@@ -219,6 +219,7 @@ public final class Node implements AutoCloseable {
             new Link(clock, config.throttles().linkBytesPerSecond()));
     opened.setProbeInterval(
         config.timing().failureTimeout().dividedBy(PROBE_TICKS_PER_FAILURE_TIMEOUT));
+    opened.registerOnEventLoop(NodeMessages.Ping.class, _ -> true);
     config.coordinators().forEach(peer -> opened.setAddress(peer.nodeId(), peer.toSocketAddress()));
     return opened;
   }

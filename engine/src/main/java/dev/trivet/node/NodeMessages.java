@@ -38,6 +38,9 @@ public final class NodeMessages {
   /** The time on one coordinator's failure detector. */
   public record HeartbeatReply(long coordinatorIncarnation, long tick) {}
 
+  /** Any node answers it on its event loop, however busy its lanes are. */
+  public record Ping() implements Request<Boolean> {}
+
   /** Tells a worker where the other workers listen. */
   public record SetAddresses(List<NodeAddress> addresses) implements Request<Void> {}
 
@@ -72,7 +75,9 @@ public final class NodeMessages {
    *
    * @param state the coordinator's own: {@code READY} or {@code CATCHING_UP}
    * @param workers the workers that have registered with it, by node id
+   * @param declaredFailureCount how often it has declared a worker failed since its start
+   * @param stallCount how often its queries have begun to avoid a worker that did not answer
    */
   public record ClusterStatus(
-      NodeState state, boolean leader, int sqlPort, Map<String, NodeState> workers) {}
+      NodeState state, boolean leader, int sqlPort, Map<String, NodeState> workers, long declaredFailureCount, long stallCount) {}
 }

@@ -1,4 +1,5 @@
 package dev.trivet.worker;
+import java.util.Optional;
 
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.MemoryPool;
@@ -21,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class WorkerQueries {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
-  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(15);
   private static final int REMEMBERED_QUERY_COUNT = 256;
 
   private final Transport transport;
@@ -38,6 +39,7 @@ final class WorkerQueries {
     this.clock = clock;
     this.space = space;
     this.memoryPool = memoryPool;
+    transport.addDisconnectListener((nodeId, _) -> checkQueriesOf(nodeId));
   }
 
   synchronized WorkerQuery open(long queryId, String coordinatorId) {
@@ -84,23 +86,43 @@ final class WorkerQueries {
     queryIds.forEach(this::end);
   }
 
-  private void scheduleCheck(long queryId) {
-    clock.schedule(CHECK_INTERVAL.toNanos(), () -> Thread.startVirtualThread(() -> check(queryId)));
+  /** Ends the queries of a killed coordinator at once, since they would delay those of others. */
+  private synchronized void checkQueriesOf(String nodeId) {
+    queries.forEach(
+        (queryId, query) -> {
+          if (query.coordinatorId.equals(nodeId)) {
+            Thread.startVirtualThread(() -> checkQuery(queryId));
+          }
+        });
   }
 
-  private void check(long queryId) {
-    boolean isRunning;
+  private void scheduleCheck(long queryId) {
+    Runnable check =
+        () -> {
+          if (checkQuery(queryId)) {
+            scheduleCheck(queryId);
+          }
+        };
+    clock.schedule(CHECK_INTERVAL.toNanos(), () -> Thread.startVirtualThread(check));
+  }
+
+  /** Ends a query unless its coordinator confirms it, and returns whether it still runs. */
+  private boolean checkQuery(long queryId) {
+    // A second call dials again, so that one broken connection does not end a running query.
+    boolean isRunning = askCoordinator(queryId).or(() -> askCoordinator(queryId)).orElse(false);
+    if (!isRunning) {
+      end(queryId);
+    }
+    return isRunning;
+  }
+
+  private Optional<Boolean> askCoordinator(long queryId) {
     try {
       CompletableFuture<Boolean> reply =
           transport.call(get(queryId).coordinatorId, new CheckQuery(queryId));
-      isRunning = Futures.await(reply, CHECK_TIMEOUT);
+      return Optional.of(Futures.await(reply, CHECK_TIMEOUT));
     } catch (TrivetException _) {
-      isRunning = false;
-    }
-    if (isRunning) {
-      scheduleCheck(queryId);
-    } else {
-      end(queryId);
+      return Optional.empty();
     }
   }
 }

@@ -1,4 +1,5 @@
 package dev.trivet.server;
+import dev.trivet.coordinator.membership.StallDetector;
 
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.PasswordVerifier;
@@ -34,6 +35,7 @@ import java.util.stream.Collectors;
 public final class Coordinator implements AutoCloseable {
   private final Node node;
   private final Membership membership;
+  private final StallDetector stalls;
   private final RaftCatalog catalog;
   private final Transactions transactions;
   private final AdmissionService admission;
@@ -48,6 +50,7 @@ public final class Coordinator implements AutoCloseable {
     membership =
         node.addService(new MembershipService(transport, config.timing(), options.workerCount()))
             .getMembership();
+    stalls = node.addService(new StallDetector(transport, membership, config.timing().failureTimeout()));
     catalog =
         node.addService(
             new RaftCatalog(
@@ -80,7 +83,7 @@ public final class Coordinator implements AutoCloseable {
                 catalog::findLeaderId));
     QueryRunner queryRunner =
         new QueryRunner(
-            transport, node.getClock(), membership, admission, node.getDisks().getFirst());
+            transport, node.getClock(), membership, stalls, admission, node.getDisks().getFirst());
     sessions =
         node.addService(
             new SessionManager(
@@ -151,7 +154,7 @@ public final class Coordinator implements AutoCloseable {
         catalog.isLeader(),
         sqlPort,
         membership.getWorkers().stream()
-            .collect(Collectors.toMap(WorkerStatus::getNodeId, WorkerStatus::state)));
+            .collect(Collectors.toMap(WorkerStatus::getNodeId, WorkerStatus::state)), membership.getDeclaredFailureCount(), stalls.getStallCount());
   }
 
   @Override

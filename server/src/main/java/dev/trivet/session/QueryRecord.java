@@ -35,9 +35,9 @@ public final class QueryRecord {
   private final int processId;
   private final String userName;
   private final String text;
-  private final Runnable canceller;
   private final Instant startTime = Instant.now();
   private volatile QueryProgress progress = new QueryProgress();
+  private volatile Runnable canceller;
   private volatile long id;
   private volatile long rowCount;
   private volatile @Nullable Outcome outcome;
@@ -131,6 +131,8 @@ public final class QueryRecord {
       State state = error.getSqlState() == SqlState.QUERY_CANCELED ? State.CANCELED : State.FAILED;
       outcome = new Outcome(Instant.now(), state, error.getMessage());
     }
+    // Through its thread, the canceller would keep a closed session reachable.
+    canceller = () -> {};
     log.endRecord(this);
   }
 }

@@ -108,7 +108,9 @@ record SystemTables(StatementContext context) implements CatalogSource {
         .thenApply(
             status ->
                 describeNode(address, "coordinator", status.state())
-                    .setValue("is_leader", status.leader()))
+                    .setValue("is_leader", status.leader())
+.setValue("declared_failure_count", status.declaredFailureCount())
+.setValue("stall_count", status.stallCount()))
         .exceptionally(_ -> describeNode(address, "coordinator", NodeState.UNREACHABLE));
   }
 

@@ -20,7 +20,7 @@ public record NewSales(SiltmarkWorkload workload, Dataset dataset) {
   /** 30 GB an hour at a full size of 30 TB, in four loads an hour. */
   static final int SLICE_COUNT = 4000;
 
-  static final double INTERVAL_HOURS = 0.25;
+  public static final double INTERVAL_HOURS = 0.25;
 
   /** Baskets come first: without their sales they change no answer, so a load is one step. */
   static final List<String> TABLES = List.of("baskets", "sales");

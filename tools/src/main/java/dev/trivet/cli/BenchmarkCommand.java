@@ -31,6 +31,7 @@ import picocli.CommandLine.Spec;
       DifferentialCommand.class,
       SqlLogicTestCommand.class,
       ScaleCommand.class,
+      RecoveryCommand.class,
       FaultsCommand.class
     },
     footer = {"", "Example:", "  trivet benchmark queries --profile small-5 --scale-factor 0.1"})

@@ -209,7 +209,7 @@ final class BenchmarkOptions {
     boolean run(String url, Supplier<Duration> cpuClock) throws IOException, SQLException;
   }
 
-  private List<Workload.Query> selectQueries(Workload workload) {
+  List<Workload.Query> selectQueries(Workload workload) {
     return queryNames == null ? workload.getQueries() : workload.selectQueries(queryNames);
   }
 
@@ -260,7 +260,7 @@ final class BenchmarkOptions {
     return managed;
   }
 
-  private void validate() {
+  void validate() {
     if (runCount < 1 || warmupCount < 0) {
       throw new ParameterException(
           spec.commandLine(), "--runs must be at least 1, and --warmups at least 0");

@@ -1,4 +1,5 @@
 package dev.trivet.cli;
+import dev.trivet.benchmark.ManagedCluster;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -132,7 +133,7 @@ final class FaultsCommand implements Callable<Integer> {
           SqlState.INVALID_PARAMETER_VALUE,
           "profile " + mode.profile + " must have 3 coordinators and at least 4 workers");
     }
-    return new ProcessTarget(directory, profile, basePort);
+    return new ProcessTarget(ManagedCluster.start(directory, profile, basePort));
   }
 
   private static boolean checkHistory(Path file) throws IOException {

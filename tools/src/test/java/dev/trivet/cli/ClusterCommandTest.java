@@ -1,4 +1,5 @@
 package dev.trivet.cli;
+import dev.trivet.pgwire.SqlClient;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -115,6 +116,22 @@ class ClusterCommandTest {
     }
     assertThat(countRows()).isEqualTo(ROW_COUNT);
     runSuccessfully("heal");
+    cluster.awaitReady();
+  }
+
+  /** The worker stays frozen, with its sockets open, until both statements have returned. */
+  @Test
+  void timeoutAndCancelEndAQueryThatWaitsForAFrozenWorker() throws SQLException {
+    String sql = "SELECT sum(code) FROM items";
+    try (SqlClient client = new SqlClient(connect());
+        Statement statement = client.connection().createStatement()) {
+      cluster.getNode("worker-1").freeze();
+      client.assertError("SET statement_timeout = 100; " + sql, "57014", "statement timeout");
+      statement.setQueryTimeout(1);
+      SqlClient.assertFailure(() -> statement.execute(sql), "57014", "user request");
+    } finally {
+      cluster.getNode("worker-1").resume();
+    }
     cluster.awaitReady();
   }
 

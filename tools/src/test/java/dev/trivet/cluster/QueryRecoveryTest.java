@@ -1,4 +1,6 @@
 package dev.trivet.cluster;
+import dev.trivet.io.Link;
+import org.junit.jupiter.params.provider.EnumSource;
 
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -64,13 +66,15 @@ class QueryRecoveryTest extends ClusterFixture {
     }
   }
 
-  @Test
-  void mirroredOutputIsNeverRecomputed() throws SQLException {
+  /** A cut data path makes the query avoid a healthy worker first, whose copies it then needs. */
+  @ParameterizedTest
+  @EnumSource(names = {"KILL", "CUT_DATA_PATH"})
+  void mirroredOutputIsNeverRecomputed(Fault fault) throws SQLException {
     try (SqlClient client = startLoadedCluster()) {
       client.execute("SET trivet.strategy = materialize_all; SET trivet.mirror_outputs = on");
       String explain = "EXPLAIN (ANALYZE, FORMAT JSON) " + QUERY;
       JsonNode plan =
-          JsonMapper.shared().readTree(runWithFault(client, explain, Fault.KILL, 0.8).getFirst());
+          JsonMapper.shared().readTree(runWithFault(client, explain, fault, 0.8).getFirst());
       Set<String> repeatedFragments =
           plan.get("segments")
               .valueStream()
@@ -78,6 +82,60 @@ class QueryRecoveryTest extends ClusterFixture {
               .map(segment -> segment.get("fragment_id").asString())
               .collect(toSet());
       assertThat(repeatedFragments).hasSize(1).doesNotContain("0");
+    }
+  }
+
+  /**
+   * The groups exceed the workers' memory, so their output goes to disk. The planner has measured a
+   * slow link, so it expects the segment to be worth a mirror.
+   */
+  @Test
+  void queryWithDefaultSettingsResumesFromADiskBoundary() throws SQLException {
+    startCluster(
+        InProcessOptions.ofWorkers(4).withMemoryBytes(2_000_000).withThrottles(new Throttles(0, 0, 10_000, false)));
+    String sql =
+        """
+        EXPLAIN ANALYZE
+        WITH totals AS (SELECT part, sum(id) AS total FROM facts GROUP BY part)
+        SELECT t.part FROM totals t JOIN totals u ON t.total = u.part WHERE t.part + u.total < 4000
+        """;
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute(
+          "CREATE TABLE facts AS SELECT i AS id, i * 11 % 400000 AS part FROM generate_series(0, 399999) i");
+      Link link = cluster.getNode(VICTIM).getTransport().getLink();
+      link.setRate(1_000_000);
+      link.setThrottled(true);
+      CompletableFuture<List<String>> plan = Futures.supplyAsync(() -> client.selectRows(sql));
+      spinUntil(() -> isSecondQueryPastABoundary() || plan.isDone());
+      inject(Fault.KILL);
+      assertThat(String.join("\n", plan.join()))
+          .containsPattern("Segment 1: .*output disk, mirrored.*\n.*\n.* in 1 attempt;")
+          .containsPattern("output result.*\n.*\n.* in 2 attempts;");
+    }
+  }
+
+  /**
+   * Partial aggregates that flush when full, and NULL keys that stay local, route rows by their
+   * arrival order. The rows are compared one by one, since their count could still agree.
+   */
+  @ParameterizedTest
+  @CsvSource({"on, 0.8", "off, 0.5"})
+  void restartKeepsTheMultisetWhenRoutingDependsOnArrivalOrder(String mirrors, double progress)
+      throws SQLException {
+    String sql =
+        """
+        SELECT g.part, g.total, b.tag
+        FROM (SELECT other_id % 20000 AS part, sum(id) AS total FROM facts GROUP BY 1) g
+        LEFT JOIN a ON a.id = nullif(g.total % 7, 0) LEFT JOIN b ON b.id = a.b_id + g.part
+        """;
+    try (SqlClient client = startLoadedCluster()) {
+      List<String> expected = client.selectRows(sql).stream().sorted().toList();
+      client.execute(
+          "SET trivet.strategy = materialize_all; SET trivet.query_memory_bytes = 100000;"
+              + "SET trivet.mirror_outputs = " + mirrors);
+      assertThat(runWithFault(client, sql, Fault.RESTART, progress).stream().sorted().toList())
+          .hasSize(20_000)
+          .isEqualTo(expected);
     }
   }
 
@@ -143,6 +201,7 @@ class QueryRecoveryTest extends ClusterFixture {
     long faultBytes = getSentBytes() + (long) ((getSentBytes() - startBytes) * progress);
     CompletableFuture<List<String>> rows = Futures.supplyAsync(() -> client.selectRows(sql));
     spinUntil(() -> getSentBytes() >= faultBytes || rows.isDone());
+    assertThat(rows).as("the query when the fault strikes").isNotDone();
     inject(fault);
     return rows.join();
   }
@@ -165,6 +224,12 @@ class QueryRecoveryTest extends ClusterFixture {
       case CUT_ONE_DATA_PATH ->
           cluster.setNetworkFault(VICTIM, new NetworkFault(Set.of("worker-2"), Set.of(), true, 0));
     }
+  }
+
+  private boolean isSecondQueryPastABoundary() {
+    return cluster.getCoordinator("coordinator-0").getSessions().getQueryLog().getRecords().stream()
+        .skip(1)
+        .anyMatch(query -> query.getProgress().getStatistics().isPresent());
   }
 
   private long getSentBytes() {

@@ -1,4 +1,6 @@
 package dev.trivet.coordinator.membership;
+import dev.trivet.io.CongestionTimeout;
+import java.util.concurrent.atomic.AtomicLong;
 
 import dev.trivet.coordinator.membership.WorkerEntry.Phase;
 import dev.trivet.io.Futures;
@@ -35,13 +37,18 @@ final class HeartbeatMonitor implements Membership {
   private static final int MAX_SUSPECT_TIMEOUTS = 16;
   private static final int READMISSION_TICK_COUNT = 3;
 
+  /** An echo is one interval old when it arrives, and two when the next one does. */
+  private static final int USUAL_ECHO_AGE_TICKS = 2;
+
   private final Transport transport;
   private final long timeoutTicks;
+  private final CongestionTimeout silenceTimeout;
   private final Runnable onChange;
   private final Map<String, WorkerEntry> workers = new TreeMap<>();
   private final List<Consumer<WorkerStatus>> failureListeners = new CopyOnWriteArrayList<>();
 
   private final Duration failureTimeout;
+  private final AtomicLong declaredFailureCount = new AtomicLong();
   private long tick;
   private int workerCount;
   private int admittedCount;
@@ -58,6 +65,7 @@ final class HeartbeatMonitor implements Membership {
     this.onChange = onChange;
     failureTimeout = timing.failureTimeout();
     timeoutTicks = timing.failureTimeout().dividedBy(timing.heartbeatInterval());
+    silenceTimeout = new CongestionTimeout(timeoutTicks);
   }
 
   @Override
@@ -97,6 +105,11 @@ final class HeartbeatMonitor implements Membership {
   }
 
   @Override
+  public long getDeclaredFailureCount() {
+    return declaredFailureCount.get();
+  }
+
+  @Override
   public void reportSuspect(String nodeId, String reason) {
     failWorkers(
         entry -> entry.getNodeId().equals(nodeId) && entry.getState(tick).isUp(),
@@ -116,11 +129,12 @@ final class HeartbeatMonitor implements Membership {
   void advanceTick() {
     synchronized (this) {
       tick++;
+      silenceTimeout.advanceTick();
       updateStability();
     }
     List<String> silentIds =
         failWorkers(
-            entry -> entry.isConnected() && tick - entry.aliveTick > timeoutTicks,
+            entry -> entry.isConnected() && tick - entry.aliveTick > silenceTimeout.getTicks(),
             entry -> entry.phase = Phase.SILENT,
             "its heartbeats have stopped");
     // Calls have no timeout, so this is what ends those that wait for a frozen worker.
@@ -189,6 +203,9 @@ final class HeartbeatMonitor implements Membership {
   }
 
   private void acceptEcho(WorkerEntry entry, long echoedTick) {
+    if (entry.isConnected() && echoedTick > entry.aliveTick) {
+      silenceTimeout.recordReply(tick - entry.aliveTick - USUAL_ECHO_AGE_TICKS);
+    }
     entry.aliveTick = Math.max(entry.aliveTick, echoedTick);
     if (!entry.isConnected() && tick - entry.aliveTick < timeoutTicks) {
       entry.phase = Phase.CONNECTED;
@@ -222,6 +239,7 @@ final class HeartbeatMonitor implements Membership {
     // Outside the lock, because listeners take their own.
     for (WorkerStatus status : failed) {
       if (status.isUp()) {
+        declaredFailureCount.incrementAndGet();
         LOG.warn("worker {} has failed: {}", status.getNodeId(), reason);
         failureListeners.forEach(listener -> listener.accept(status));
       }

@@ -41,6 +41,9 @@ public interface Membership {
    */
   Subscription addFailureListener(Consumer<WorkerStatus> listener);
 
+  /** Returns how often a worker has stopped being up since this coordinator started. */
+  long getDeclaredFailureCount();
+
   /**
    * Marks a worker unreachable although its heartbeats may still arrive, because its data path has
    * failed. It stays so for a while, longer after each repeated report.

@@ -1,4 +1,5 @@
 package dev.trivet.coordinator.membership;
+import dev.trivet.node.NodeMessages.Ping;
 
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
@@ -32,9 +33,6 @@ public final class MembershipService implements AutoCloseable {
   /** Workers that start together are admitted together, unless none connects for this long. */
   private static final int BATCH_TICK_COUNT = 3;
 
-  /** Passes through the event loop that handles heartbeats. */
-  record Ping() implements Request<Boolean> {}
-
   private final Transport transport;
   private final NodeConfig.Timing timing;
   private final int workerCount;
@@ -59,7 +57,6 @@ public final class MembershipService implements AutoCloseable {
             monitor.acceptDisconnect(nodeId, error.getMessage());
           }
         });
-    transport.registerOnEventLoop(Ping.class, _ -> true);
     transport.registerOnEventLoop(Heartbeat.class, monitor::acceptHeartbeat);
     transport.registerAction(MeasureRates.class, _ -> measureRates());
     ticks.start();

@@ -76,7 +76,7 @@ final class DistributedQuery {
     this.request = request;
     this.queryId = queryId;
     startNanos = runner.clock.getNanoTime();
-    selector = new WorkerSelector(runner.membership, request.snapshot().getState());
+    selector = new WorkerSelector(runner.membership, runner.stalls, request.snapshot().getState());
     selectWorkers();
     optimized = runner.optimize(request, workers);
     scheduler = new FragmentScheduler(optimized.plan());
@@ -159,13 +159,19 @@ final class DistributedQuery {
               if (incarnations.getOrDefault(worker.getNodeId(), 0L) == worker.incarnation()) {
                 tasks.fail(createLossError(worker.getNodeId()));
               }
-            })) {
-      Predicate<String> intact = findIntactWorkers(workers, runner.membership.getUpWorkers());
-      for (String nodeId : incarnations.keySet()) {
-        if (!intact.test(nodeId)) {
-          throw createLossError(nodeId);
-        }
-      }
+            });
+        Membership.Subscription _ = runner.stalls.addStallListener(nodeId -> {
+          if (incarnations.containsKey(nodeId)) {
+            tasks.fail(createLossError(nodeId));
+          }
+        })) {
+      Map<String, Long> currentIncarnations = getIncarnations(selector.getResponsiveWorkers());
+      incarnations.forEach(
+          (nodeId, incarnation) -> {
+            if (!incarnation.equals(currentIncarnations.get(nodeId))) {
+              throw createLossError(nodeId);
+            }
+          });
       tasks.run(() -> scheduler.getRemainingFragments().forEach(f -> runFragment(f, spool)));
     }
   }
@@ -250,11 +256,10 @@ final class DistributedQuery {
 
   private void recover(@Nullable String failedNodeId) {
     abortReleasedAttempts(failedNodeId);
-    List<WorkerStatus> previousWorkers = workers;
     selectWorkers();
-    Predicate<String> intact = findIntactWorkers(previousWorkers, workers);
-    releasedAttemptIds.addAll(scheduler.dropLostOutputs(intact));
-    if (scheduler.tryResume(intact)) {
+    Set<String> selectedIds = getIncarnations(workers).keySet();
+    releasedAttemptIds.addAll(scheduler.dropLostOutputs(selector.takeLostIds(), selectedIds));
+    if (scheduler.tryResume()) {
       return;
     }
     long replanStartNanos = runner.clock.getNanoTime();
@@ -320,14 +325,6 @@ final class DistributedQuery {
     }
   }
 
-  /** Returns the test for one of {@code workers} that is the same process in {@code survivors}. */
-  private static Predicate<String> findIntactWorkers(
-      List<WorkerStatus> workers, List<WorkerStatus> survivors) {
-    Set<Map.Entry<String, Long>> common = new HashSet<>(getIncarnations(workers).entrySet());
-    common.retainAll(getIncarnations(survivors).entrySet());
-    return Set.copyOf(common.stream().map(Map.Entry::getKey).toList())::contains;
-  }
-
   private QueryStatistics publishStatistics(long resultRowCount) {
     QueryStatistics statistics =
         new QueryStatistics(
@@ -352,6 +349,6 @@ final class DistributedQuery {
   }
 
   private static NodeFailure createLossError(String nodeId) {
-    return new NodeFailure(nodeId, List.of(), SqlState.CONNECTION_FAILURE, "it is no longer up");
+    return new NodeFailure(nodeId, List.of(), SqlState.CONNECTION_FAILURE, "it has failed or stalled");
   }
 }

@@ -21,6 +21,7 @@ final class FragmentScheduler {
   private QueryPlan plan;
   private final Map<Integer, CommittedOutput> outputs = new HashMap<>();
   private LaneLayout layout;
+  private Predicate<String> isUsable = _ -> true;
 
   FragmentScheduler(QueryPlan plan) {
     this.plan = plan;
@@ -46,7 +47,9 @@ final class FragmentScheduler {
 
   Map<Integer, StoredOutput> getInputs(Fragment fragment) {
     Map<Integer, StoredOutput> inputs = new HashMap<>();
-    getInputIds(fragment).forEach(id -> inputs.put(id, requireNonNull(outputs.get(id)).stored()));
+    for (int id : getInputIds(fragment)) {
+      inputs.put(id, requireNonNull(outputs.get(id)).restrict(isUsable).orElseThrow().stored());
+    }
     return inputs;
   }
 
@@ -83,15 +86,18 @@ final class FragmentScheduler {
   }
 
   /**
-   * Forgets the outputs that {@code intact} workers do not hold in full. Returns their attempts.
+   * Forgets the copies on {@code lostIds} for good, and the outputs that {@code usableIds} do not
+   * hold in full. Returns the attempts of those outputs.
    */
-  List<Long> dropLostOutputs(Predicate<String> intact) {
+  List<Long> dropLostOutputs(Set<String> lostIds, Set<String> usableIds) {
+    isUsable = usableIds::contains;
     List<Long> attemptIds = new ArrayList<>();
     for (Map.Entry<Integer, CommittedOutput> entry : Map.copyOf(outputs).entrySet()) {
       outputs.remove(entry.getKey());
       entry
           .getValue()
-          .restrict(intact)
+          .restrict(nodeId -> !lostIds.contains(nodeId))
+.filter(output -> output.restrict(isUsable).isPresent())
           .ifPresentOrElse(
               output -> outputs.put(entry.getKey(), output),
               () -> attemptIds.add(entry.getValue().stored().attemptId()));
@@ -100,16 +106,16 @@ final class FragmentScheduler {
   }
 
   /**
-   * Moves lanes off the workers that are not {@code intact}. Returns false, and moves none, if no
+   * Moves lanes off the workers that are not usable. Returns false, and moves none, if no
    * committed output would be lost by planning again.
    */
-  boolean tryResume(Predicate<String> intact) {
+  boolean tryResume() {
     List<String> nodeIds = layout.laneNodeIds().stream().distinct().toList();
-    if (outputs.isEmpty() || nodeIds.stream().noneMatch(intact)) {
+    if (outputs.isEmpty() || nodeIds.stream().noneMatch(isUsable)) {
       return false;
     }
     List<String> laneNodeIds =
-        layout.laneNodeIds().stream().map(id -> findSuccessor(id, nodeIds, intact)).toList();
+        layout.laneNodeIds().stream().map(id -> findSuccessor(id, nodeIds)).toList();
     layout = new LaneLayout(laneNodeIds, layout.scanLanes(), layout.hashLanes());
     return true;
   }
@@ -129,11 +135,10 @@ final class FragmentScheduler {
     return outputs.values().stream().map(output -> output.stored().attemptId()).toList();
   }
 
-  /** Returns the node itself if it is intact, and else the next that is: usually its mirror. */
-  private static String findSuccessor(
-      String nodeId, List<String> nodeIds, Predicate<String> intact) {
+  /** Returns the node itself if it is usable, and else the next that is: usually its mirror. */
+  private String findSuccessor(String nodeId, List<String> nodeIds) {
     int index = nodeIds.indexOf(nodeId);
-    while (!intact.test(nodeIds.get(index))) {
+    while (!isUsable.test(nodeIds.get(index))) {
       index = (index + 1) % nodeIds.size();
     }
     return nodeIds.get(index);

@@ -1,4 +1,5 @@
 package dev.trivet.coordinator.query;
+import dev.trivet.coordinator.membership.StallDetector;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -36,6 +37,7 @@ public final class QueryRunner {
   final Transport transport;
   final Clock clock;
   final Membership membership;
+  final StallDetector stalls;
   final TemporarySpace space;
   final MemoryPool memoryPool = new MemoryPool(MEMORY_BYTES);
   final AdmissionService admission;
@@ -50,11 +52,13 @@ public final class QueryRunner {
       Transport transport,
       Clock clock,
       Membership membership,
+      StallDetector stalls,
       AdmissionService admission,
       Disk disk) {
     this.transport = transport;
     this.clock = clock;
     this.membership = membership;
+    this.stalls = stalls;
     space = new TemporarySpace(List.of(disk));
     this.admission = admission;
     prober = new SlowWorkerProber(transport, clock);

@@ -1,4 +1,5 @@
 package dev.trivet.coordinator.query;
+import dev.trivet.coordinator.membership.StallDetector;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.coordinator.membership.Membership;
@@ -24,14 +25,25 @@ final class WorkerSelector {
 
   private final Membership membership;
   private final CatalogState catalog;
+  private final StallDetector stalls;
   private final Map<String, Long> selectedIncarnations = new HashMap<>();
   private final Map<String, Long> failedIncarnations = new HashMap<>();
   private final Set<Connection> brokenConnections = new LinkedHashSet<>();
+  private final Set<String> lostIds = new HashSet<>();
+  private boolean avoidsStalledWorkers = true;
 
   /** Creates a selector among the workers that {@code catalog} uses. */
-  WorkerSelector(Membership membership, CatalogState catalog) {
+  WorkerSelector(Membership membership, StallDetector stalls, CatalogState catalog) {
     this.catalog = catalog;
     this.membership = membership;
+    this.stalls = stalls;
+  }
+
+  /** Returns the workers that are up, without the stalled ones unless the query needs them. */
+  List<WorkerStatus> getResponsiveWorkers() {
+    return membership.getUpWorkers().stream()
+        .filter(worker -> !avoidsStalledWorkers || !stalls.isStalled(worker.getNodeId()))
+        .toList();
   }
 
   void recordFailure(NodeFailure failure) {
@@ -45,24 +57,39 @@ final class WorkerSelector {
 
   List<WorkerStatus> selectWorkers() {
     List<WorkerStatus> workers = new ArrayList<>();
-    for (WorkerStatus worker : membership.getUpWorkers()) {
+    Set<String> missingIds = new HashSet<>(selectedIncarnations.keySet());
+    for (WorkerStatus worker : getResponsiveWorkers()) {
       Long previous = selectedIncarnations.put(worker.getNodeId(), worker.incarnation());
       if (previous != null && previous != worker.incarnation()) {
         brokenConnections.removeIf(connection -> touches(connection, worker.getNodeId()));
+        lostIds.add(worker.getNodeId());
       }
       if (catalog.usesWorker(worker.getNodeId())
           && failedIncarnations.getOrDefault(worker.getNodeId(), 0L) != worker.incarnation()) {
         workers.add(worker);
+        missingIds.remove(worker.getNodeId());
       }
     }
+    lostIds.addAll(missingIds);
     Set<String> suspectIds = findSuspects(workers);
     workers.removeIf(worker -> suspectIds.contains(worker.getNodeId()));
     return workers;
   }
 
+  /**
+   * Returns the workers that selections since the last call found failed or restarted. One that is
+   * avoided only as an end of a broken connection is not among them: it keeps its outputs.
+   */
+  Set<String> takeLostIds() {
+    Set<String> taken = Set.copyOf(lostIds);
+    lostIds.clear();
+    return taken;
+  }
+
   /** Gives avoided workers another chance, for when the query cannot run without them. */
   boolean forgetFailures() {
-    boolean hadFailures = !failedIncarnations.isEmpty() || !brokenConnections.isEmpty();
+    boolean hadFailures = avoidsStalledWorkers || !failedIncarnations.isEmpty() || !brokenConnections.isEmpty();
+    avoidsStalledWorkers = false;
     failedIncarnations.clear();
     brokenConnections.clear();
     return hadFailures;

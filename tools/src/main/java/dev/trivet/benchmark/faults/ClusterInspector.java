@@ -1,4 +1,7 @@
 package dev.trivet.benchmark.faults;
+import java.util.Set;
+import dev.trivet.io.IoControl;
+import dev.trivet.io.HeapCensus;
 
 import dev.trivet.cluster.ResizeClient;
 import dev.trivet.columnar.TrivetException;
@@ -22,6 +25,13 @@ record ClusterInspector(FaultTarget target, History history) {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int MAX_RECORDED_COUNT = 5;
+
+  /** Bounds what has no class below. It allows for the query history and Raft's cached log. */
+  private static final long MAX_LIVE_HEAP_BYTES = 400_000_000;
+
+  /** No instance of these may outlive the clients' connections. */
+  private static final Set<String> STATEMENT_CLASS_NAMES =
+      Set.of("Session", "Transaction", "Load", "LoadReplicas", "DistributedQuery", "AttemptRunner", "ResultSpool", "AdmissionService$Ticket", "FragmentAttempt", "WorkerQuery");
 
   /** Returns whether every coordinator came to see every node as ready. */
   boolean awaitReadyNodes() {
@@ -60,6 +70,7 @@ record ClusterInspector(FaultTarget target, History history) {
   /** To be called once all tables are dropped. */
   void awaitRelease() {
     awaitNone(Promise.NO_LEAK, this::findLeakedState);
+    awaitNone(Promise.NO_LEAK, this::findLeakedObjects);
     awaitNone(Promise.NO_LEAK, target::findLeakedHandles);
   }
 
@@ -107,6 +118,22 @@ record ClusterInspector(FaultTarget target, History history) {
       NodeFiles files = new NodeFiles(target.getDataDirectories(nodeId));
       for (String subdirectory : List.of("loads", "staging", "temporary")) {
         files.listFiles(subdirectory).forEach(file -> leaks.add(file + " remains"));
+      }
+    }
+    return leaks;
+  }
+
+  private List<String> findLeakedObjects() {
+    List<String> leaks = new ArrayList<>();
+    for (String nodeId : target.getCoordinatorIds()) {
+      HeapCensus census = target.call(nodeId, new IoControl.CountObjects());
+      census.instanceCounts().forEach((className, count) -> {
+        if (STATEMENT_CLASS_NAMES.contains(className.substring(className.lastIndexOf('.') + 1))) {
+          leaks.add("the heap of %s holds %d of %s".formatted(nodeId, count, className));
+        }
+      });
+      if (census.liveBytes() > MAX_LIVE_HEAP_BYTES) {
+        leaks.add("the heap of %s holds %d bytes; expected at most %d".formatted(nodeId, census.liveBytes(), MAX_LIVE_HEAP_BYTES));
       }
     }
     return leaks;

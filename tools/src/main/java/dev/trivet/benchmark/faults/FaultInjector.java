@@ -26,44 +26,41 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
 
   Remedy injectFault(FaultKind kind, List<String> nodeIds) throws IOException {
     String nodeId = nodeIds.getFirst();
-    Set<String> peerIds = new HashSet<>(target.getNodeIds());
-    peerIds.remove(nodeId);
+    NodeFaults faults = new NodeFaults(target);
+    Set<String> peerIds = target.getPeerIds(nodeId);
     NodeFiles files = new NodeFiles(target.getDataDirectories(nodeId));
     return switch (kind) {
       case KILL_WORKER, KILL_COORDINATOR, KILL_TWO_WORKERS, KILL_TWO_COORDINATORS ->
-          killNodes(nodeIds);
+          faults.killNodes(nodeIds);
       case REPLACE_WORKER -> new ResizeInjector(target, inspector, random).replaceWorker(nodeId);
       case KILL_WORKER_DURING_MOVE, KILL_COORDINATOR_DURING_MOVE -> {
         Remedy restoreMembers = new ResizeInjector(target, inspector, random).startMove();
-        Remedy restart = killNodes(nodeIds);
+        Remedy restart = faults.killNodes(nodeIds);
         yield () -> {
           restart.heal();
           restoreMembers.heal();
         };
       }
-      case FREEZE_WORKER, FREEZE_COORDINATOR -> {
-        target.setFrozen(nodeId, true);
-        yield () -> target.setFrozen(nodeId, false);
-      }
+      case FREEZE_WORKER, FREEZE_COORDINATOR -> faults.freezeNode(nodeId);
       case PARTITION_WORKER, PARTITION_COORDINATOR ->
-          setNetworkFault(nodeId, NetworkFault.ofPartition(peerIds));
+          faults.partitionNode(nodeId);
       case CUT_WORKER_OUTGOING, CUT_COORDINATOR_OUTGOING ->
-          setNetworkFault(nodeId, new NetworkFault(peerIds, Set.of(), false, 0));
+          faults.setNetworkFault(nodeId, new NetworkFault(peerIds, Set.of(), false, 0));
       case CUT_WORKER_INCOMING, CUT_COORDINATOR_INCOMING ->
-          setNetworkFault(nodeId, new NetworkFault(Set.of(), peerIds, false, 0));
+          faults.setNetworkFault(nodeId, new NetworkFault(Set.of(), peerIds, false, 0));
       case CUT_WORKER_DATA_PATH -> {
         int direction = random.nextInt(3);
         Set<String> cutTo = direction == 0 ? Set.of() : peerIds;
         Set<String> cutFrom = direction == 1 ? Set.of() : peerIds;
-        yield setNetworkFault(nodeId, new NetworkFault(cutTo, cutFrom, true, 0));
+        yield faults.setNetworkFault(nodeId, new NetworkFault(cutTo, cutFrom, true, 0));
       }
       case CUT_ONE_CONNECTION -> {
         List<String> otherIds = target.getWorkerIds().stream().filter(peerIds::contains).toList();
         Set<String> cutTo = Set.of(otherIds.get(random.nextInt(otherIds.size())));
-        yield setNetworkFault(nodeId, new NetworkFault(cutTo, Set.of(), random.nextBoolean(), 0));
+        yield faults.setNetworkFault(nodeId, new NetworkFault(cutTo, Set.of(), random.nextBoolean(), 0));
       }
       case DELAY_WORKER, DELAY_COORDINATOR ->
-          setNetworkFault(
+          faults.setNetworkFault(
               nodeId,
               new NetworkFault(Set.of(), Set.of(), false, random.nextInt(1, MAX_DELAY_MILLIS)));
       case WORKER_POWER_LOSS, POWER_LOSS -> cutPower(nodeIds);
@@ -73,7 +70,7 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
         yield restart;
       }
       case EMPTY_WORKER_DISK, EMPTY_COORDINATOR_DISK -> {
-        Remedy restart = killNodes(nodeIds);
+        Remedy restart = faults.killNodes(nodeIds);
         files.eraseFiles();
         yield restart;
       }
@@ -84,7 +81,7 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
       }
       case FAILED_DISK -> failDisk(nodeId, random.nextInt(files.directories().size()));
       case FLIPPED_COORDINATOR_BYTE -> {
-        Remedy restart = killNodes(nodeIds);
+        Remedy restart = faults.killNodes(nodeIds);
         files.flipCatalogByte(random);
         yield restart;
       }
@@ -95,24 +92,16 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
     };
   }
 
-  private Remedy killNodes(List<String> nodeIds) {
-    runOnAll(nodeIds, target::killNode);
-    return () -> nodeIds.forEach(target::startNode);
-  }
 
   private Remedy cutPower(List<String> nodeIds) throws IOException {
-    runOnAll(nodeIds, nodeId -> target.call(nodeId, new IoControl.CutPower()));
-    Remedy restart = killNodes(nodeIds);
+    NodeFaults.runOnAll(nodeIds, nodeId -> target.call(nodeId, new IoControl.CutPower()));
+    Remedy restart = new NodeFaults(target).killNodes(nodeIds);
     for (String nodeId : nodeIds) {
       new NodeFiles(target.getDataDirectories(nodeId)).tearCatalogLog();
     }
     return restart;
   }
 
-  private Remedy setNetworkFault(String nodeId, NetworkFault fault) {
-    target.call(nodeId, new IoControl.SetNetworkFault(fault));
-    return () -> target.call(nodeId, new IoControl.SetNetworkFault(NetworkFault.NONE));
-  }
 
   private void setDiskFaults(String nodeId, DiskFault fault) {
     for (int index = 0; index < target.getDataDirectories(nodeId).size(); index++) {
@@ -136,18 +125,9 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
     target.startNode(nodeId);
     inspector.awaitReadyNodes();
     Clock.getSystemClock().sleep(BACKUP_AGE);
-    Remedy restart = killNodes(List.of(nodeId));
+    Remedy restart = new NodeFaults(target).killNodes(List.of(nodeId));
     files.restoreBackup();
     return restart;
   }
 
-  private static void runOnAll(List<String> nodeIds, Consumer<String> action) {
-    List<CompletableFuture<Void>> calls =
-        nodeIds.stream()
-            .map(
-                id ->
-                    CompletableFuture.runAsync(() -> action.accept(id), Thread::startVirtualThread))
-            .toList();
-    Futures.awaitAll(calls);
-  }
 }

@@ -1,4 +1,6 @@
 package dev.trivet.benchmark.faults;
+import java.util.stream.Collectors;
+import java.util.Set;
 
 import dev.trivet.io.Request;
 import java.nio.file.Path;
@@ -17,6 +19,10 @@ public interface FaultTarget extends AutoCloseable {
 
   default List<String> getNodeIds() {
     return Stream.concat(getCoordinatorIds().stream(), getWorkerIds().stream()).toList();
+  }
+
+  default Set<String> getPeerIds(String nodeId) {
+    return getNodeIds().stream().filter(id -> !id.equals(nodeId)).collect(Collectors.toSet());
   }
 
   List<Path> getDataDirectories(String nodeId);

@@ -77,9 +77,7 @@ public final class InProcessTarget implements FaultTarget {
   /** Threads cannot be stopped, but to its peers a silent node looks the same. */
   @Override
   public void setFrozen(String nodeId, boolean frozen) {
-    Set<String> peerIds = new HashSet<>(getNodeIds());
-    peerIds.remove(nodeId);
-    cluster.setNetworkFault(nodeId, frozen ? NetworkFault.ofPartition(peerIds) : NetworkFault.NONE);
+    cluster.setNetworkFault(nodeId, frozen ? NetworkFault.ofPartition(getPeerIds(nodeId)) : NetworkFault.NONE);
   }
 
   @Override

@@ -22,8 +22,8 @@ public final class ProcessTarget implements FaultTarget {
   private final LocalCluster cluster;
   private final Map<ClusterNode, ProcessHandles> initialHandles = new HashMap<>();
 
-  public ProcessTarget(Path directory, Profile profile, int basePort) throws IOException {
-    managed = ManagedCluster.start(directory, profile, basePort);
+  public ProcessTarget(ManagedCluster managed) {
+    this.managed = managed;
     cluster = managed.getCluster();
     cluster.getNodes().forEach(node -> initialHandles.put(node, readHandles(node)));
   }
