@@ -2,7 +2,8 @@ package dev.trivet.io;
 
 /**
  * A timeout, in ticks, that is longer while replies are known to be late. A failed node sends no
- * replies, whereas a saturated network or host delays many before it delays one for a whole timeout.
+ * replies, whereas a saturated network or host delays many before it delays one for a whole
+ * timeout.
  */
 public final class CongestionTimeout {
   private static final int CONGESTED_FACTOR = 4;

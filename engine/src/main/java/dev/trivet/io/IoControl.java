@@ -57,10 +57,12 @@ public final class IoControl {
     this.disks = disks;
     this.faultInjection = faultInjection;
     transport.register(GetCounters.class, _ -> getCounters());
-    transport.register(CountObjects.class, _ -> {
- checkFaultInjection();
- return HeapCensus.countObjects();
-});
+    transport.register(
+        CountObjects.class,
+        _ -> {
+          checkFaultInjection();
+          return HeapCensus.countObjects();
+        });
     registerFault(SetThrottled.class, request -> setThrottled(request.throttled));
     registerFault(SetRates.class, this::setRates);
     CpuAffinity affinity = new CpuAffinity();
@@ -112,16 +114,16 @@ public final class IoControl {
     transport.registerAction(
         requestClass,
         request -> {
-checkFaultInjection();
+          checkFaultInjection();
           handler.accept(request);
         });
   }
 
   private void checkFaultInjection() {
-          if (!faultInjection) {
-            throw new TrivetException(
-                SqlState.INSUFFICIENT_PRIVILEGE,
-                "node " + transport.getNodeId() + " runs with fault_injection = false");
-          }
-}
+    if (!faultInjection) {
+      throw new TrivetException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "node " + transport.getNodeId() + " runs with fault_injection = false");
+    }
+  }
 }

@@ -79,5 +79,10 @@ public final class NodeMessages {
    * @param stallCount how often its queries have begun to avoid a worker that did not answer
    */
   public record ClusterStatus(
-      NodeState state, boolean leader, int sqlPort, Map<String, NodeState> workers, long declaredFailureCount, long stallCount) {}
+      NodeState state,
+      boolean leader,
+      int sqlPort,
+      Map<String, NodeState> workers,
+      long declaredFailureCount,
+      long stallCount) {}
 }

@@ -1,5 +1,4 @@
 package dev.trivet.worker;
-import java.util.Optional;
 
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.MemoryPool;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,5 +1,4 @@
 package dev.trivet.server;
-import dev.trivet.coordinator.membership.StallDetector;
 
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.PasswordVerifier;
@@ -11,6 +10,7 @@ import dev.trivet.coordinator.admission.AdmissionService;
 import dev.trivet.coordinator.maintenance.Maintenance;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.MembershipService;
+import dev.trivet.coordinator.membership.StallDetector;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.query.QueryRunner;
 import dev.trivet.coordinator.transaction.Transactions;
@@ -50,7 +50,8 @@ public final class Coordinator implements AutoCloseable {
     membership =
         node.addService(new MembershipService(transport, config.timing(), options.workerCount()))
             .getMembership();
-    stalls = node.addService(new StallDetector(transport, membership, config.timing().failureTimeout()));
+    stalls =
+        node.addService(new StallDetector(transport, membership, config.timing().failureTimeout()));
     catalog =
         node.addService(
             new RaftCatalog(
@@ -154,7 +155,9 @@ public final class Coordinator implements AutoCloseable {
         catalog.isLeader(),
         sqlPort,
         membership.getWorkers().stream()
-            .collect(Collectors.toMap(WorkerStatus::getNodeId, WorkerStatus::state)), membership.getDeclaredFailureCount(), stalls.getStallCount());
+            .collect(Collectors.toMap(WorkerStatus::getNodeId, WorkerStatus::state)),
+        membership.getDeclaredFailureCount(),
+        stalls.getStallCount());
   }
 
   @Override

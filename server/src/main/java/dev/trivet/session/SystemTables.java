@@ -109,8 +109,8 @@ record SystemTables(StatementContext context) implements CatalogSource {
             status ->
                 describeNode(address, "coordinator", status.state())
                     .setValue("is_leader", status.leader())
-.setValue("declared_failure_count", status.declaredFailureCount())
-.setValue("stall_count", status.stallCount()))
+                    .setValue("declared_failure_count", status.declaredFailureCount())
+                    .setValue("stall_count", status.stallCount()))
         .exceptionally(_ -> describeNode(address, "coordinator", NodeState.UNREACHABLE));
   }
 

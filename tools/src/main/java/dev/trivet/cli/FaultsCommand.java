@@ -1,10 +1,10 @@
 package dev.trivet.cli;
-import dev.trivet.benchmark.ManagedCluster;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import dev.trivet.benchmark.FileCache;
+import dev.trivet.benchmark.ManagedCluster;
 import dev.trivet.benchmark.WorkloadFiles;
 import dev.trivet.benchmark.faults.FaultKind;
 import dev.trivet.benchmark.faults.FaultRun;

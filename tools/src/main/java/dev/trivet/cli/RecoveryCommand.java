@@ -1,10 +1,10 @@
 package dev.trivet.cli;
-import dev.trivet.cli.BenchmarkCommand.SiltmarkOptions;
 
 import dev.trivet.benchmark.Dataset;
 import dev.trivet.benchmark.NewSales;
 import dev.trivet.benchmark.SiltmarkWorkload;
 import dev.trivet.benchmark.faults.RecoveryBenchmark;
+import dev.trivet.cli.BenchmarkCommand.SiltmarkOptions;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.io.IOException;
@@ -72,7 +72,10 @@ final class RecoveryCommand implements Callable<Integer> {
     Dataset dataset = Dataset.prepare(workload, options.cacheDirectory);
     RecoveryBenchmark benchmark =
         new RecoveryBenchmark(
-            new NewSales(workload, dataset), options.selectQueries(workload), trials, options.getOutput());
+            new NewSales(workload, dataset),
+            options.selectQueries(workload),
+            trials,
+            options.getOutput());
     options.runOnOwnCluster(
         dataset,
         cluster -> {

@@ -1,5 +1,4 @@
 package dev.trivet.cli;
-import dev.trivet.pgwire.SqlClient;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import dev.trivet.cluster.FreePorts;
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.io.Clock;
 import dev.trivet.loader.SqlUrl;
+import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

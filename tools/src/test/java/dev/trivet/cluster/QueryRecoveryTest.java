@@ -1,12 +1,11 @@
 package dev.trivet.cluster;
-import dev.trivet.io.Link;
-import org.junit.jupiter.params.provider.EnumSource;
 
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.io.Futures;
+import dev.trivet.io.Link;
 import dev.trivet.io.NetworkFault;
 import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.pgwire.SqlClient;
@@ -20,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -92,7 +92,9 @@ class QueryRecoveryTest extends ClusterFixture {
   @Test
   void queryWithDefaultSettingsResumesFromADiskBoundary() throws SQLException {
     startCluster(
-        InProcessOptions.ofWorkers(4).withMemoryBytes(2_000_000).withThrottles(new Throttles(0, 0, 10_000, false)));
+        InProcessOptions.ofWorkers(4)
+            .withMemoryBytes(2_000_000)
+            .withThrottles(new Throttles(0, 0, 10_000, false)));
     String sql =
         """
         EXPLAIN ANALYZE
@@ -132,7 +134,8 @@ class QueryRecoveryTest extends ClusterFixture {
       List<String> expected = client.selectRows(sql).stream().sorted().toList();
       client.execute(
           "SET trivet.strategy = materialize_all; SET trivet.query_memory_bytes = 100000;"
-              + "SET trivet.mirror_outputs = " + mirrors);
+              + "SET trivet.mirror_outputs = "
+              + mirrors);
       assertThat(runWithFault(client, sql, Fault.RESTART, progress).stream().sorted().toList())
           .hasSize(20_000)
           .isEqualTo(expected);

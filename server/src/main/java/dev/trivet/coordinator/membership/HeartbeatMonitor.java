@@ -1,8 +1,7 @@
 package dev.trivet.coordinator.membership;
-import dev.trivet.io.CongestionTimeout;
-import java.util.concurrent.atomic.AtomicLong;
 
 import dev.trivet.coordinator.membership.WorkerEntry.Phase;
+import dev.trivet.io.CongestionTimeout;
 import dev.trivet.io.Futures;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Transport;
@@ -20,6 +19,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;

@@ -1,16 +1,15 @@
 package dev.trivet.coordinator.membership;
-import dev.trivet.node.NodeMessages.Ping;
 
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.NodeRates;
-import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.CalibrateWorker;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.MeasureRates;
+import dev.trivet.node.NodeMessages.Ping;
 import dev.trivet.node.NodeMessages.SetAddresses;
 import dev.trivet.node.NodeMessages.WorkerDescription;
 import dev.trivet.node.PeriodicTask;

@@ -31,7 +31,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,7 +38,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -154,17 +152,19 @@ final class DistributedQuery {
     TaskGroup tasks = new TaskGroup();
     Map<String, Long> incarnations = getIncarnations(workers);
     try (Membership.Subscription _ =
-        runner.membership.addFailureListener(
-            worker -> {
-              if (incarnations.getOrDefault(worker.getNodeId(), 0L) == worker.incarnation()) {
-                tasks.fail(createLossError(worker.getNodeId()));
-              }
-            });
-        Membership.Subscription _ = runner.stalls.addStallListener(nodeId -> {
-          if (incarnations.containsKey(nodeId)) {
-            tasks.fail(createLossError(nodeId));
-          }
-        })) {
+            runner.membership.addFailureListener(
+                worker -> {
+                  if (incarnations.getOrDefault(worker.getNodeId(), 0L) == worker.incarnation()) {
+                    tasks.fail(createLossError(worker.getNodeId()));
+                  }
+                });
+        Membership.Subscription _ =
+            runner.stalls.addStallListener(
+                nodeId -> {
+                  if (incarnations.containsKey(nodeId)) {
+                    tasks.fail(createLossError(nodeId));
+                  }
+                })) {
       Map<String, Long> currentIncarnations = getIncarnations(selector.getResponsiveWorkers());
       incarnations.forEach(
           (nodeId, incarnation) -> {
@@ -349,6 +349,7 @@ final class DistributedQuery {
   }
 
   private static NodeFailure createLossError(String nodeId) {
-    return new NodeFailure(nodeId, List.of(), SqlState.CONNECTION_FAILURE, "it has failed or stalled");
+    return new NodeFailure(
+        nodeId, List.of(), SqlState.CONNECTION_FAILURE, "it has failed or stalled");
   }
 }

@@ -97,7 +97,7 @@ final class FragmentScheduler {
       entry
           .getValue()
           .restrict(nodeId -> !lostIds.contains(nodeId))
-.filter(output -> output.restrict(isUsable).isPresent())
+          .filter(output -> output.restrict(isUsable).isPresent())
           .ifPresentOrElse(
               output -> outputs.put(entry.getKey(), output),
               () -> attemptIds.add(entry.getValue().stored().attemptId()));
@@ -106,8 +106,8 @@ final class FragmentScheduler {
   }
 
   /**
-   * Moves lanes off the workers that are not usable. Returns false, and moves none, if no
-   * committed output would be lost by planning again.
+   * Moves lanes off the workers that are not usable. Returns false, and moves none, if no committed
+   * output would be lost by planning again.
    */
   boolean tryResume() {
     List<String> nodeIds = layout.laneNodeIds().stream().distinct().toList();

@@ -1,11 +1,11 @@
 package dev.trivet.coordinator.query;
-import dev.trivet.coordinator.membership.StallDetector;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.admission.AdmissionService;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.SlowWorkerProber;
+import dev.trivet.coordinator.membership.StallDetector;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.query.QueryProgress.Phase;
 import dev.trivet.execution.MemoryPool;

@@ -1,8 +1,8 @@
 package dev.trivet.coordinator.query;
-import dev.trivet.coordinator.membership.StallDetector;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.StallDetector;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -88,7 +88,8 @@ final class WorkerSelector {
 
   /** Gives avoided workers another chance, for when the query cannot run without them. */
   boolean forgetFailures() {
-    boolean hadFailures = avoidsStalledWorkers || !failedIncarnations.isEmpty() || !brokenConnections.isEmpty();
+    boolean hadFailures =
+        avoidsStalledWorkers || !failedIncarnations.isEmpty() || !brokenConnections.isEmpty();
     avoidsStalledWorkers = false;
     failedIncarnations.clear();
     brokenConnections.clear();

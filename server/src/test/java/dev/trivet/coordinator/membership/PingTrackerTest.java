@@ -49,6 +49,9 @@ class PingTrackerTest {
   }
 
   private List<String> advanceTicks(int tickCount) {
-    return IntStream.range(0, tickCount).boxed().flatMap(_ -> pings.advanceTick().stream()).toList();
+    return IntStream.range(0, tickCount)
+        .boxed()
+        .flatMap(_ -> pings.advanceTick().stream())
+        .toList();
   }
 }

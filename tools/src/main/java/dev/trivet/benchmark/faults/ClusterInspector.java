@@ -1,11 +1,10 @@
 package dev.trivet.benchmark.faults;
-import java.util.Set;
-import dev.trivet.io.IoControl;
-import dev.trivet.io.HeapCensus;
 
 import dev.trivet.cluster.ResizeClient;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
+import dev.trivet.io.HeapCensus;
+import dev.trivet.io.IoControl;
 import dev.trivet.node.NodeMessages;
 import dev.trivet.node.NodeMessages.ClusterStatus;
 import dev.trivet.node.NodeMessages.WorkerUsage;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Waits for a target to restore and release things by itself, and records what it does not. */
@@ -31,7 +31,17 @@ record ClusterInspector(FaultTarget target, History history) {
 
   /** No instance of these may outlive the clients' connections. */
   private static final Set<String> STATEMENT_CLASS_NAMES =
-      Set.of("Session", "Transaction", "Load", "LoadReplicas", "DistributedQuery", "AttemptRunner", "ResultSpool", "AdmissionService$Ticket", "FragmentAttempt", "WorkerQuery");
+      Set.of(
+          "Session",
+          "Transaction",
+          "Load",
+          "LoadReplicas",
+          "DistributedQuery",
+          "AttemptRunner",
+          "ResultSpool",
+          "AdmissionService$Ticket",
+          "FragmentAttempt",
+          "WorkerQuery");
 
   /** Returns whether every coordinator came to see every node as ready. */
   boolean awaitReadyNodes() {
@@ -127,13 +137,19 @@ record ClusterInspector(FaultTarget target, History history) {
     List<String> leaks = new ArrayList<>();
     for (String nodeId : target.getCoordinatorIds()) {
       HeapCensus census = target.call(nodeId, new IoControl.CountObjects());
-      census.instanceCounts().forEach((className, count) -> {
-        if (STATEMENT_CLASS_NAMES.contains(className.substring(className.lastIndexOf('.') + 1))) {
-          leaks.add("the heap of %s holds %d of %s".formatted(nodeId, count, className));
-        }
-      });
+      census
+          .instanceCounts()
+          .forEach(
+              (className, count) -> {
+                if (STATEMENT_CLASS_NAMES.contains(
+                    className.substring(className.lastIndexOf('.') + 1))) {
+                  leaks.add("the heap of %s holds %d of %s".formatted(nodeId, count, className));
+                }
+              });
       if (census.liveBytes() > MAX_LIVE_HEAP_BYTES) {
-        leaks.add("the heap of %s holds %d bytes; expected at most %d".formatted(nodeId, census.liveBytes(), MAX_LIVE_HEAP_BYTES));
+        leaks.add(
+            "the heap of %s holds %d bytes; expected at most %d"
+                .formatted(nodeId, census.liveBytes(), MAX_LIVE_HEAP_BYTES));
       }
     }
     return leaks;

@@ -2,16 +2,12 @@ package dev.trivet.benchmark.faults;
 
 import dev.trivet.io.Clock;
 import dev.trivet.io.DiskFault;
-import dev.trivet.io.Futures;
 import dev.trivet.io.IoControl;
 import dev.trivet.io.NetworkFault;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** Injects faults into a target. */
@@ -42,8 +38,7 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
         };
       }
       case FREEZE_WORKER, FREEZE_COORDINATOR -> faults.freezeNode(nodeId);
-      case PARTITION_WORKER, PARTITION_COORDINATOR ->
-          faults.partitionNode(nodeId);
+      case PARTITION_WORKER, PARTITION_COORDINATOR -> faults.partitionNode(nodeId);
       case CUT_WORKER_OUTGOING, CUT_COORDINATOR_OUTGOING ->
           faults.setNetworkFault(nodeId, new NetworkFault(peerIds, Set.of(), false, 0));
       case CUT_WORKER_INCOMING, CUT_COORDINATOR_INCOMING ->
@@ -57,7 +52,8 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
       case CUT_ONE_CONNECTION -> {
         List<String> otherIds = target.getWorkerIds().stream().filter(peerIds::contains).toList();
         Set<String> cutTo = Set.of(otherIds.get(random.nextInt(otherIds.size())));
-        yield faults.setNetworkFault(nodeId, new NetworkFault(cutTo, Set.of(), random.nextBoolean(), 0));
+        yield faults.setNetworkFault(
+            nodeId, new NetworkFault(cutTo, Set.of(), random.nextBoolean(), 0));
       }
       case DELAY_WORKER, DELAY_COORDINATOR ->
           faults.setNetworkFault(
@@ -92,7 +88,6 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
     };
   }
 
-
   private Remedy cutPower(List<String> nodeIds) throws IOException {
     NodeFaults.runOnAll(nodeIds, nodeId -> target.call(nodeId, new IoControl.CutPower()));
     Remedy restart = new NodeFaults(target).killNodes(nodeIds);
@@ -101,7 +96,6 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
     }
     return restart;
   }
-
 
   private void setDiskFaults(String nodeId, DiskFault fault) {
     for (int index = 0; index < target.getDataDirectories(nodeId).size(); index++) {
@@ -129,5 +123,4 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
     files.restoreBackup();
     return restart;
   }
-
 }

@@ -1,11 +1,11 @@
 package dev.trivet.benchmark.faults;
-import java.util.stream.Collectors;
-import java.util.Set;
 
 import dev.trivet.io.Request;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A cluster that a schedule can strike. Closing it stops its nodes. */

@@ -8,9 +8,7 @@ import dev.trivet.io.Request;
 import dev.trivet.node.NodeConfig.Timing;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** Three coordinators and four workers in this JVM, with shorter timeouts than the defaults. */
 public final class InProcessTarget implements FaultTarget {
@@ -77,7 +75,8 @@ public final class InProcessTarget implements FaultTarget {
   /** Threads cannot be stopped, but to its peers a silent node looks the same. */
   @Override
   public void setFrozen(String nodeId, boolean frozen) {
-    cluster.setNetworkFault(nodeId, frozen ? NetworkFault.ofPartition(getPeerIds(nodeId)) : NetworkFault.NONE);
+    cluster.setNetworkFault(
+        nodeId, frozen ? NetworkFault.ofPartition(getPeerIds(nodeId)) : NetworkFault.NONE);
   }
 
   @Override

@@ -95,7 +95,8 @@ public final class RecoveryBenchmark {
       double faultSeconds =
           (struck.dueNanos() - baseline.getFirst().dueNanos()) / 1e9
               + random.nextDouble() * struck.waitSeconds();
-      trials.add(new Trial(kind, baseline, runner.runTrial(kind, windows.get(index), faultSeconds)));
+      trials.add(
+          new Trial(kind, baseline, runner.runTrial(kind, windows.get(index), faultSeconds)));
       printTrial(trials.getLast());
     }
   }
@@ -174,7 +175,12 @@ public final class RecoveryBenchmark {
       double worst = Collections.max(seconds);
       output.printf(
           "%s, %d queries: median %.2f s, worst %.2f s measured; %.0f s and %.0f s projected%n",
-          name, seconds.size(), median, worst, median * options.timeFactor, worst * options.timeFactor);
+          name,
+          seconds.size(),
+          median,
+          worst,
+          median * options.timeFactor,
+          worst * options.timeFactor);
     }
   }
 }

@@ -81,11 +81,12 @@ final class RecoveryTrials {
           Futures.supplyAsync(() -> client.sendArrivals(arrivals, options.timeFactor()));
       clock.sleep(Duration.ofNanos((long) (faultSeconds * 1e9)));
       long faultNanos = System.nanoTime();
-      FaultInjector.Remedy remedy = switch (kind) {
- case FREEZE_WORKER -> faults.freezeNode(nodeId);
- case PARTITION_WORKER -> faults.partitionNode(nodeId);
- default -> faults.killNodes(List.of(nodeId));
-};
+      FaultInjector.Remedy remedy =
+          switch (kind) {
+            case FREEZE_WORKER -> faults.freezeNode(nodeId);
+            case PARTITION_WORKER -> faults.partitionNode(nodeId);
+            default -> faults.killNodes(List.of(nodeId));
+          };
       try {
         OptionalDouble outageSeconds =
             strikesLeader ? OptionalDouble.of(measureOutage(faultNanos)) : OptionalDouble.empty();
