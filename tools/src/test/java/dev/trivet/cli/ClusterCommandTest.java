@@ -25,8 +25,11 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -36,6 +39,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Drives one cluster of real processes through the command line. */
 @Timeout(300)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ClusterCommandTest {
   private static final int ROW_COUNT = 200_000;
 
@@ -137,6 +141,7 @@ class ClusterCommandTest {
 
   @Test
   @Tag("external")
+  @Order(Integer.MAX_VALUE) // It changes the profile that the other tests expect.
   void aNewWorkerTakesDataAndRetiresAgain() throws SQLException {
     runSuccessfully("add-workers", "1");
     assertThat(readStatus().findValuesAsString("node_id")).contains("worker-3");
