@@ -2,8 +2,12 @@ package dev.trivet.optimizer;
 
 import java.util.List;
 
-/** The workers that may run a query, with what each can give it. */
-public record ClusterResources(List<Worker> workers) {
+/**
+ * The workers that may run a query, with what each can give it.
+ *
+ * @param cpuTimeFactor the CPU time of their cores for work whose nominal time is one second
+ */
+public record ClusterResources(List<Worker> workers, double cpuTimeFactor) {
   /**
    * One usable worker. Every rate is measured and positive.
    *
@@ -31,9 +35,13 @@ public record ClusterResources(List<Worker> workers) {
     workers = List.copyOf(workers);
   }
 
+  public ClusterResources withWorkers(List<Worker> newWorkers) {
+    return new ClusterResources(newWorkers, cpuTimeFactor);
+  }
+
   /** Returns these workers with every disk rate and every link rate multiplied by a factor. */
   ClusterResources scaleRates(double diskFactor, double linkFactor) {
-    return new ClusterResources(
+    return withWorkers(
         workers.stream()
             .map(
                 worker ->
@@ -49,6 +57,6 @@ public record ClusterResources(List<Worker> workers) {
 
   /** Returns one lane on {@code nodeId}, for plans that scan no table. */
   public static ClusterResources ofSingleLane(String nodeId, long memoryBytes) {
-    return new ClusterResources(List.of(new Worker(nodeId, 1, 1e9, 1e9, 1, memoryBytes)));
+    return new ClusterResources(List.of(new Worker(nodeId, 1, 1e9, 1e9, 1, memoryBytes)), 1);
   }
 }

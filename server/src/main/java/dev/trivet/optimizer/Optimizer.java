@@ -243,7 +243,7 @@ public final class Optimizer {
   private PlanSearch.Result search(PlanNode plan, PlannerSettings restrictions) {
     CostModel model = new CostModel(assumedResources, searchLayout);
     PlanSearch.Result result = search(plan, restrictions, model, FinishedFragments.NONE);
-    if (!result.writesToDisk()
+    if (!result.prediction().writesToDisk()
         || !model.hasUnevenHashLaneDisks()
         || !settings.allows(Optimization.DISK_WEIGHTED_PARTITIONS)) {
       return result;
@@ -274,7 +274,8 @@ public final class Optimizer {
     LaneLayout layout = assignLanes(demand);
     return new QueryPlan(
         plan.fragments(),
-        result.writesToDisk() && Arrays.equals(plan.layout().hashLanes(), plan.layout().scanLanes())
+        result.prediction().writesToDisk()
+                && Arrays.equals(plan.layout().hashLanes(), plan.layout().scanLanes())
             ? layout.withHashingOnScanLanes()
             : layout,
         plan.resultColumns(),

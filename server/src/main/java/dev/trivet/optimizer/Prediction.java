@@ -9,8 +9,15 @@ import java.util.Map;
  *
  * @param segments in an order in which each follows the segments that it reads
  * @param rowCounts the output rows of each join and exchange, by identifier
+ * @param nominalCpuSeconds the CPU time of all workers, before any correction for their speed
+ * @param spills whether a hash table, an aggregate or a sort is planned to exceed memory
  */
-public record Prediction(double seconds, List<Segment> segments, Map<Integer, Double> rowCounts) {
+public record Prediction(
+    double seconds,
+    List<Segment> segments,
+    Map<Integer, Double> rowCounts,
+    double nominalCpuSeconds,
+    boolean spills) {
   /** What becomes of a segment's output. */
   public enum Boundary {
     MEMORY,
@@ -38,6 +45,19 @@ public record Prediction(double seconds, List<Segment> segments, Map<Integer, Do
     public Segment withFragmentId(int id) {
       return new Segment(id, consumerJoinId, joinCount, boundary, work, rowCount, outputBytes);
     }
+  }
+
+  /** Returns the bytes of the segment outputs that go to disk, wholly or in part. */
+  public double getStoredBytes() {
+    return segments.stream()
+        .filter(segment -> segment.boundary == Boundary.DISK || segment.boundary == Boundary.HYBRID)
+        .mapToDouble(Segment::outputBytes)
+        .sum();
+  }
+
+  /** Returns whether the plan spills, or stores a segment's output on disk. */
+  boolean writesToDisk() {
+    return spills || getStoredBytes() > 0;
   }
 
   /** Returns the work of all segments. */

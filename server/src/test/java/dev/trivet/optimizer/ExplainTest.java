@@ -27,7 +27,7 @@ class ExplainTest {
             "local per bucket",
             "replicated",
             "materialize_all: ",
-            "more disk time");
+            "more disk time: it stores ");
   }
 
   @Test

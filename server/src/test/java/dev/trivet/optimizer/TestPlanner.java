@@ -53,7 +53,7 @@ record TestPlanner(
     return new TestPlanner(
         KEYED_TABLES,
         Placement.create(nodes),
-        new ClusterResources(workers),
+        new ClusterResources(workers, 1),
         PlannerSettings.DEFAULT);
   }
 
@@ -86,7 +86,7 @@ record TestPlanner(
 
   TestPlanner withWorkers(UnaryOperator<List<Worker>> change) {
     return new TestPlanner(
-        tables, placement, new ClusterResources(change.apply(resources.workers())), settings);
+        tables, placement, resources.withWorkers(change.apply(resources.workers())), settings);
   }
 
   OptimizedPlan planQuery(int number) {

@@ -18,8 +18,10 @@ import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.optimizer.ClusterResources;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.optimizer.Optimizer;
+import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
+import dev.trivet.plan.QueryStatistics.FragmentRun;
 import dev.trivet.sql.binder.BoundQuery;
 import java.security.SecureRandom;
 import java.util.Collections;
@@ -42,6 +44,7 @@ public final class QueryRunner {
   final MemoryPool memoryPool = new MemoryPool(MEMORY_BYTES);
   final AdmissionService admission;
   private final SlowWorkerProber prober;
+  private final CpuSpeedTracker cpuSpeed = new CpuSpeedTracker();
 
   final Map<Long, AttemptRunner> runningAttempts = new ConcurrentHashMap<>();
   private final SecureRandom random = new SecureRandom();
@@ -85,7 +88,7 @@ public final class QueryRunner {
     try {
       return isLocal(request)
           ? new LocalQuery(this, request).run()
-          : new DistributedQuery(this, request, queryId).run();
+          : recordCpuTime(new DistributedQuery(this, request, queryId).run());
     } finally {
       runningQueryIds.remove(queryId);
       prober.probeSlowWorkers(membership.getUpWorkers());
@@ -101,7 +104,9 @@ public final class QueryRunner {
   OptimizedPlan optimize(QueryRequest request, List<WorkerStatus> workers) {
     long grantBytes = request.options().getGrantBytes();
     return optimize(
-        request, new ClusterResources(workers.stream().map(w -> describe(w, grantBytes)).toList()));
+        request,
+        new ClusterResources(
+            workers.stream().map(w -> describe(w, grantBytes)).toList(), cpuSpeed.getTimeFactor()));
   }
 
   static List<WorkerStatus> checkAnyWorker(List<WorkerStatus> workers) {
@@ -109,6 +114,18 @@ public final class QueryRunner {
       throw new TrivetException(SqlState.CANNOT_CONNECT_NOW, "no worker is up");
     }
     return workers;
+  }
+
+  private QueryResult recordCpuTime(QueryResult result) {
+    List<FragmentRun> runs = result.getStatistics().fragments();
+    cpuSpeed.recordQuery(
+        result.getPlan().prediction().nominalCpuSeconds(),
+        runs.stream()
+            .flatMap(run -> run.workers().values().stream())
+            .mapToDouble(FragmentStatistics::cpuSeconds)
+            .sum(),
+        runs.stream().mapToInt(run -> run.workers().size()).max().orElse(0));
+    return result;
   }
 
   private static OptimizedPlan optimize(QueryRequest request, ClusterResources resources) {

@@ -32,6 +32,7 @@ public final class CostModel {
   private final Map<String, Worker> workers = new HashMap<>();
   private final Map<Integer, Lanes> firstLanes = new HashMap<>();
   private final double totalCpuCores;
+  private final double cpuTimeFactor;
   private final double memoryLimitBytes;
   private final Lanes scanLanes;
   private final Lanes hashLanes;
@@ -41,6 +42,7 @@ public final class CostModel {
     this.layout = layout;
     resources.workers().forEach(worker -> workers.put(worker.nodeId(), worker));
     totalCpuCores = resources.workers().stream().mapToDouble(Worker::cpuCores).sum();
+    cpuTimeFactor = resources.cpuTimeFactor();
     memoryLimitBytes =
         USABLE_MEMORY_FRACTION
             * resources.workers().stream().mapToDouble(Worker::memoryBytes).min().orElseThrow();
@@ -52,7 +54,7 @@ public final class CostModel {
             workers.size(),
             1 / findLowestRate(Worker::diskBytesPerSecond),
             1 / findLowestRate(Worker::linkBytesPerSecond),
-            1 / findLowestRate(worker -> Math.min(1, worker.cpuCores())),
+            cpuTimeFactor / findLowestRate(worker -> Math.min(1, worker.cpuCores())),
             1);
   }
 
@@ -91,6 +93,11 @@ public final class CostModel {
     return QUERY_LATENCY_SECONDS + result.getEncodedBytes() * getSingleLane().linkSecondsPerByte();
   }
 
+  /** Converts the busiest worker's CPU time to that of all workers, by {@link CpuCosts}. */
+  public double getNominalCpuSeconds(Work work) {
+    return work.cpuSeconds() / hashLanes.cpuFactor();
+  }
+
   /** Converts the busiest workers' {@code work} to that of an equal share at the median rates. */
   public Work getMedianWorkerDemand(Work work) {
     double diskSeconds =
@@ -102,7 +109,7 @@ public final class CostModel {
             / hashLanes.linkSecondsPerByte()
             / findMedianRate(Worker::linkBytesPerSecond);
     double cpuSeconds =
-        work.cpuSeconds() / hashLanes.cpuFactor() / findMedianRate(Worker::cpuCores);
+        cpuTimeFactor * getNominalCpuSeconds(work) / findMedianRate(Worker::cpuCores);
     return new Work(diskSeconds, linkSeconds, linkSeconds, cpuSeconds + QUERY_LATENCY_SECONDS)
         .multiply(1.0 / workers.size());
   }
@@ -253,7 +260,7 @@ public final class CostModel {
         laneCount,
         findHighestLoad(workerShares, Worker::diskBytesPerSecond),
         findHighestLoad(workerShares, Worker::linkBytesPerSecond),
-        cpuFactor,
+        cpuTimeFactor * cpuFactor,
         findHighestLoad(workerShares, _ -> 1));
   }
 

@@ -54,7 +54,7 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
   public static ClusterResources removeSlowWorkers(ClusterResources resources) {
     double[] link = getRelativeRates(resources, Worker::linkBytesPerSecond);
     double[] cpu = getRelativeRates(resources, Worker::getLaneCores);
-    return new ClusterResources(
+    return resources.withWorkers(
         IntStream.range(0, link.length)
             .filter(index -> Math.min(link[index], cpu[index]) > MAX_SLOW_RATE_FRACTION)
             .mapToObj(resources.workers()::get)

@@ -25,7 +25,7 @@ public final class RateNoise {
     double disk = NodeWeights.findMedianRate(workers, Worker::diskBytesPerSecond);
     double link = NodeWeights.findMedianRate(workers, Worker::linkBytesPerSecond);
     double laneCores = NodeWeights.findMedianRate(workers, Worker::getLaneCores);
-    return new ClusterResources(
+    return resources.withWorkers(
         workers.stream()
             .map(
                 worker ->

@@ -77,11 +77,23 @@ final class TextExplainer {
         Math.max(extra.diskSeconds(), Math.max(extra.getNetworkSeconds(), extra.cpuSeconds()));
     return extraWorkSeconds < extraSeconds / 3
         ? summary + ", because its phases overlap less"
-        : "%s, because of %s more %s time"
+        : "%s, because of %s more %s time%s"
             .formatted(
                 summary,
                 Formats.formatSeconds(extraWorkSeconds),
-                Formats.formatName(extra.getBottleneck()));
+                Formats.formatName(extra.getBottleneck()),
+                extra.getBottleneck() == Work.Resource.DISK ? describeWrites(chosen, other) : "");
+  }
+
+  private static String describeWrites(Prediction chosen, Prediction other) {
+    List<String> causes = new ArrayList<>();
+    if (other.getStoredBytes() > chosen.getStoredBytes()) {
+      causes.add("stores " + Formats.formatBytes(other.getStoredBytes()));
+    }
+    if (other.spills()) {
+      causes.add("spills");
+    }
+    return causes.isEmpty() ? "" : ": it " + String.join(" and ", causes);
   }
 
   private void addSummary() {

@@ -31,7 +31,11 @@ public record FinishedFragments(
     Map<Integer, StoredInput> sharedOutputs) {
   public static final FinishedFragments NONE =
       new FinishedFragments(
-          List.of(), new Prediction(0, List.of(), Map.of()), Map.of(), Map.of(), Map.of());
+          List.of(),
+          new Prediction(0, List.of(), Map.of(), 0, false),
+          Map.of(),
+          Map.of(),
+          Map.of());
 
   /** Determines the rows of a set of inputs, also in another graph of the same query. */
   record JoinedInputs(Set<PlanNode> inputs, Set<Expression> conditions, List<Column> columns) {

@@ -102,7 +102,12 @@ final class PlanBuilder {
     return new Prediction(
         sharedSeconds + result.cost().getSeconds() + deliverySeconds,
         List.copyOf(segments),
-        Map.copyOf(rowCounts));
+        Map.copyOf(rowCounts),
+        segments.stream()
+            .map(Segment::work)
+            .mapToDouble(context.model()::getNominalCpuSeconds)
+            .sum(),
+        spills(result));
   }
 
   Map<Integer, RowCountCorrection> getCorrections() {
@@ -114,11 +119,10 @@ final class PlanBuilder {
   }
 
   /** An aggregate or a sort spills exactly when it is planned with all the memory that is left. */
-  boolean writesToDisk(Candidate result) {
+  private boolean spills(Candidate result) {
     return getPeakBytes(result) >= FULL_MEMORY_FRACTION * context.model().getMemoryLimitBytes()
         || trace.joins.values().stream()
-            .anyMatch(join -> join.maxResidentBytes() != Join.NO_MEMORY_LIMIT)
-        || fragments.stream().anyMatch(fragment -> fragment.residentFraction() < 1);
+            .anyMatch(join -> join.maxResidentBytes() != Join.NO_MEMORY_LIMIT);
   }
 
   private ReadOutput addStoredFragment(Step.Materialize step) {

@@ -25,13 +25,11 @@ public final class PlanSearch {
    * The chosen plan and its prediction.
    *
    * @param corrections for each replicated join, what to assume if its build side exceeds its limit
-   * @param writesToDisk whether the plan spills, or stores a fragment's output on disk
    */
   public record Result(
       QueryPlan plan,
       Prediction prediction,
       Map<Integer, RowCountCorrection> corrections,
-      boolean writesToDisk,
       PlanTrace trace) {}
 
   public PlanSearch(SearchContext context) {
@@ -80,7 +78,6 @@ public final class PlanSearch {
         plan,
         builder.createPrediction(result, model.getDeliverySeconds(result.size())),
         builder.getCorrections(),
-        builder.writesToDisk(result),
         builder.getTrace());
   }
 

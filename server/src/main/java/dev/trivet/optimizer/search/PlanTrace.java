@@ -110,7 +110,9 @@ public final class PlanTrace {
         new Prediction(
             0,
             prediction.segments().stream().filter(s -> s.fragmentId() < keptCount).toList(),
-            prediction.rowCounts()),
+            prediction.rowCounts(),
+            0,
+            false),
         plan.corrections(),
         selectCommitted(findJoinOutputs(), committedIds),
         selectCommitted(sharedOutputs, committedIds));
