@@ -1,7 +1,6 @@
 // Polls the coordinator and redraws the page. Server data enters the DOM only as text nodes.
 
 const POLL_INTERVAL_MILLIS = 1000;
-const OUTLIER_MARGIN = 0.4;
 const MAX_LISTED_FAULT_COUNT = 5;
 
 /** Each resource's busy seconds in a worker's sample, one element for each device. */
@@ -51,6 +50,9 @@ function getUtilization(sample, getBusySeconds) {
   return Math.min(1, (busySeconds * 1000) / (sample.timeMillis - previous.timeMillis));
 }
 
+/** While the rest wait for a straggler they are nearly idle, and it is busy only part of the time. */
+const isOutlier = (load, median) => load > median + 0.4 || load > 4 * median + 0.15;
+
 /** A stalled worker can still send heartbeats, and must not look idle. */
 function describeFault(sample) {
   if (!sample.up) return "down";
@@ -64,7 +66,7 @@ function renderHeatMap(resource, samples) {
     const title = `${sample.nodeId}: ${describeFault(sample) ?? formatPercent(loads[i])}`;
     const cell = createElement("div", { className: "cell", title });
     cell.style.setProperty("--load", formatPercent(loads[i]));
-    cell.classList.toggle("outlier", loads[i] > median + OUTLIER_MARGIN);
+    cell.classList.toggle("outlier", isOutlier(loads[i], median));
     cell.classList.toggle("down", describeFault(sample) !== null);
     return cell;
   });
