@@ -8,7 +8,6 @@ import dev.trivet.optimizer.cost.Lanes;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.plan.JoinType;
-import dev.trivet.plan.PlanNode.Join;
 
 /** The cost and output distribution of one hash join whose inputs are already in place. */
 final class JoinCosts {
@@ -22,14 +21,11 @@ final class JoinCosts {
    */
   private static final double MIN_GLOBAL_FILTER_TABLE_BYTES = 256 * 1024;
 
-  /** A join evicts its table in this many equal parts. */
-  private static final int SPILL_PARTITION_COUNT = 8;
-
   /** A lane builds the next bucket's table while it probes this one's. */
   private static final int CONCURRENT_BUCKET_COUNT = 2;
 
-  /** Operators with less of the memory fit in the part that plans leave unused. */
-  private static final double CONTENTION_MEMORY_FRACTION = 0.05;
+  /** The pool grants about this much more than the limit for plans. */
+  private static final double MEMORY_SLACK_FRACTION = 0.05;
 
   /** Which rows one hash table holds. */
   enum Locality {
@@ -60,11 +56,8 @@ final class JoinCosts {
     double freeBytes =
         model.getTableCapacityBytes(
             probe.cost().peakBytes() + build.cost().heldBytes(), build.size());
-    double residentFraction =
-        workerBytes <= freeBytes
-            ? 1
-            : Math.floor(SPILL_PARTITION_COUNT * freeBytes / workerBytes) / SPILL_PARTITION_COUNT;
-    if (residentFraction < 1
+    TableMemory memory = TableMemory.allot(freeBytes, workerBytes, tableBytes);
+    if (memory.spills()
         && probe.cost().heldBytes() > 0
         && context.settings().strategy() == Strategy.SEGMENTED_BY_MEMORY) {
       // The published rule: end the segment on disk when the next table does not fit.
@@ -79,8 +72,8 @@ final class JoinCosts {
     Work probeWork = lanes.getCpuWork(getProbeNanos(task, probe.size(), build.size(), tableBytes));
     Cost buildCost =
         locality == Locality.PER_BUCKET
-            ? build.cost().addStage(buildWork, workerBytes * residentFraction)
-            : build.cost().closePipeline(buildWork, workerBytes * residentFraction);
+            ? build.cost().addStage(buildWork, memory.heldBytes())
+            : build.cost().closePipeline(buildWork, memory.heldBytes());
     Cost cost = probe.cost().combine(buildCost).addStage(probeWork, 0);
     boolean globalFilter = false;
     if (locality == Locality.PER_LANE && canUseGlobalFilter(context, task, probe, build)) {
@@ -90,17 +83,20 @@ final class JoinCosts {
       globalFilter = filtered.getSeconds() < cost.getSeconds();
       cost = globalFilter ? filtered : cost;
     }
-    if (residentFraction < 1) {
-      cost = addSpill(cost, probe, build, 1 - residentFraction);
+    if (memory.spills()) {
+      cost = addSpill(cost, probe, build, 1 - memory.residentFraction());
     }
-    cost = addContention(cost, model, probe, build);
-    long maxResidentBytes =
-        residentFraction == 1
-            ? Join.NO_MEMORY_LIMIT
-            : (long) (freeBytes * tableBytes / workerBytes);
+    if (competeForMemory(model, probe, build)) {
+      cost = addSpill(cost, probe, build, 1);
+    }
     return new Candidate(
         new Step.HashJoin(
-            task, probe, build, locality == Locality.PER_BUCKET, globalFilter, maxResidentBytes),
+            task,
+            probe,
+            build,
+            locality == Locality.PER_BUCKET,
+            globalFilter,
+            memory.maxTableBytes()),
         task.outputSize(),
         getDistribution(task.type(), probe.distribution(), build.distribution(), locality),
         cost,
@@ -134,15 +130,15 @@ final class JoinCosts {
 
   /**
    * Each input was priced as if it had all memory, but both run at once. If their own operators do
-   * not fit together, the pool refuses either one's, and the probe input is the costlier to spill.
+   * not fit together, the pool refuses whichever asks last. That may be the join with the most
+   * probe rows, so the search prices a whole further spill.
    */
-  private static Cost addContention(Cost cost, CostModel model, Candidate probe, Candidate build) {
-    double residentFraction =
-        model.getResidentFraction(build.cost().peakBytes(), probe.cost().peakBytes());
-    return residentFraction == 1
-            || build.cost().peakBytes() < CONTENTION_MEMORY_FRACTION * model.getMemoryLimitBytes()
-        ? cost
-        : addSpill(cost, probe, build, 1 - residentFraction);
+  private static boolean competeForMemory(CostModel model, Candidate probe, Candidate build) {
+    double probeBytes = probe.cost().peakBytes();
+    double buildBytes = build.cost().peakBytes();
+    double slackBytes = MEMORY_SLACK_FRACTION * model.getMemoryLimitBytes();
+    return Math.min(probeBytes, buildBytes) > slackBytes
+        && probeBytes + buildBytes > model.getMemoryLimitBytes() + slackBytes;
   }
 
   private static boolean canUseGlobalFilter(
