@@ -1,5 +1,6 @@
 package dev.trivet.exchange;
 
+import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
@@ -109,6 +110,13 @@ final class Attempt {
 
   IoAccount getAccount() {
     return account;
+  }
+
+  /** Returns the form in which {@code block} crosses a link. */
+  byte[] encodeBlock(byte[] block, RowLayout rowLayout) {
+    return options.compressesBlocks()
+        ? BlockCompression.compressBlock(block, Blocks.getRowBytes(rowLayout))
+        : block;
   }
 
   List<String> getWorkerIds() {

@@ -23,7 +23,11 @@ final class BlockReader implements BatchReader {
   private final RowUnpacker unpacker;
   private final long[][] words;
   private final BytesVectorBuilder[] strings;
+  private ByteBuffer message = ByteBuffer.allocate(0);
+
+  /** Holds the current block, and is positioned at the next row's strings. */
   private ByteBuffer payload = ByteBuffer.allocate(0);
+
   private byte[] payloadBytes = new byte[0];
   private int rowOffset;
   private int blockRowCount;
@@ -64,14 +68,21 @@ final class BlockReader implements BatchReader {
   }
 
   private boolean openNextBlock() {
-    if (!payload.hasRemaining()) {
+    if (!message.hasRemaining()) {
       byte[] next = inbox.take();
       if (next == null) {
         return false;
       }
-      payloadBytes = next;
-      payload = Blocks.wrap(next);
+      message = Blocks.wrap(next);
     }
+    int offset = message.position();
+    message.position(offset + Blocks.getLength(message, offset));
+    boolean isCompressed = Blocks.getRowCount(message, offset) < 0;
+    payloadBytes =
+        isCompressed
+            ? BlockCompression.decompressBlock(message.array(), offset, rowBytes)
+            : message.array();
+    payload = Blocks.wrap(payloadBytes).position(isCompressed ? 0 : offset);
     blockRowCount = Blocks.getRowCount(payload, payload.position());
     blockRow = 0;
     rowOffset = payload.position() + Blocks.HEADER_BYTES;

@@ -16,6 +16,8 @@ import java.nio.ByteOrder;
  *   <li>padding, so that a reader may load a long at any byte of a row;
  *   <li>each row's strings: a varint that is 0 for NULL or else the length plus 1, then the bytes.
  * </ol>
+ *
+ * <p>A negative row count marks the form of {@link BlockCompression}.
  */
 final class Blocks {
   static final int HEADER_BYTES = 3 * Integer.BYTES;

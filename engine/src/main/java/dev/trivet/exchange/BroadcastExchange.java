@@ -52,7 +52,7 @@ final class BroadcastExchange implements Exchange, Relay.Distributor {
             this::acquireMessageBytes,
             (_, block, _) -> {
               Blocks.setAddress(block, attempt.getLocalWorker());
-              input.addBlock(block);
+              input.addBlock(attempt.encodeBlock(block, layout));
             });
     return new Sender(layout, null, writer, input::finish);
   }

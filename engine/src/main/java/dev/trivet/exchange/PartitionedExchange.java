@@ -40,10 +40,11 @@ final class PartitionedExchange implements Exchange, Channel {
 
     @Override
     public void emitBlock(int target, byte[] block, boolean isLast) {
-      if (gridInput != null && block.length < attempt.getOptions().minDirectBlockBytes()) {
-        gridInput.addBlock(block);
+      byte[] encoded = attempt.isLocalLane(target) ? block : attempt.encodeBlock(block, layout);
+      if (gridInput != null && encoded.length < attempt.getOptions().minDirectBlockBytes()) {
+        gridInput.addBlock(encoded);
       } else {
-        sendBlock(target, block, isLast);
+        sendBlock(target, encoded, isLast);
       }
     }
 

@@ -15,7 +15,16 @@ public record ExecutionOptions(
     long memoryBytes,
     boolean usesBufferCache,
     boolean sharesFairly,
-    int minDirectBlockBytes) {
+    int minDirectBlockBytes,
+    Compression exchangeCompression) {
+  /** Whether exchanges compress their blocks. */
+  public enum Compression {
+    /** If the plan is predicted to wait for its links; see journal/exchange-compression.md. */
+    AUTO,
+    ON,
+    OFF
+  }
+
   /**
    * About where a message's CPU time equals a second hop's link time; see
    * journal/two-hop-exchanges.md.
@@ -23,7 +32,13 @@ public record ExecutionOptions(
   public static final int DEFAULT_MIN_DIRECT_BLOCK_BYTES = 4096;
 
   public static final ExecutionOptions DEFAULT =
-      new ExecutionOptions(Batch.DEFAULT_ROW_COUNT, 0, true, false, DEFAULT_MIN_DIRECT_BLOCK_BYTES);
+      new ExecutionOptions(
+          Batch.DEFAULT_ROW_COUNT,
+          0,
+          true,
+          false,
+          DEFAULT_MIN_DIRECT_BLOCK_BYTES,
+          Compression.AUTO);
 
   public long getGrantBytes() {
     return memoryBytes == 0 ? Long.MAX_VALUE : memoryBytes;

@@ -45,6 +45,7 @@ public final class QueryMessages {
       int firstBlockRowCount,
       List<Long> releasedAttemptIds,
       Priority priority,
+      boolean compressesExchanges,
       ExecutionOptions options)
       implements Request<FragmentOutcome> {}
 

@@ -72,7 +72,9 @@ final class FragmentAttempt implements FragmentInputs {
             request.layout(),
             analysis.getExchanges(),
             new ExchangeOptions(
-                request.options().batchRowCount(), request.options().minDirectBlockBytes()),
+                request.options().batchRowCount(),
+                request.options().minDirectBlockBytes(),
+                request.compressesExchanges()),
             account);
   }
 

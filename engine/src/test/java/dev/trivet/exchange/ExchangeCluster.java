@@ -27,6 +27,7 @@ final class ExchangeCluster implements AutoCloseable {
   private final LaneLayout layout;
   private final int lanesPerWorker;
   private long attemptId;
+  private boolean compressesBlocks;
   private int minDirectBlockBytes = 500;
 
   ExchangeCluster(int workerCount, int lanesPerWorker, int bufferBytes) {
@@ -50,6 +51,10 @@ final class ExchangeCluster implements AutoCloseable {
     minDirectBlockBytes = byteCount;
   }
 
+  void enableCompression() {
+    compressesBlocks = true;
+  }
+
   LaneLayout getLayout() {
     return layout;
   }
@@ -69,7 +74,7 @@ final class ExchangeCluster implements AutoCloseable {
             attemptId,
             layout,
             specs,
-            new ExchangeOptions(BATCH_ROW_COUNT, minDirectBlockBytes),
+            new ExchangeOptions(BATCH_ROW_COUNT, minDirectBlockBytes, compressesBlocks),
             new IoAccount());
   }
 

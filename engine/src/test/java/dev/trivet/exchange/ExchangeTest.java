@@ -13,6 +13,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.NetworkFault;
+import dev.trivet.io.TokenBucket;
 import dev.trivet.plan.Routing;
 import dev.trivet.plan.Routing.Owners;
 import java.time.Duration;
@@ -154,6 +155,23 @@ class ExchangeTest {
       assertSameRows(lanes.get(lane), expected.get(lane));
     }
     assertSameRows(flatten(lanes), formatInput(input));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void compressionDeliversTheSameRowsInFewerBytes(int columnCount) {
+    cluster = new ExchangeCluster(3, 2, ExchangeService.DEFAULT_BUFFER_BYTES);
+    cluster.setMinDirectBlockBytes(2000);
+    Routing routing = new Routing.Hash(List.of(), Owners.HASH_LANES, 0, false, List.of(), false);
+    List<ExchangeSpec> specs =
+        List.of(createSpec(1, routing, columnCount), createSpec(2, ALL_GATHER, columnCount));
+    IntFunction<List<Batch>> input = lane -> TestRows.generateBatches(lane, 4000, columnCount);
+    TokenBucket link = cluster.getTransport(0).getLink().getSendBucket();
+    cluster.runChain(specs, input);
+    long uncompressedBytes = link.getUsage().bytes();
+    cluster.enableCompression();
+    assertSameRows(cluster.runChain(specs, input).getFirst(), formatInput(input));
+    assertThat(link.getUsage().bytes() - uncompressedBytes).isLessThan(uncompressedBytes);
   }
 
   @Test

@@ -20,6 +20,7 @@ import dev.trivet.sql.binder.Binder;
 import dev.trivet.sql.binder.BoundQuery;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -158,7 +159,11 @@ record QueryCommands(StatementContext context, QueryRecord record) {
             Long.parseLong(settings.getValue(SettingDefinitions.QUERY_MEMORY_BYTES)),
             settings.isOn(SettingDefinitions.BUFFER_CACHE),
             settings.getValue(SettingDefinitions.SCHEDULING).equals("fair"),
-            Integer.parseInt(settings.getValue(SettingDefinitions.MIN_DIRECT_BLOCK_BYTES))),
+            Integer.parseInt(settings.getValue(SettingDefinitions.MIN_DIRECT_BLOCK_BYTES)),
+            ExecutionOptions.Compression.valueOf(
+                settings
+                    .getValue(SettingDefinitions.EXCHANGE_COMPRESSION)
+                    .toUpperCase(Locale.ROOT))),
         record.getProgress());
   }
 }

@@ -59,6 +59,8 @@ final class SettingDefinitions {
           requireInteger(1, 8192));
   static final Setting QUERY_MEMORY_BYTES =
       new Setting("trivet.query_memory_bytes", "0", SettingValues::normalizeBytes);
+  static final Setting EXCHANGE_COMPRESSION =
+      new Setting("trivet.exchange_compression", "auto", requireChoice("auto", "on", "off"));
   static final Setting MIN_DIRECT_BLOCK_BYTES =
       new Setting(
           "trivet.min_direct_block_bytes",
@@ -103,7 +105,8 @@ final class SettingDefinitions {
                 SCHEDULING,
                 BATCH_ROW_COUNT,
                 QUERY_MEMORY_BYTES,
-                MIN_DIRECT_BLOCK_BYTES),
+                MIN_DIRECT_BLOCK_BYTES,
+                EXCHANGE_COMPRESSION),
             PlannerSettings.NAMES.stream().map(SettingDefinitions::definePlannerSetting),
             defineFixedSettings(),
             defineIneffectiveSettings())

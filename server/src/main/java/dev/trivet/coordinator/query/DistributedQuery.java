@@ -193,6 +193,7 @@ final class DistributedQuery {
             isLast ? getFirstBlockRowCount(plan) : 0,
             List.copyOf(releasedAttemptIds),
             priority,
+            compressesExchanges(),
             request.options());
     AttemptRunner attempt = new AttemptRunner(runner, call);
     contactedWorkerIds.addAll(attempt.getWorkerIds());
@@ -252,6 +253,14 @@ final class DistributedQuery {
     if (revised != null) {
       throw new PlanRevision(revised);
     }
+  }
+
+  private boolean compressesExchanges() {
+    return switch (request.options().exchangeCompression()) {
+      case AUTO -> optimized.prediction().getTotalWork().favorsCompression();
+      case ON -> true;
+      case OFF -> false;
+    };
   }
 
   private void recover(@Nullable String failedNodeId) {

@@ -11,6 +11,9 @@ public record Work(
    */
   private static final double UNHIDDEN_FRACTION = 0.15;
 
+  /** How much compressing its exchanges multiplies the CPU time of a plan that repartitions. */
+  private static final double COMPRESSION_CPU_FACTOR = 2;
+
   /** What can limit a phase. */
   public enum Resource {
     DISK,
@@ -54,6 +57,11 @@ public record Work(
     double networkSeconds = getNetworkSeconds();
     double longest = Math.max(diskSeconds, Math.max(networkSeconds, cpuSeconds));
     return longest + UNHIDDEN_FRACTION * (diskSeconds + networkSeconds + cpuSeconds - longest);
+  }
+
+  /** Returns whether the links would still be the bottleneck with compression's CPU time. */
+  public boolean favorsCompression() {
+    return getNetworkSeconds() > Math.max(diskSeconds, COMPRESSION_CPU_FACTOR * cpuSeconds);
   }
 
   public Resource getBottleneck() {

@@ -23,6 +23,7 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
               "node_shares", List.of("measured", "uniform"),
               "buffer_cache", List.of("on", "off"),
               "mirror_outputs", List.of("auto", "auto", "on", "off"),
+              "exchange_compression", List.of("on", "off"),
               "min_direct_block_bytes", List.of("0", "100", "4096", "1000000"),
               "batch_row_count", List.of("1", "2", "5", "10", "100", "2048", "8192"),
               "query_memory_bytes", List.of("0", "0", "1000", "30000")));
