@@ -72,9 +72,12 @@ public record TextFormat(DataType type, ZoneId zone) {
 
   /** Returns the UTF-8 text of a non-NULL row. */
   public byte[] formatBytes(Vector vector, int row) {
-    return type.kind() == Kind.VARCHAR || type.kind() == Kind.TEXT
-        ? ((ByteStringVector) vector).copyValue(row)
-        : format(vector, row).getBytes(UTF_8);
+    if (type.kind() == Kind.VARCHAR || type.kind() == Kind.TEXT) {
+      return ((ByteStringVector) vector).copyValue(row);
+    }
+    boolean fitsLong = vector instanceof LongVector || (type.kind() == Kind.DECIMAL && WideDecimals.fitsLong(vector, row));
+    byte[] text = fitsLong ? AsciiPrinter.print(type, WideDecimals.readLong(vector, row)) : null;
+    return text != null ? text : format(vector, row).getBytes(UTF_8);
   }
 
   private void parseString(String text, VectorBuilder builder) {

@@ -49,8 +49,12 @@ public final class PostgresServer implements Reference {
         "jdbc:postgresql://127.0.0.1:" + port + "/postgres", USER, password);
   }
 
-  @Override
-  public void close() throws IOException {
+  /** Returns the URL for libpq clients, with the password. */
+  public String getUrl() {
+    return "postgresql://%s:%s@127.0.0.1:%d/postgres".formatted(USER, password, port);
+  }
+
+  @Override public void close() throws IOException {
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
     stopServer();
   }
