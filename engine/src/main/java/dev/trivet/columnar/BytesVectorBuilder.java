@@ -39,6 +39,13 @@ public final class BytesVectorBuilder extends VectorBuilder {
     }
   }
 
+  /** Like {@link #append(byte[], int, int)}, but adds the bytes to the last row. */
+  public void extendLastRow(byte[] source, int start, int end) {
+    append(source, start, end);
+    rowCount--;
+    offsets[rowCount] = offsets[rowCount + 1];
+  }
+
   /** Appends the bytes of {@code BigInteger.valueOf(value).toByteArray()} as one row. */
   public void appendTwosComplement(long value) {
     int length = getTwosComplementLength(value);

@@ -1,14 +1,17 @@
 package dev.trivet.expression;
 
-import java.util.Arrays;
-import dev.trivet.columnar.DataType;
-import org.jspecify.annotations.Nullable;
-import java.time.LocalDate;
-
 import static dev.trivet.columnar.Interval.MICROSECONDS_PER_DAY;
 import static dev.trivet.expression.DateTimes.MICROSECONDS_PER_SECOND;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-/** Prints the most common values without creating a String. The counterpart of {@link AsciiParser}. */
+
+import dev.trivet.columnar.DataType;
+import java.time.LocalDate;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Prints the most common values without creating a String. The counterpart of {@link AsciiParser}.
+ */
 final class AsciiPrinter {
   private static final long FIRST_DAY = LocalDate.of(1, 1, 1).toEpochDay();
   private static final long LAST_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
@@ -33,7 +36,8 @@ final class AsciiPrinter {
     }
     long magnitude = Math.abs(unscaled);
     int digitCount = scale + 1;
-    while (digitCount <= DataType.MAX_LONG_PRECISION && magnitude >= NumericMath.getPowerOfTen(digitCount)) {
+    while (digitCount <= DataType.MAX_LONG_PRECISION
+        && magnitude >= NumericMath.getPowerOfTen(digitCount)) {
       digitCount++;
     }
     int start = unscaled < 0 ? 1 : 0;
@@ -64,7 +68,8 @@ final class AsciiPrinter {
     if (microseconds % MICROSECONDS_PER_SECOND != 0) {
       return null;
     }
-    byte[] text = printDate(Math.floorDiv(microseconds, MICROSECONDS_PER_DAY), TIMESTAMP_TEMPLATE.length);
+    byte[] text =
+        printDate(Math.floorDiv(microseconds, MICROSECONDS_PER_DAY), TIMESTAMP_TEMPLATE.length);
     if (text != null) {
       long seconds = DateTimes.getTimeOfDay(microseconds) / MICROSECONDS_PER_SECOND;
       writeDigits(seconds / 3600, text, 11, 13);

@@ -24,17 +24,24 @@ import dev.trivet.plan.Expressions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** Builds the evaluator of an expression over batches whose columns are the given input. */
 public final class ExpressionCompiler {
+  /** Reads a long of any type as a BIGINT. Only the optimizer creates calls of it. */
+  public static final String PHYSICAL_VALUE_FUNCTION = "physical_value";
+
+  private static final Set<String> CALENDAR_FUNCTIONS =
+      Set.of("extract", "date_part", "date_trunc");
+
   private final List<Column> input;
 
-  /** False below a {@link DictionaryEvaluator}, which already covers the whole subtree. */
-  private final boolean cachesDictionaries;
+  /** False below an evaluator that caches results, which already covers the whole subtree. */
+  private final boolean cachesResults;
 
-  private ExpressionCompiler(List<Column> input, boolean cachesDictionaries) {
+  private ExpressionCompiler(List<Column> input, boolean cachesResults) {
     this.input = input;
-    this.cachesDictionaries = cachesDictionaries;
+    this.cachesResults = cachesResults;
   }
 
   public static CompiledExpression compile(Expression expression, List<Column> input) {
@@ -46,7 +53,7 @@ public final class ExpressionCompiler {
   }
 
   private CompiledExpression compileNode(Expression expression) {
-    if (cachesDictionaries && !(expression instanceof Column)) {
+    if (cachesResults && !(expression instanceof Column)) {
       List<Column> columns = List.copyOf(Expressions.findColumns(expression));
       if (columns.size() == 1
           && !columns.getFirst().type().isLong()
@@ -54,6 +61,13 @@ public final class ExpressionCompiler {
         return new DictionaryEvaluator(
             columns.getFirst().findIndex(input),
             columns.getFirst().type(),
+            new ExpressionCompiler(columns, false).compileNode(expression));
+      }
+      if (columns.size() == 1
+          && columns.getFirst().type().equals(DataType.DATE)
+          && isCalendarFunction(expression)) {
+        return new DateCacheEvaluator(
+            compileNode(columns.getFirst()),
             new ExpressionCompiler(columns, false).compileNode(expression));
       }
     }
@@ -74,8 +88,26 @@ public final class ExpressionCompiler {
     };
   }
 
+  /** Matches a calendar function of a column or its cast, whose other arguments are not NULL. */
+  private static boolean isCalendarFunction(Expression expression) {
+    return expression instanceof Call call
+        && CALENDAR_FUNCTIONS.contains(call.function())
+        && call.type().isLong()
+        && call.arguments().stream()
+            .allMatch(
+                argument ->
+                    switch (argument) {
+                      case Constant constant -> !constant.isNull();
+                      case Cast cast -> cast.argument() instanceof Column;
+                      default -> argument instanceof Column;
+                    });
+  }
+
   private CompiledExpression compileCall(Call call) {
     List<CompiledExpression> arguments = call.arguments().stream().map(this::compileNode).toList();
+    if (call.function().equals(PHYSICAL_VALUE_FUNCTION)) {
+      return arguments.getFirst();
+    }
     boolean nullSafe = call.function().equals("is_not_distinct_from");
     Comparison comparison = nullSafe ? Comparison.EQUAL : Comparison.find(call.function());
     if (comparison != null) {

@@ -5,12 +5,16 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 
 /** Compiles PostgreSQL's regular expressions with RE2, which matches in linear time. */
 final class RegularExpressions {
   private static final int MAX_GROUP_DEPTH = 50;
   private static final int MAX_EXPANDED_LENGTH = 2000;
+  private static final int MAX_SHALLOW_LENGTH = 200;
+  private static final int LARGE_STACK_BYTES = 16 << 20;
 
   /** An escape, a bracket expression, a bound with its larger count, or any other character. */
   private static final Pattern TOKEN =
@@ -37,9 +41,12 @@ final class RegularExpressions {
                     "invalid regular expression option: \"" + flag + "\"");
           };
     }
-    checkComplexity(expression);
+    long atomCount = checkComplexity(expression);
     try {
-      return Pattern.compile(translateEscapes(expression), options);
+      String translated = translateEscapes(expression);
+      return atomCount <= MAX_SHALLOW_LENGTH
+          ? Pattern.compile(translated, options)
+          : compileOnLargeStack(translated, options);
     } catch (PatternSyntaxException exception) {
       throw new TrivetException(
           SqlState.INVALID_REGULAR_EXPRESSION,
@@ -70,8 +77,23 @@ final class RegularExpressions {
     return compile(expression.append(")$").toString(), "");
   }
 
-  /** RE2/J unrolls bounds and recurses over the result, without a limit of its own. */
-  private static void checkComplexity(String expression) {
+  /** RE2/J's compiler recurses twice per atom, in frames whose size depends on the JIT tier. */
+  private static Pattern compileOnLargeStack(String expression, int options) {
+    try {
+      return CompletableFuture.supplyAsync(
+              () -> Pattern.compile(expression, options),
+              Thread.ofPlatform().stackSize(LARGE_STACK_BYTES)::start)
+          .join();
+    } catch (CompletionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+    }
+  }
+
+  /**
+   * Returns the atom count. RE2/J unrolls bounds and recurses over the result, without a limit of
+   * its own.
+   */
+  private static long checkComplexity(String expression) {
     long[] groupStarts = new long[MAX_GROUP_DEPTH + 1];
     int depth = 0;
     long length = 0;
@@ -97,6 +119,7 @@ final class RegularExpressions {
                 .formatted(MAX_GROUP_DEPTH, MAX_EXPANDED_LENGTH));
       }
     }
+    return length;
   }
 
   private static String translateSimilar(String character) {

@@ -34,7 +34,7 @@ final class StringFunctions {
     registry
         .define("length char_length character_length", INTEGER, TEXT)
         .withTraits(INFALLIBLE)
-        .computeLong(row -> Strings.getLength(row.getString(0)));
+        .computeLong(StringFunctions::countCharacters);
     registry
         .define("octet_length", INTEGER, TEXT)
         .computeLong(row -> row.formatValue(0, ZoneOffset.UTC).getBytes(UTF_8).length);
@@ -97,8 +97,6 @@ final class StringFunctions {
 
   private static void registerTransformations(FunctionRegistry registry) {
     Map.<String, UnaryOperator<String>>of(
-            "lower", text -> Strings.changeCase(text, false),
-            "upper", text -> Strings.changeCase(text, true),
             "initcap", StringFunctions::capitalizeWords,
             "reverse", text -> new StringBuilder(text).reverse().toString(),
             "md5", StringFunctions::computeMd5)
@@ -111,7 +109,16 @@ final class StringFunctions {
     registry
         .define("||", TEXT, TEXT, TEXT)
         .withTraits(INFALLIBLE)
-        .computeObject(row -> row.getString(0).concat(row.getString(1)));
+        .computeRow((row, _, output) -> appendConcatenation(row, (BytesVectorBuilder) output));
+    for (String name : List.of("lower", "upper")) {
+      boolean upper = name.equals("upper");
+      registry
+          .define(name, TEXT, TEXT)
+          .withTraits(INFALLIBLE)
+          .computeRow(
+              (row, _, output) ->
+                  ((BytesVectorBuilder) output).append(Strings.changeCase(row.getBytes(0), upper)));
+    }
     registry
         .define("replace", TEXT, TEXT, TEXT, TEXT)
         .computeObject(row -> replace(row.getString(0), row.getString(1), row.getString(2)));
@@ -136,6 +143,24 @@ final class StringFunctions {
         .computeObject(
             row -> Strings.slice(row.getString(0), 0, row.getInt(1)) + createPadding(row));
     registry.define("chr", TEXT, INTEGER).computeObject(row -> createCharacter(row.getInt(0)));
+  }
+
+  /** Counts the bytes that do not continue a UTF-8 character. */
+  private static long countCharacters(Arguments row) {
+    ByteStringVector text = (ByteStringVector) row.getVector(0);
+    byte[] data = text.data();
+    int end = text.getEnd(row.getRow());
+    int count = 0;
+    for (int offset = text.getStart(row.getRow()); offset < end; offset++) {
+      count += (data[offset] & 0xC0) == 0x80 ? 0 : 1;
+    }
+    return count;
+  }
+
+  private static void appendConcatenation(Arguments row, BytesVectorBuilder output) {
+    ByteStringVector second = (ByteStringVector) row.getVector(1);
+    output.appendRow(row.getVector(0), row.getRow());
+    output.extendLastRow(second.data(), second.getStart(row.getRow()), second.getEnd(row.getRow()));
   }
 
   private static int findPosition(String text, String substring) {

@@ -116,11 +116,19 @@ final class Strings {
   }
 
   static String changeCase(String text, boolean upper) {
-    char[] characters = text.toCharArray();
-    for (int index = 0; index < characters.length; index++) {
-      characters[index] = changeCase(characters[index], upper);
+    return new String(changeCase(text.getBytes(UTF_8), upper), UTF_8);
+  }
+
+  /** Changes the case of UTF-8 {@code text} in place, and returns it. */
+  static byte[] changeCase(byte[] text, boolean upper) {
+    int first = upper ? 'a' : 'A';
+    int last = upper ? 'z' : 'Z';
+    for (int index = 0; index < text.length; index++) {
+      // All bits are set unless the byte is a letter of the other case.
+      int isOutside = ((text[index] - first) | (last - text[index])) >> 31;
+      text[index] = (byte) (text[index] ^ (('a' - 'A') & ~isOutside));
     }
-    return new String(characters);
+    return text;
   }
 
   /** Formats a value with at least {@code width} digits. */

@@ -75,7 +75,9 @@ public record TextFormat(DataType type, ZoneId zone) {
     if (type.kind() == Kind.VARCHAR || type.kind() == Kind.TEXT) {
       return ((ByteStringVector) vector).copyValue(row);
     }
-    boolean fitsLong = vector instanceof LongVector || (type.kind() == Kind.DECIMAL && WideDecimals.fitsLong(vector, row));
+    boolean fitsLong =
+        vector instanceof LongVector
+            || (type.kind() == Kind.DECIMAL && WideDecimals.fitsLong(vector, row));
     byte[] text = fitsLong ? AsciiPrinter.print(type, WideDecimals.readLong(vector, row)) : null;
     return text != null ? text : format(vector, row).getBytes(UTF_8);
   }

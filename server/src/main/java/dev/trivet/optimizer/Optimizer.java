@@ -17,6 +17,7 @@ import dev.trivet.optimizer.estimate.RowCountCorrection;
 import dev.trivet.optimizer.rewrite.ColumnPruner;
 import dev.trivet.optimizer.rewrite.Rewriter;
 import dev.trivet.optimizer.search.FinishedFragments;
+import dev.trivet.optimizer.search.GlobalWindows;
 import dev.trivet.optimizer.search.LateMaterialization;
 import dev.trivet.optimizer.search.PlanSearch;
 import dev.trivet.optimizer.search.SearchContext;
@@ -90,13 +91,14 @@ public final class Optimizer {
     this.resources = resources;
     this.settings = settings;
     assumedResources = resources.scaleRates(settings.diskRateFactor(), settings.linkRateFactor());
-    root =
+    PlanNode rewritten =
         Rewriter.rewrite(
             logicalRoot,
             resultColumns,
             allocator,
             scan -> snapshot.getTable(scan.tableId()).getRowCount());
     estimator = new Estimator(snapshot, settings.rowCountFactors());
+    root = GlobalWindows.distribute(rewritten, resultColumns, estimator, allocator);
     replicas =
         Plans.findNodes(logicalRoot, Scan.class).isEmpty()
             ? Collections.nCopies(

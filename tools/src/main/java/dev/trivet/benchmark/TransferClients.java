@@ -1,14 +1,15 @@
 package dev.trivet.benchmark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.trivet.loader.SqlUrl;
-import java.sql.SQLException;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.ResultSet;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
 import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+
 /** The clients that {@link TransferBenchmark} times. */
 record TransferClients(String url, String python) {
   private static final int FETCH_ROW_COUNT = 10_000;

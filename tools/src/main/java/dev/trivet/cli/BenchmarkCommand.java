@@ -1,11 +1,10 @@
 package dev.trivet.cli;
 
-import dev.trivet.benchmark.TransferBenchmark;
-
 import dev.trivet.benchmark.Dataset;
 import dev.trivet.benchmark.FileCache;
 import dev.trivet.benchmark.SiltmarkWorkload;
 import dev.trivet.benchmark.SpillWorkload;
+import dev.trivet.benchmark.TransferBenchmark;
 import dev.trivet.benchmark.WorkloadFiles;
 import dev.trivet.benchmark.tpc.TpcdsWorkload;
 import dev.trivet.benchmark.tpc.TpchWorkload;
@@ -173,23 +172,35 @@ final class BenchmarkCommand {
 
   @Command(
       name = "transfer",
-      description = "Time COPY through psql, a CSV load, and a large result through JDBC and psycopg, beside PostgreSQL.",
+      description =
+          "Time COPY through psql, a CSV load, and a large result through JDBC and psycopg, beside PostgreSQL.",
       footer = EXAMPLE + "transfer --profile unthrottled-8 --scale-factor 0.3")
   int runTransfer(
       @Mixin BenchmarkOptions options,
       @Mixin ScaleOption scale,
       @Mixin SeedOption seed,
-      @Option(names = "--python", defaultValue = "python3", paramLabel = "FILE",
+      @Option(
+              names = "--python",
+              defaultValue = "python3",
+              paramLabel = "FILE",
               description = "An interpreter that has psycopg 3. Default: ${DEFAULT-VALUE}.")
           String python)
       throws IOException, SQLException {
-    Dataset dataset = options.createQueryBenchmark(new SiltmarkWorkload(scale.getValue(), seed.value)).dataset();
-    TransferBenchmark benchmark = new TransferBenchmark(dataset, options.runCount, python, options.getOutput());
-    options.runOnCluster(dataset, (url, _) -> { benchmark.run(url); return true; });
+    Dataset dataset =
+        options.createQueryBenchmark(new SiltmarkWorkload(scale.getValue(), seed.value)).dataset();
+    TransferBenchmark benchmark =
+        new TransferBenchmark(dataset, options.runCount, python, options.getOutput());
+    options.runOnCluster(
+        dataset,
+        (url, _) -> {
+          benchmark.run(url);
+          return true;
+        });
     return 0;
   }
 
-  @Command( name = "spill",
+  @Command(
+      name = "spill",
       description =
           "Run joins of 1 to 10 times the cluster's memory, and one with a key of 5 times a worker's.",
       footer = EXAMPLE + "spill --profile low-memory-4")

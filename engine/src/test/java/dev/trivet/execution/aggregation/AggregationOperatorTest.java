@@ -86,6 +86,23 @@ class AggregationOperatorTest {
     assertThat(context.getSpillFileCount()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"100000000, false", "400000, true"})
+  void partitionedTableMatchesModel(long memoryBytes, boolean spills) {
+    Random random = new Random(3);
+    List<List<Object>> rows = createRows(random, 20_000);
+    rows.forEach(row -> row.set(medium.id(), random.nextLong(1000)));
+    for (List<Column> keys : List.of(List.of(narrow, medium), List.of(medium, text))) {
+      // With batches of 8 rows, the table is partitioned at 256 groups.
+      TestOperatorContext context = new TestOperatorContext(8, memoryBytes);
+
+      assertSameRows(
+          aggregate(createNode(keys, calls, false), fields, rows, context),
+          computeExpected(rows, keys));
+      assertThat(context.getSpillFileCount() > 0).isEqualTo(spills);
+    }
+  }
+
   @Test
   void spillsRecursivelyWithOrderedAggregates() {
     List<List<Object>> rows = createRows(new Random(2), 3000);

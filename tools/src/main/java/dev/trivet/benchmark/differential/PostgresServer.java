@@ -54,7 +54,8 @@ public final class PostgresServer implements Reference {
     return "postgresql://%s:%s@127.0.0.1:%d/postgres".formatted(USER, password, port);
   }
 
-  @Override public void close() throws IOException {
+  @Override
+  public void close() throws IOException {
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
     stopServer();
   }
