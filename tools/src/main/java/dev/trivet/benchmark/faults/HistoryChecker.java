@@ -7,24 +7,29 @@ import java.util.List;
 
 /** Tests a history against each {@link Promise}. It reads nothing but the history. */
 public final class HistoryChecker {
-  /** What a history covers, and what it violates. */
+  /**
+   * What a history covers, and what it violates.
+   *
+   * @param maxRecoverySeconds the longest time from the end of a fault until all nodes were ready
+   */
   public record Report(
       int faultCount,
       long acknowledgedLoadCount,
       long unknownLoadCount,
       long answerCount,
       long queryErrorCount,
+      double maxRecoverySeconds,
       List<Violation> violations) {
     @Override
     public String toString() {
-      return "%d faults, %d acknowledged loads, %d unknown outcomes, %d answers, %d query errors, %d violations"
+      return "%d faults, %d acknowledged loads, %d unknown outcomes, %d answers, %d query errors, %d violations, longest recovery %.1f s"
           .formatted(
               faultCount,
               acknowledgedLoadCount,
               unknownLoadCount,
               answerCount,
               queryErrorCount,
-              violations.size());
+              violations.size(), maxRecoverySeconds);
     }
   }
 
@@ -44,12 +49,14 @@ public final class HistoryChecker {
     History.selectEvents(events, Event.Residue.class)
         .forEach(
             residue -> violations.add(new Violation(residue.promise(), residue.description())));
+    List<Event.Fault> faults = History.selectEvents(events, Event.Fault.class);
     return new Report(
-        History.selectEvents(events, Event.Fault.class).size(),
+        faults.size(),
         loads.stream().filter(Event.Load::isAcknowledged).count(),
         loads.stream().filter(load -> load.mayHaveCommitted() && !load.isAcknowledged()).count(),
         answers.size(),
         queries.size() - answers.size(),
+ faults.stream().mapToLong(fault -> fault.recoveredNanos() - fault.healingNanos()).max().orElse(0) / 1e9,
         violations);
   }
 }
