@@ -61,6 +61,47 @@ and reading the code found a second cause:
 
 `FollowerProgress` corrects both messages. Check all of this again when Ratis is upgraded.
 
+## A step-down that stalled for 5 s
+
+One of 1,029 fault schedules refused two statements after a coordinator returned with an old disk.
+The first guess was split votes, since the symptom read "no leader is elected". But only the old
+leader's two clients had failed. A loop that emptied a follower's disk under constant commits, with a
+thread dump after 3.5 s without one, showed a deadlock inside Ratis. A leader that steps down holds
+the server's monitor while it waits up to 5 s for its appenders. An appender that sends a snapshot
+takes that monitor to read the term. A follower that has lost entries causes both at once.
+
+Stopping the appender before our own step-down would have left the same deadlock in Ratis's others.
+The appender now gets a view of the server with a monitor of its own. Separately, an election starts
+at once after a step-down, or when the leader's port refuses connections; of the two survivors only
+the one with the longer log stands, so votes do not split.
+
+| Longest gap between a coordinator's commits, election timeout 0.5 s, shared cores | Trials | Median | Worst | Over 4 s |
+|---|---|---|---|---|
+| A follower returns empty, before | 408 | 0.78 s | 6.1 s | 23 |
+| After both changes | 199 | 0.13 s | 0.57 s | 0 |
+| The leader is killed, before | 46 | 1.1 s | 1.5 s | 0 |
+| After both changes | 44 | 0.16 s | 0.39 s | 0 |
+
+The monitor removes the 5 s gaps and the early election lowers the median; they were not timed apart.
+
+## Faults of a coordinator's disk
+
+Ratis writes its own files, so injected faults had never reached them. Reading its log writer to find
+a hook showed two bugs.
+
+- **A torn last entry lost the catalog.** Ratis preallocates its log with zeros, so a half-written
+  entry has a wrong checksum and not a premature end. We took that for corruption and started the
+  member empty, which is right for one member. But all three write the same entry at the same time.
+  A test that tore the last entry of each lost its table. A member of a group now keeps the entries
+  before a bad one; to the restart rule that is just an old disk. A single coordinator still
+  refuses to start, because nothing could tell it whether acknowledged entries follow the bad one.
+- **A leader with a full disk would block every commit.** After one failed write Ratis fails all
+  later ones, but keeps sending heartbeats, and the commit index never passes the leader's own synced
+  index. Such a member now closes, and opens again when a 1 MB probe file can be written.
+
+Injected full and failed disks now fail the state machine's `flush`, which Ratis calls before each
+sync. The fault check tears the log at each power loss, and flips bytes in all of Ratis's files.
+
 ## Measured
 
 `small-5`, three coordinator processes, single runs on a shared machine:

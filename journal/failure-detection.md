@@ -32,3 +32,24 @@ message, but a heartbeat runs in the interpreter for its first minutes, with col
 
 About 0.8 ms of the rest was in the threads that run the scrubber's poll, which has since gone from
 1 s to 5 s. The price is that a worker which freezes while idle is found up to 4 s later.
+
+## Lost frames
+
+A node probed at most four peers a second, so that an all-to-all exchange would not end in 57,000
+probes. Reading the code showed the price: a minute to reach one given peer of 239, and a hang if a
+sender lost frames after its own part had completed, since nobody then failed the attempt.
+
+| Option | Verdict |
+|---|---|
+| Probe every unconfirmed peer | N² messages after every repartition. Not built. |
+| Per-peer counts in heartbeats | No more messages, but N² bytes a second at each coordinator. Not built. |
+| Receivers probe the senders that they wait for | Existed, and cannot see a loss in a session that the receiver never had. Removed. |
+| Messages carry confirmations, and a sender probes only what an uncommitted attempt has left unconfirmed for 3 s | Chosen. It reports a broken session until the attempt commits. |
+
+## Congestion
+
+With 240 workers on four machines whose tunnel dropped 1.3% of packets, TCP's backoff outlasted the
+8 s of a probe, and a query failed after 12 restarts without any fault. A fixed longer timeout would
+slow every real recovery. A dead node sends no replies, whereas congestion makes many replies late
+before it loses one for a whole timeout. So three recent late replies make the probe and heartbeat
+timeouts four times as long. A worker also dials its coordinator once more before it drops a query.
