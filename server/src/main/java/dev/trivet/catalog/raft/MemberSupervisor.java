@@ -87,6 +87,7 @@ final class MemberSupervisor implements AutoCloseable {
             e);
         disk.deleteDirectory(CORRUPT_DIRECTORY_NAME);
         disk.rename(RaftMember.DIRECTORY_NAME, CORRUPT_DIRECTORY_NAME);
+        disk.syncDirectory("");
       }
     }
   }

@@ -35,7 +35,6 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
   private final Transport transport;
   private final Clock clock;
-  private final Duration attemptTimeout;
   private final Duration quorumTimeout;
   private final MemberSupervisor supervisor;
   private final Map<Object, Long> leasedVersions = new ConcurrentHashMap<>();
@@ -51,8 +50,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     this.transport = transport;
     this.clock = clock;
     Duration electionTimeout = failureTimeout.dividedBy(ELECTION_TIMEOUTS_PER_FAILURE_TIMEOUT);
-    attemptTimeout = electionTimeout.multipliedBy(2);
-    quorumTimeout = failureTimeout.plus(attemptTimeout);
+    quorumTimeout = failureTimeout.plus(electionTimeout.multipliedBy(2));
     supervisor = new MemberSupervisor(transport, disk, memberIds, electionTimeout);
   }
 
@@ -145,7 +143,9 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
   private CatalogState readState(Attempt attempt) {
     long version = callLeader(attempt, new ReadVersion());
-    if (!supervisor.getMember().getStateMachine().awaitVersion(version, attemptTimeout)) {
+    // Asking again would name a newer version, which a copy that lags might never reach in time.
+    Duration timeout = Duration.ofNanos(attempt.deadlineNanos - clock.getNanoTime());
+    if (!supervisor.getMember().getStateMachine().awaitVersion(version, timeout)) {
       throw new TrivetException(
           SqlState.CANNOT_CONNECT_NOW, "it has not yet received catalog version " + version);
     }

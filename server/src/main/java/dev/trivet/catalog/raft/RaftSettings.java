@@ -16,6 +16,9 @@ final class RaftSettings {
   static final int SNAPSHOT_INTERVAL_ENTRIES = 512;
   static final int MAX_ENTRY_BYTES = 32 << 20;
 
+  /** A cold or busy follower must be able to store one request within its timeout. */
+  private static final int MAX_ENTRIES_PER_APPEND = 32;
+
   private RaftSettings() {}
 
   static RaftProperties createProperties(
@@ -57,6 +60,7 @@ final class RaftSettings {
     RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
     // Commit indexes travel in heartbeats; logging them too would double the fsyncs.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+    RaftServerConfigKeys.Log.Appender.setBufferElementLimit(properties, MAX_ENTRIES_PER_APPEND);
     // Ratis needs room for its own framing beyond an entry, and beyond that in the write buffer.
     int bufferBytes = MAX_ENTRY_BYTES + 1024;
     RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
