@@ -29,7 +29,8 @@ public final class HistoryChecker {
               unknownLoadCount,
               answerCount,
               queryErrorCount,
-              violations.size(), maxRecoverySeconds);
+              violations.size(),
+              maxRecoverySeconds);
     }
   }
 
@@ -56,7 +57,11 @@ public final class HistoryChecker {
         loads.stream().filter(load -> load.mayHaveCommitted() && !load.isAcknowledged()).count(),
         answers.size(),
         queries.size() - answers.size(),
- faults.stream().mapToLong(fault -> fault.recoveredNanos() - fault.healingNanos()).max().orElse(0) / 1e9,
+        faults.stream()
+                .mapToLong(fault -> fault.recoveredNanos() - fault.healingNanos())
+                .max()
+                .orElse(0)
+            / 1e9,
         violations);
   }
 }
