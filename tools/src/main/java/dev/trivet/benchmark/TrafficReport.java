@@ -2,6 +2,7 @@ package dev.trivet.benchmark;
 
 import static java.util.stream.Collectors.toCollection;
 
+import dev.trivet.benchmark.chart.UtilizationTrace.Utilization;
 import dev.trivet.benchmark.TrafficClient.Outcome;
 import dev.trivet.benchmark.chart.Chart;
 import dev.trivet.benchmark.chart.UtilizationTrace;
@@ -72,13 +73,7 @@ final class TrafficReport {
     printWaits(output);
     printRefusals(output);
     printThroughput(output);
-    trace
-        .computeMeansByDiskCount()
-        .forEach(
-            (diskCount, use) ->
-                output.printf(
-                    "%d-disk workers: disk %.0f%%, network %.0f%%, CPU %.0f%% busy%n",
-                    diskCount, use.disk(), use.network(), use.cpu()));
+    trace.computeMeansByDiskCount().forEach((count, use) -> printUtilization(output, count, use));
     output.printf(
         "most memory reserved on a worker: %.1f MB%n%n", trace.findPeakMemoryBytes() / 1e6);
   }
@@ -132,6 +127,15 @@ final class TrafficReport {
         IntStream.of(counts)
             .mapToObj(count -> Math.round(count * 3600 / (intervalSeconds * timeFactor)))
             .toList());
+  }
+
+  private void printUtilization(PrintWriter output, int diskCount, Utilization use) {
+    long answerCount = outcomes.stream().filter(outcome -> outcome.answer() != null).count();
+    double secondsPerPercent = trace.getDurationSeconds() / 100 / answerCount;
+    output.printf(
+        "%d-disk workers: disk %.0f%%, network %.0f%%, CPU %.0f%% busy; %.2f, %.2f and %.2f s per answer%n",
+        diskCount, use.disk(), use.network(), use.cpu(),
+        use.disk() * secondsPerPercent, use.network() * secondsPerPercent, use.cpu() * secondsPerPercent);
   }
 
   private String formatSeconds(double seconds) {

@@ -53,6 +53,10 @@ public record UtilizationTrace(List<Map<String, WorkerTotals>> samples) {
     return means;
   }
 
+  public double getDurationSeconds() {
+    return getTimeSeconds(samples.size() - 1) - getTimeSeconds(0);
+  }
+
   /** Returns the most memory that any worker had reserved in any sample. */
   public long findPeakMemoryBytes() {
     return samples.stream()
