@@ -1,5 +1,7 @@
 package dev.trivet.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.columnar.encoding.ByteInput;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -34,7 +36,7 @@ public final class BufferCache {
   private static final class Chunk {
     final long sequenceNumber;
     int useCount;
-    byte[] @Nullable [] blocks;
+    byte @Nullable [] @Nullable [] blocks;
     long bytes;
 
     Chunk(long sequenceNumber) {
@@ -119,7 +121,7 @@ public final class BufferCache {
 
   synchronized void removeLoad(long loadId) {
     for (ChunkKey key : chunks.keySet().stream().filter(k -> k.loadId == loadId).toList()) {
-      Chunk chunk = chunks.remove(key);
+      Chunk chunk = requireNonNull(chunks.remove(key));
       totalUseCount -= chunk.useCount;
       dropBlocks(chunk);
     }

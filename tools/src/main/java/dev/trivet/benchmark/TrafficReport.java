@@ -2,10 +2,10 @@ package dev.trivet.benchmark;
 
 import static java.util.stream.Collectors.toCollection;
 
-import dev.trivet.benchmark.chart.UtilizationTrace.Utilization;
 import dev.trivet.benchmark.TrafficClient.Outcome;
 import dev.trivet.benchmark.chart.Chart;
 import dev.trivet.benchmark.chart.UtilizationTrace;
+import dev.trivet.benchmark.chart.UtilizationTrace.Utilization;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -134,8 +134,13 @@ final class TrafficReport {
     double secondsPerPercent = trace.getDurationSeconds() / 100 / answerCount;
     output.printf(
         "%d-disk workers: disk %.0f%%, network %.0f%%, CPU %.0f%% busy; %.2f, %.2f and %.2f s per answer%n",
-        diskCount, use.disk(), use.network(), use.cpu(),
-        use.disk() * secondsPerPercent, use.network() * secondsPerPercent, use.cpu() * secondsPerPercent);
+        diskCount,
+        use.disk(),
+        use.network(),
+        use.cpu(),
+        use.disk() * secondsPerPercent,
+        use.network() * secondsPerPercent,
+        use.cpu() * secondsPerPercent);
   }
 
   private String formatSeconds(double seconds) {
