@@ -64,6 +64,12 @@ class DistributionTest {
   }
 
   @Test
+  void looksWideColumnsUpLateEvenOnSlowDisks() {
+    OptimizedPlan plan = TestPlanner.create(0, 40, 1e7, 6e7, 64_000_000).planQuery(11);
+    assertThat(findNodes(plan, TopFilter.class)).isNotEmpty();
+  }
+
+  @Test
   void repartitionsEveryJoinWhenAsked() {
     assertThat(
             findHashRoutings(

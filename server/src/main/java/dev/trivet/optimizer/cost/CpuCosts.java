@@ -8,10 +8,10 @@ public final class CpuCosts {
   static final double MESSAGE_NANOS = 60_000;
 
   private static final double DECODE_NANOS_PER_VALUE = 1.5;
-  private static final double DECODE_NANOS_PER_BYTE = 0.5;
+  private static final double DECODE_NANOS_PER_BYTE = 4;
   private static final double EXPRESSION_NANOS = 1.5;
   private static final double COPY_NANOS_PER_VALUE = 1.5;
-  private static final double COPY_NANOS_PER_STRING_BYTE = 1.5;
+  private static final double COPY_NANOS_PER_STRING_BYTE = 3;
   private static final double ROUTE_NANOS = 10;
   private static final double TRANSFER_NANOS_PER_BYTE = 1.5;
   private static final double INSERT_NANOS = 12;

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
  */
 public final class JoinEstimator {
   private static final double PESSIMISTIC_FACTOR = 8;
+  private static final Set<String> ORDER_COMPARISONS = Set.of("<", "<=", ">", ">=");
   private static final double MIN_ANTI_JOIN_FRACTION = 0.1;
 
   /** Distinct counts are sketches; a key space is larger than another only beyond this ratio. */
@@ -72,9 +74,7 @@ public final class JoinEstimator {
                 .toArray());
     markUnmatchedRows(columns);
     conditionFactors =
-        graph.conditions().stream()
-            .mapToDouble(condition -> selectivity.estimate(condition.predicate()))
-            .toArray();
+        graph.conditions().stream().mapToDouble(this::estimateConditionFactor).toArray();
     corrections.computeFactors(this::multiplyFactors);
   }
 
@@ -182,6 +182,19 @@ public final class JoinEstimator {
     double largestInput =
         inputs.stream().mapToDouble(Estimate::unfilteredRowCount).max().orElseThrow();
     return new Estimate(rowCount, Math.max(rowCount, largestInput), columns);
+  }
+
+  /**
+   * Joined rows often agree in time or price, which their ranges cannot show, so a comparison of
+   * two inputs may pass nearly all of them. Too low an estimate costs more than too high a one.
+   */
+  private double estimateConditionFactor(JoinGraph.Condition condition) {
+    double fraction = selectivity.estimate(condition.predicate());
+    boolean comparesInputs =
+        Long.bitCount(condition.mask()) > 1
+            && condition.predicate() instanceof Expression.Call call
+            && ORDER_COMPARISONS.contains(call.function());
+    return comparesInputs ? Math.sqrt(fraction) : fraction;
   }
 
   /** The largest table of a key class is taken to reference the others. */
