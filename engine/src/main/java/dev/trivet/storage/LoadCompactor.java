@@ -2,7 +2,6 @@ package dev.trivet.storage;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
-import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.io.Clock;
 import dev.trivet.io.IoAccount;
@@ -28,15 +27,17 @@ final class LoadCompactor {
   /** Leaves most of the worker's read-ahead budget to queries. */
   private static final int MAX_OPEN_SCAN_BYTES = 512 << 10;
 
-  private record SectionScan(SectionSplitter splitter, long bytes, BatchReader reader) {}
+  private static final Duration MIN_PAUSE = Duration.ofMillis(50);
 
-  private final Function<ScanRequest, BatchReader> openScan;
+  private record LoadScan(StoredLoad load, int bucketCount, long bytes, TableScan reader) {}
+
+  private final Function<ScanRequest, TableScan> openScan;
   private final StagingArea staging;
   private final LoadSealer sealer;
   private final IoAccount account;
 
   LoadCompactor(
-      Function<ScanRequest, BatchReader> openScan,
+      Function<ScanRequest, TableScan> openScan,
       StagingArea staging,
       LoadSealer sealer,
       IoAccount account) {
@@ -54,7 +55,7 @@ final class LoadCompactor {
       if (sealer.isSealed(loadId, buckets)) {
         return sealer.seal(new SealLoad(loadId, request.layout(), buckets, new long[0]));
       }
-      long[] rowCounts = new Compaction(request).stageSections();
+      long[] rowCounts = new Compaction(request).stageLoads();
       int[] filledBuckets =
           Arrays.stream(buckets).filter(bucket -> rowCounts[bucket] > 0).toArray();
       long[] filledCounts = Arrays.stream(filledBuckets).mapToLong(i -> rowCounts[i]).toArray();
@@ -65,17 +66,17 @@ final class LoadCompactor {
   }
 
   /**
-   * Gives each section a scan of its own, because one scan would read local sections first, which
-   * is another order on each replica. Many are open at once, since each read waits for queries.
+   * Gives each load a scan of its own, so that a bucket gets its rows in the same order on both
+   * replicas, whichever sections are local. Many are open at once, since each waits for queries.
    */
   private final class Compaction {
     private final Clock clock = Clock.getSystemClock();
     private final long startNanos = clock.getNanoTime();
-    private final Deque<SectionScan> scans = new ArrayDeque<>();
+    private final Deque<LoadScan> scans = new ArrayDeque<>();
     private final CompactLoads request;
     private final BucketSet ownBuckets;
     private final long[] rowCounts;
-    private long readBytes;
+    private double readBytes;
 
     Compaction(CompactLoads request) {
       this.request = request;
@@ -84,11 +85,11 @@ final class LoadCompactor {
     }
 
     /** Returns the staged row count of each bucket. */
-    long[] stageSections() {
+    long[] stageLoads() {
       try {
         request.source().loads().forEach(this::scanLoad);
         while (!scans.isEmpty()) {
-          stageNextSection();
+          stageNextLoad();
         }
         return rowCounts;
       } finally {
@@ -101,46 +102,41 @@ final class LoadCompactor {
       int childCount = request.bucketCount() / table.bucketCount();
       int[] parents = ownBuckets.stream().map(bucket -> bucket / childCount).distinct().toArray();
       int[] columns = IntStream.range(0, table.types().size()).toArray();
-      for (int bucket : Arrays.stream(parents).filter(load.buckets()::contains).toArray()) {
-        while (scans.size() >= MAX_OPEN_SCAN_COUNT
-            || scans.stream().mapToLong(SectionScan::bytes).sum() >= MAX_OPEN_SCAN_BYTES) {
-          stageNextSection();
+      while (scans.size() >= MAX_OPEN_SCAN_COUNT
+          || scans.stream().mapToLong(LoadScan::bytes).sum() >= MAX_OPEN_SCAN_BYTES) {
+        stageNextLoad();
+      }
+      ScanRequest scan =
+          new ScanRequest(
+              table, parents, columns, List.of(), columns, Batch.DEFAULT_ROW_COUNT, false, account);
+      long bytes = load.getSectionBytes() * table.findStoredBuckets(load, parents).length;
+      scans.add(new LoadScan(load, table.bucketCount(), bytes, openScan.apply(scan)));
+    }
+
+    private void stageNextLoad() {
+      LoadScan scan = scans.remove();
+      SectionSplitter splitter =
+          new SectionSplitter(request.layout(), scan.bucketCount, request.bucketCount());
+      BatchBuilder rows = new BatchBuilder(request.source().types());
+      try (TableScan reader = scan.reader) {
+        for (Batch batch = reader.read(); batch != null; batch = reader.read()) {
+          int[] rowBuckets = splitter.assignBuckets(reader.getBucket(), batch);
+          for (int bucket :
+              splitter.getChildren(reader.getBucket()).filter(ownBuckets::contains).toArray()) {
+            stageRows(batch, rowBuckets, bucket, rows);
+          }
+          limitRate((double) scan.load.storedBytes() * batch.rowCount() / scan.load.rowCount());
         }
-        ScanRequest scan =
-            new ScanRequest(
-                table,
-                new int[] {bucket},
-                columns,
-                List.of(),
-                columns,
-                Batch.DEFAULT_ROW_COUNT,
-                false,
-                account);
-        scans.add(
-            new SectionScan(
-                new SectionSplitter(
-                    request.layout(), bucket, table.bucketCount(), request.bucketCount()),
-                load.getSectionBytes(),
-                openScan.apply(scan)));
       }
     }
 
-    private void stageNextSection() {
-      SectionScan scan = scans.remove();
-      BatchBuilder rows = new BatchBuilder(request.source().types());
-      try (BatchReader reader = scan.reader) {
-        for (Batch batch = reader.read(); batch != null; batch = reader.read()) {
-          int[] rowBuckets = scan.splitter.assignBuckets(batch);
-          for (int bucket : scan.splitter.getChildren().filter(ownBuckets::contains).toArray()) {
-            stageRows(batch, rowBuckets, bucket, rows);
-          }
-        }
-      }
-      readBytes += scan.bytes;
-      double earlySeconds =
-          readBytes / request.bytesPerSecond() - clock.getSecondsSince(startNanos);
-      if (earlySeconds > 0) {
-        clock.sleep(Duration.ofNanos((long) (earlySeconds * 1e9)));
+    private void limitRate(double batchBytes) {
+      readBytes += batchBytes;
+      Duration lead =
+          Duration.ofNanos((long) (readBytes / request.bytesPerSecond() * 1e9))
+              .minusNanos(clock.getNanoTime() - startNanos);
+      if (lead.compareTo(MIN_PAUSE) >= 0) {
+        clock.sleep(lead);
       }
     }
 

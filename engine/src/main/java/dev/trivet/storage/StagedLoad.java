@@ -8,6 +8,7 @@ import dev.trivet.io.DiskFile;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class StagedLoad {
   static final String DIRECTORY = "staging";
   private static final int BATCH_OVERHEAD_BYTES = 16;
-  private static final int SPILL_WRITE_BYTES = 128 << 10;
+  private static final int SPILL_REQUEST_BYTES = 128 << 10;
 
   /** One encoded batch. Either {@code bytes} is set, or {@code file} and {@code offset} are. */
   static final class StagedBatch {
@@ -92,7 +93,8 @@ final class StagedLoad {
   }
 
   List<byte[]> readBatches(List<StagedBatch> batches) {
-    List<byte[]> contents = Futures.awaitAll(startReads(batches));
+    Map<StagedBatch, CompletableFuture<byte[]>> reads = startReads(batches);
+    List<byte[]> contents = Futures.awaitAll(batches.stream().map(reads::get).toList());
     for (int i = 0; i < batches.size(); i++) {
       if (Checksums.compute(contents.get(i), 0, batches.get(i).length) != batches.get(i).checksum) {
         throw new TrivetException(
@@ -126,15 +128,46 @@ final class StagedLoad {
     spillFiles.clear();
   }
 
-  private synchronized List<CompletableFuture<byte[]>> startReads(List<StagedBatch> batches) {
+  private synchronized Map<StagedBatch, CompletableFuture<byte[]>> startReads(
+      List<StagedBatch> batches) {
     checkNotDiscarded();
-    return batches.stream()
-        .map(
-            batch ->
-                batch.file == null
-                    ? CompletableFuture.completedFuture(batch.bytes)
-                    : batch.file.readAsync(batch.offset, batch.length, account))
-        .toList();
+    Map<StagedBatch, CompletableFuture<byte[]>> reads = new HashMap<>();
+    batches.stream()
+        .filter(batch -> batch.file == null)
+        .forEach(batch -> reads.put(batch, CompletableFuture.completedFuture(batch.bytes)));
+    for (DiskFile file : spillFiles.values()) {
+      List<StagedBatch> spilled =
+          batches.stream()
+              .filter(batch -> file.equals(batch.file))
+              .sorted(Comparator.comparingLong(batch -> batch.offset))
+              .toList();
+      int first = 0;
+      for (int next = 1; next <= spilled.size(); next++) {
+        long end = spilled.get(next - 1).offset + spilled.get(next - 1).length;
+        if (next == spilled.size()
+            || spilled.get(next).offset != end
+            || end - spilled.get(first).offset >= SPILL_REQUEST_BYTES) {
+          startRead(file, spilled.subList(first, next), reads);
+          first = next;
+        }
+      }
+    }
+    return reads;
+  }
+
+  /** Reads adjacent batches with one request, since a batch of a wide cluster has only a few KB. */
+  private void startRead(
+      DiskFile file,
+      List<StagedBatch> adjacent,
+      Map<StagedBatch, CompletableFuture<byte[]>> reads) {
+    long start = adjacent.getFirst().offset;
+    int length = (int) (adjacent.getLast().offset - start) + adjacent.getLast().length;
+    CompletableFuture<byte[]> read = file.readAsync(start, length, account);
+    for (StagedBatch batch : adjacent) {
+      int from = (int) (batch.offset - start);
+      reads.put(
+          batch, read.thenApply(bytes -> Arrays.copyOfRange(bytes, from, from + batch.length)));
+    }
   }
 
   private List<CompletableFuture<Void>> spillTo(Disk disk) {
@@ -162,7 +195,7 @@ final class StagedLoad {
         buffered.add(batch);
       }
       if (!buffered.isEmpty()
-          && (buffer.getSize() >= SPILL_WRITE_BYTES || i == batches.size() - 1)) {
+          && (buffer.getSize() >= SPILL_REQUEST_BYTES || i == batches.size() - 1)) {
         writes.add(file.appendAsync(buffer.getData(), 0, buffer.getSize(), account));
         buffered.forEach(written -> written.moveTo(file));
         changeMemory(-((long) buffer.getSize() + (long) buffered.size() * BATCH_OVERHEAD_BYTES));

@@ -61,7 +61,14 @@ public final class Storage implements AutoCloseable {
     transport.register(SealLoad.class, sealer::seal);
     transport.register(
         CompactLoads.class,
-        new LoadCompactor(this::openScan, staging, sealer, maintenanceAccount)::compact);
+        new LoadCompactor(
+                request ->
+                    new TableScan(
+                        request, scanResources, new ScanCounters(), new CompletableFuture<>()),
+                staging,
+                sealer,
+                maintenanceAccount)
+            ::compact);
     SectionCopier copier = new SectionCopier(store, replicas, maintenanceAccount);
     FileRewriter rewriter = new FileRewriter(store, copier, transport.getNodeId());
     transport.register(CopySections.class, copier::copySections);

@@ -9,6 +9,13 @@ package dev.trivet.storage;
  */
 public record StoredLoad(
     long loadId, long rowCount, BucketSet buckets, long replicaMapId, long storedBytes) {
+  /** Sections up to this size cost a scan more in seeks than in bytes. */
+  private static final long MAX_TINY_SECTION_BYTES = 64 << 10;
+
+  public boolean isTiny() {
+    return getSectionBytes() <= MAX_TINY_SECTION_BYTES;
+  }
+
   /** Returns the mean size of a section. */
   public long getSectionBytes() {
     return storedBytes / Math.max(1, buckets.size());

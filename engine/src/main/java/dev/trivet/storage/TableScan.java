@@ -20,6 +20,7 @@ final class TableScan implements BatchReader {
   private final ScanCounters counters;
   private int selectedCount;
   private int emittedCount;
+  private int bucket;
 
   /** Starts the first reads. */
   TableScan(
@@ -63,6 +64,11 @@ final class TableScan implements BatchReader {
     readAhead.close();
   }
 
+  /** Returns the stored bucket of the last batch, whose rows all come from one section. */
+  int getBucket() {
+    return bucket;
+  }
+
   private int getFreeRowCount() {
     return batchRowCount - output.getRowCount();
   }
@@ -86,6 +92,7 @@ final class TableScan implements BatchReader {
     SliceRead slice = readAhead.takeSlice();
     if (slice != null) {
       cursor.startSlice(slice);
+      bucket = slice.getSection().location().bucket();
     }
     return slice != null;
   }

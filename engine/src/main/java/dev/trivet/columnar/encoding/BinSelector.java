@@ -1,6 +1,7 @@
 package dev.trivet.columnar.encoding;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Divides sorted values into bins, so that each value is stored as its bin's entropy-coded symbol
@@ -23,10 +24,16 @@ final class BinSelector {
   private static final double BITS_PER_NAT = 1 / StrictMath.log(2);
   private static final int MIN_SPLIT_COUNT = 4;
 
+  /** Replicas must choose alike, which needs StrictMath, and that is too slow for every bin. */
+  private static final double[] LOGS =
+      IntStream.range(0, 4096).mapToDouble(StrictMath::log).toArray();
+
   private final long[] values;
   private final int[] order;
   private final int count;
   private final double rowsPerState;
+  private final double logCount;
+  private final double logRowsPerState;
   private double binPenaltyBits = 3;
   private int[] binStarts = new int[16];
   private int binCount;
@@ -38,6 +45,8 @@ final class BinSelector {
     this.order = order;
     this.count = count;
     rowsPerState = (double) count / (1 << SymbolWeights.MAX_STATE_BITS);
+    logCount = computeLog(count);
+    logRowsPerState = logCount - SymbolWeights.MAX_STATE_BITS / BITS_PER_NAT;
     if (count == 0) {
       return;
     }
@@ -147,7 +156,8 @@ final class BinSelector {
     // A bin takes at least one state, and its unused probability lengthens all other symbols.
     double effectiveCount = Math.max(rowCount, rowsPerState);
     double symbolBits =
-        (rowCount * StrictMath.log(count / effectiveCount) + (effectiveCount - rowCount))
+        (rowCount * (logCount - (rowCount < rowsPerState ? logRowsPerState : computeLog(rowCount)))
+                + (effectiveCount - rowCount))
             * BITS_PER_NAT;
     int gapWidth = start == 0 ? 0 : BitPacking.getWidth(getValue(start) - getValue(start - 1) - 1);
     int modelBits =
@@ -158,5 +168,9 @@ final class BinSelector {
 
   private long getValue(int position) {
     return values[order[position]];
+  }
+
+  private static double computeLog(int value) {
+    return value < LOGS.length ? LOGS[value] : StrictMath.log(value);
   }
 }

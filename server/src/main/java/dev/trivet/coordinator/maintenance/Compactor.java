@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
  */
 final class Compactor {
   static final int MIN_SOURCE_COUNT = 8;
-  private static final int MAX_SOURCE_COUNT = 64;
+  private static final int MAX_SOURCE_COUNT = 256;
 
   /**
    * A load with larger sections, on average, stays as it is. This bounds a table's load count,
@@ -36,9 +36,6 @@ final class Compactor {
 
   /** Bounds the time and the temporary space of one merge. */
   private static final long MAX_MERGED_SECTION_BYTES = MIN_SOURCE_COUNT * MAX_SECTION_BYTES;
-
-  /** Sections up to this size cost a scan more in seeks than in bytes. */
-  private static final long MAX_TINY_SECTION_BYTES = 64 << 10;
 
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(10);
 
@@ -87,10 +84,7 @@ final class Compactor {
   /** Returns the loads to merge in a table that no longer changes: all tiny ones, if several. */
   static List<StoredLoad> chooseQuietSources(List<StoredLoad> loads) {
     List<StoredLoad> tiny =
-        loads.stream()
-            .filter(load -> load.getSectionBytes() <= MAX_TINY_SECTION_BYTES)
-            .limit(MAX_SOURCE_COUNT)
-            .toList();
+        loads.stream().filter(StoredLoad::isTiny).limit(MAX_SOURCE_COUNT).toList();
     return tiny.size() > 1 ? tiny : List.of();
   }
 

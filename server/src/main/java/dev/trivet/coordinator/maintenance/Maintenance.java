@@ -182,8 +182,13 @@ public final class Maintenance implements AutoCloseable {
         boolean isCollected =
             collector.collectGarbage(snapshot.getState(), inventory, repairingIds);
         // Also during repair: a merge goes straight to the homes, and replaces many small copies.
+        // With two workers away, a source may be unreadable.
         if (snapshot.getPlacement().replicas().stream()
-            .allMatch(inventory.getNodeIds()::containsAll)) {
+                .flatMap(List::stream)
+                .distinct()
+                .filter(nodeId -> !inventory.getNodeIds().contains(nodeId))
+                .count()
+            < snapshot.getPlacement().getReplicaCount()) {
           compactions.trigger();
         }
         return repairingIds.isEmpty()

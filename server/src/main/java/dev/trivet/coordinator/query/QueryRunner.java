@@ -78,7 +78,12 @@ public final class QueryRunner {
   public OptimizedPlan explain(QueryRequest request) {
     return isLocal(request)
         ? optimize(request, ClusterResources.ofSingleLane(transport.getNodeId(), MEMORY_BYTES))
-        : optimize(request, checkAnyWorker(membership.getUpWorkers()));
+        : optimize(
+            request,
+            checkAnyWorker(
+                membership.getUpWorkers().stream()
+                    .filter(worker -> request.snapshot().getState().usesWorker(worker.getNodeId()))
+                    .toList()));
   }
 
   /** Returns the complete result, which the caller closes. */

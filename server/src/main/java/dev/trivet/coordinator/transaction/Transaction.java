@@ -121,6 +121,7 @@ public final class Transaction implements AutoCloseable {
    * load and deletes rows fails.
    */
   public Load beginLoad(long tableId, @Nullable String label) {
+    transactions.applyBackpressure(tableId);
     try (CatalogSnapshot snapshot = openSnapshot()) {
       Load load =
           new Load(

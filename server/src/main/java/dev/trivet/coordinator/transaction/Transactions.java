@@ -10,6 +10,8 @@ import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Transport;
+import dev.trivet.storage.StoredLoad;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class Transactions {
   /** How long a rollback waits, so that {@code system.loads} normally shows the abort at once. */
   private static final long ABORT_WAIT_MILLIS = 250;
+
+  /** A table with more tiny loads gets them faster than they are merged. */
+  private static final int MAX_UNDELAYED_LOAD_COUNT = 128;
+
+  private static final long DELAY_MILLIS_PER_LOAD = 10;
+  private static final long MAX_DELAY_MILLIS = 2000;
 
   private final Catalog catalog;
   private final Membership membership;
@@ -93,6 +101,22 @@ public final class Transactions {
               .completeOnTimeout(0L, ABORT_WAIT_MILLIS, TimeUnit.MILLISECONDS)
               .join();
       loadIds.forEach(this::releaseLoad);
+    }
+  }
+
+  /**
+   * Delays a new load while compaction is behind, since each load slows every scan of its table.
+   */
+  void applyBackpressure(long tableId) {
+    long tinyCount =
+        catalog.getLocalState().tables().values().stream()
+            .filter(table -> table.id() == tableId)
+            .flatMap(table -> table.loads().stream())
+            .filter(StoredLoad::isTiny)
+            .count();
+    if (tinyCount > MAX_UNDELAYED_LOAD_COUNT) {
+      long delayMillis = (tinyCount - MAX_UNDELAYED_LOAD_COUNT) * DELAY_MILLIS_PER_LOAD;
+      clock.sleep(Duration.ofMillis(Math.min(delayMillis, MAX_DELAY_MILLIS)));
     }
   }
 
