@@ -2,6 +2,7 @@ package dev.trivet.node;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.execution.pipeline.TopThreshold;
 import dev.trivet.io.Deduplicator;
 import dev.trivet.io.Priority;
 import dev.trivet.io.Request;
@@ -72,12 +73,19 @@ public final class QueryMessages {
       implements Request<Void> {}
 
   /** Asks for the progress of an attempt. It fails until the worker has started the attempt. */
-  public record GetProgress(long queryId, long attemptId) implements Request<WorkerProgress> {}
+  public record GetProgress(long queryId, long attemptId, int scoreCount)
+      implements Request<WorkerProgress> {}
 
   /**
    * One worker's part of an attempt so far. The disk fields are as in {@link FragmentStatistics}.
+   *
+   * @param bestScores up to the requested number, if the fragment has a {@link TopThreshold}
    */
-  public record WorkerProgress(FragmentProgress counters, long diskBytes, double diskBusySeconds) {}
+  public record WorkerProgress(
+      FragmentProgress counters, long diskBytes, double diskBusySeconds, long[] bestScores) {}
+
+  /** Gives a worker the {@link TopThreshold} that the scores of all workers justify. */
+  public record RaiseThreshold(long queryId, long attemptId, long score) implements Request<Void> {}
 
   /** Has a worker whose disks lag read the rest of an attempt's scans from the other replicas. */
   public record ReadFromReplicas(long queryId, long attemptId) implements Request<Void> {}

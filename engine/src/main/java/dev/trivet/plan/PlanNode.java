@@ -141,7 +141,8 @@ public sealed interface PlanNode {
 
   /**
    * Sorts by {@code keys}, which may be empty, skips {@code offset} rows and emits up to {@code
-   * limit}. In a fragment it applies to each lane separately.
+   * limit}. In a fragment it applies to each lane separately, and a limit is then only a part of
+   * the same limit over the rows of all lanes.
    */
   record Sort(PlanNode input, List<SortKey> keys, long offset, long limit) implements Unary {
     public static final long NO_LIMIT = Long.MAX_VALUE;
@@ -149,7 +150,8 @@ public sealed interface PlanNode {
 
   /**
    * Emits every row whose {@code key}, an ordered long, does not follow that of the lane's row
-   * number {@code limit} in sort order. It may emit other rows too, and in any order.
+   * number {@code limit} in sort order. It may emit other rows too, and in any order. Like a
+   * sort's, the limit also applies to the rows of all lanes together.
    */
   record TopFilter(PlanNode input, SortKey key, int limit) implements Unary {}
 

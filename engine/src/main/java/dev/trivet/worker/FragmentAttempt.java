@@ -64,7 +64,7 @@ final class FragmentAttempt implements FragmentInputs {
     this.query = query;
     this.request = request;
     startNanos = worker.clock.getNanoTime();
-    analysis = new FragmentAnalysis(request.fragment().root());
+    analysis = new FragmentAnalysis(request.fragment());
     account = query.createAccount(request.attemptId(), request.priority());
     exchanges =
         worker.exchanges.open(
@@ -89,7 +89,7 @@ final class FragmentAttempt implements FragmentInputs {
           query.beginAttempt(
               request.attemptId(),
               end,
-              new AttemptMeters(analysis.getCounters(), account, diskLag));
+              new AttemptMeters(analysis.getCounters(), analysis.getThreshold(), account, diskLag));
       FragmentExecutor executor =
           new FragmentExecutor(
               analysis, request.layout(), worker.transport.getNodeId(), context, this, tasks);

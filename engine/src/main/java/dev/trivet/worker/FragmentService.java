@@ -22,6 +22,7 @@ import dev.trivet.node.QueryMessages.Failed;
 import dev.trivet.node.QueryMessages.FragmentOutcome;
 import dev.trivet.node.QueryMessages.GetProgress;
 import dev.trivet.node.QueryMessages.MirrorBlock;
+import dev.trivet.node.QueryMessages.RaiseThreshold;
 import dev.trivet.node.QueryMessages.ReadBlock;
 import dev.trivet.node.QueryMessages.ReadFromReplicas;
 import dev.trivet.node.QueryMessages.ReportLostPeer;
@@ -79,7 +80,18 @@ public final class FragmentService implements AutoCloseable {
     transport.registerWithPayload(DemoteQuery.class, this::demoteQuery);
     transport.registerOnEventLoop(
         GetProgress.class,
-        request -> queries.get(request.queryId()).getMeters(request.attemptId()).getProgress());
+        request ->
+            queries
+                .get(request.queryId())
+                .getMeters(request.attemptId())
+                .getProgress(request.scoreCount()));
+    transport.registerAction(
+        RaiseThreshold.class,
+        request ->
+            queries
+                .get(request.queryId())
+                .getMeters(request.attemptId())
+                .raiseThreshold(request.score()));
     transport.registerAction(
         ReadFromReplicas.class,
         request ->

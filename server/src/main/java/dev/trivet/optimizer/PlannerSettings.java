@@ -122,6 +122,8 @@ public record PlannerSettings(
     HOT_KEYS,
     /** Reading the rest of a scan from the other replicas when a worker's disks fall behind. */
     REPLICA_READS,
+    /** Dropping the probe rows that cannot be among the first rows of a limited sort. */
+    TOP_THRESHOLDS,
     EAGER_AGGREGATION,
     LATE_LOOKUPS
   }

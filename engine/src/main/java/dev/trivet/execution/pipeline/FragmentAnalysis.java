@@ -10,16 +10,22 @@ import dev.trivet.execution.join.JoinSpec;
 import dev.trivet.execution.pipeline.Scope.Level;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.Fragment;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.Routing;
 import dev.trivet.plan.RuntimeFilter;
+import dev.trivet.storage.ScanFilter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What a node derives once from a fragment's plan, for all lanes and buckets. */
 public final class FragmentAnalysis {
@@ -27,13 +33,15 @@ public final class FragmentAnalysis {
 
   private final PlanNode root;
   private final ProgressCounters counters;
+  private final @Nullable TopThreshold threshold;
   private final Domains domains = new Domains();
   private final List<ExchangeSpec> exchanges = new ArrayList<>();
   private final Map<Integer, JoinSpec> joins = new HashMap<>();
   private final Map<Integer, Level> filterLevels = new HashMap<>();
 
-  public FragmentAnalysis(PlanNode root) {
-    this.root = root;
+  public FragmentAnalysis(Fragment fragment) {
+    root = fragment.root();
+    threshold = fragment.findTopBounds().map(TopThreshold::new).orElse(null);
     counters = new ProgressCounters(root);
     visit(root, Level.LANE);
   }
@@ -45,6 +53,23 @@ public final class FragmentAnalysis {
 
   public ProgressCounters getCounters() {
     return counters;
+  }
+
+  public @Nullable TopThreshold getThreshold() {
+    return threshold;
+  }
+
+  /** Returns a filter of rows with {@code columns}, if the outputs of {@code node} have a bound. */
+  Optional<ScanFilter> createThresholdFilter(PlanNode node, List<Column> columns) {
+    Expression bound = threshold == null ? null : threshold.bounds.bounds().get(node);
+    if (threshold == null || bound == null) {
+      return Optional.empty();
+    }
+    List<Field> fields = getFields(node);
+    boolean isNullable =
+        Expressions.findColumns(bound).stream()
+            .anyMatch(column -> fields.get(node.outputs().indexOf(column)).domain().nullable());
+    return Optional.of(new ThresholdFilter(threshold, bound, columns, isNullable));
   }
 
   PlanNode getRoot() {

@@ -123,7 +123,28 @@ public final class FragmentExecutor {
   }
 
   Pipeline prepare(PlanNode node, Scope scope) {
-    return analysis.getCounters().countRows(node, createPipeline(node, scope));
+    return analysis
+        .getCounters()
+        .countRows(node, applyThreshold(node, createPipeline(node, scope)));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal subplans may occur in several places.
+  private Pipeline applyThreshold(PlanNode node, Pipeline pipeline) {
+    TopThreshold threshold = analysis.getThreshold();
+    if (threshold == null) {
+      return pipeline;
+    }
+    return sink -> {
+      BatchSink output = node == threshold.bounds.source() ? threshold.recordScores(sink) : sink;
+      Optional<ScanFilter> filter =
+          node instanceof Scan
+              ? Optional.empty()
+              : analysis.createThresholdFilter(node, node.outputs());
+      pipeline.run(
+          filter.isPresent()
+              ? FilterOperator.create(filter.get(), node.outputs().size(), output)
+              : output);
+    };
   }
 
   private Pipeline createPipeline(PlanNode node, Scope scope) {
@@ -197,7 +218,7 @@ public final class FragmentExecutor {
     List<Column> columns = node.input().outputs();
     List<Field> fields = analysis.getFields(node.input());
     return switch (node) {
-      case Filter filter -> new FilterOperator(filter, sink);
+      case Filter filter -> FilterOperator.create(filter, sink);
       case Project project -> new ProjectOperator(List.of(project.expressions()), columns, sink);
       case Expand expand -> new ProjectOperator(expand.projections(), columns, sink);
       // Its input was gathered on lane 0; elsewhere it would invent a row from no input.
@@ -214,6 +235,7 @@ public final class FragmentExecutor {
   private BatchReader openScan(Scan scan, Scope scope) {
     List<Column> columns = scan.columns().stream().map(ScanColumn::column).toList();
     List<ScanFilter> filters = new ArrayList<>(PredicateFilter.split(scan.filter(), columns));
+    analysis.createThresholdFilter(scan, columns).ifPresent(filters::add);
     int[] buckets = scope.buckets;
     for (RuntimeFilter.Target target : scan.runtimeFilters()) {
       Optional<KeyFilter> filter =

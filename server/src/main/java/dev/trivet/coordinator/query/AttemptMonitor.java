@@ -35,6 +35,7 @@ final class AttemptMonitor {
   private final RunFragment request;
   private final Set<String> workerIds;
   private final @Nullable DiskLagDetector lagDetector;
+  private final ThresholdPublisher thresholds;
   private final ObjDoubleConsumer<FragmentProgress> listener;
 
   /** {@code listener} gets the summed counters and the attempt's seconds so far, and may throw. */
@@ -47,6 +48,7 @@ final class AttemptMonitor {
     this.request = request;
     this.listener = listener;
     workerIds = Set.copyOf(request.layout().laneNodeIds());
+    thresholds = new ThresholdPublisher(runner.transport, request, workerIds);
     lagDetector =
         settings.nodeShares() == NodeShares.MEASURED && settings.allows(Optimization.REPLICA_READS)
             ? new DiskLagDetector(request.layout(), this::getLinkRate)
@@ -68,6 +70,7 @@ final class AttemptMonitor {
         Futures.await(end);
         return;
       }
+      thresholds.acceptReports(reports.values());
       if (reports.size() == workerIds.size()) {
         acceptReports(reports, runner.clock.getSecondsSince(startNanos));
       }
@@ -106,7 +109,8 @@ final class AttemptMonitor {
   private Map<String, WorkerProgress> pollWorkers(CompletableFuture<?> end) {
     Map<String, CompletableFuture<WorkerProgress>> calls =
         runner.transport.callAll(
-            workerIds, new GetProgress(request.queryId(), request.attemptId()));
+            workerIds,
+            new GetProgress(request.queryId(), request.attemptId(), thresholds.getScoreCount()));
     CompletableFuture<?> replies =
         CompletableFuture.allOf(calls.values().toArray(CompletableFuture[]::new))
             .exceptionally(_ -> null);

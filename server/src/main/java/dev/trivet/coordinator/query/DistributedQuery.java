@@ -231,7 +231,7 @@ final class DistributedQuery {
   private void checkProgress(Fragment fragment, FragmentProgress progress, double runningSeconds) {
     List<InputObservation> observations =
         InputObservation.observeAll(
-            fragment.root(),
+            fragment,
             scheduler.getLayout(),
             progress,
             scan -> request.snapshot().getTable(scan.tableId()).getRowCount());

@@ -90,7 +90,7 @@ final class LocalQuery implements FragmentInputs {
                 : outputs.computeIfAbsent(
                     fragment.id(),
                     _ -> context.createSpillFile(Column.getTypes(fragment.root().outputs())));
-        FragmentAnalysis analysis = new FragmentAnalysis(fragment.root());
+        FragmentAnalysis analysis = new FragmentAnalysis(fragment);
         String nodeId = runner.transport.getNodeId();
         new FragmentExecutor(analysis, plan.layout(), nodeId, context, this, new TaskGroup())
             .run(_ -> sink, () -> {});

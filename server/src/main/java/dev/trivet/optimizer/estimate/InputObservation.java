@@ -1,5 +1,6 @@
 package dev.trivet.optimizer.estimate;
 
+import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.JoinInput;
 import dev.trivet.plan.LaneLayout;
@@ -11,8 +12,10 @@ import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.RuntimeFilter;
+import dev.trivet.plan.TopBounds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -35,10 +38,12 @@ public record InputObservation(int joinId, boolean isBuild, double rowCount, boo
 
   /** Extrapolates each input's rows by the progress of the scan that streams into it. */
   public static List<InputObservation> observeAll(
-      PlanNode root,
+      Fragment fragment,
       LaneLayout layout,
       FragmentProgress progress,
       ToLongFunction<Scan> tableRowCounts) {
+    PlanNode root = fragment.root();
+    Optional<TopBounds> topBounds = fragment.findTopBounds();
     List<Scan> scans = Plans.findNodes(root, Scan.class);
     List<InputObservation> observations = new ArrayList<>();
     for (JoinInput input : JoinInput.findAll(root)) {
@@ -62,7 +67,9 @@ public record InputObservation(int joinId, boolean isBuild, double rowCount, boo
               input.joinId(),
               input.isBuild(),
               rowCount,
-              !isComplete || hasOuterFilter(input.node())));
+              !isComplete
+                  || hasOuterFilter(input.node())
+                  || topBounds.filter(top -> top.affects(input.node())).isPresent()));
     }
     return observations;
   }

@@ -40,8 +40,8 @@ class DiskLagDetectorTest {
     long[] none = {};
     FragmentProgress counters = new FragmentProgress(none, none, none, none, none);
     return Map.of(
-        "a", new WorkerProgress(counters, bytesOfA, busySecondsOfA),
-        "b", new WorkerProgress(counters, 1000L * seconds, seconds),
-        "c", new WorkerProgress(counters, 500L * seconds, seconds));
+        "a", new WorkerProgress(counters, bytesOfA, busySecondsOfA, new long[0]),
+        "b", new WorkerProgress(counters, 1000L * seconds, seconds, new long[0]),
+        "c", new WorkerProgress(counters, 500L * seconds, seconds, new long[0]));
   }
 }
