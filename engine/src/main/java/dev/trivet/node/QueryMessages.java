@@ -29,6 +29,7 @@ public final class QueryMessages {
    * @param inputs the committed outputs that the fragment reads, by fragment identifier
    * @param mirrorNodeIds for each lane, where its output is copied; empty for no copies
    * @param firstBlockRowCount the rows of each output's first block; 0 for the usual size
+   * @param isResult whether the coordinator reads the outputs
    * @param releasedAttemptIds attempts whose outputs are no longer needed
    */
   public record RunFragment(
@@ -44,6 +45,7 @@ public final class QueryMessages {
       Map<Integer, StoredOutput> inputs,
       List<String> mirrorNodeIds,
       int firstBlockRowCount,
+      boolean isResult,
       List<Long> releasedAttemptIds,
       Priority priority,
       boolean compressesExchanges,
@@ -57,8 +59,16 @@ public final class QueryMessages {
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
   public sealed interface FragmentOutcome {}
 
-  /** Success, with the output's block count for each of the worker's lanes. */
-  public record Completed(FragmentStatistics statistics, Map<Integer, Integer> blockCounts)
+  /**
+   * Success, with the output's block count for each of the worker's lanes.
+   *
+   * @param firstBlocks by lane, the first block of a result if it is small, which saves a {@link
+   *     ReadBlock}
+   */
+  public record Completed(
+      FragmentStatistics statistics,
+      Map<Integer, Integer> blockCounts,
+      Map<Integer, byte[]> firstBlocks)
       implements FragmentOutcome {}
 
   /** An error, with the peers that caused it or that the worker lost during the attempt. */

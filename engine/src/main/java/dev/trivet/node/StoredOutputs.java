@@ -9,25 +9,37 @@ import dev.trivet.io.Transport;
 import dev.trivet.node.QueryMessages.ReadBlock;
 import dev.trivet.node.QueryMessages.StoredOutput;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the outputs of one query's fragments from the workers that hold them. */
 public record StoredOutputs(Transport transport, long queryId, IoAccount account) {
-  /** Starts reading one lane's output, with up to {@code maxReadAhead} blocks in flight. */
+  /**
+   * Starts reading one lane's output, with up to {@code maxReadAhead} blocks in flight.
+   *
+   * @param firstBlock the output's first block, if the caller already has it
+   */
   public BatchReader openReader(
-      StoredOutput output, int lane, List<DataType> types, int maxReadAhead) {
-    String nodeId = output.nodeIds().get(lane);
+      StoredOutput output,
+      int lane,
+      List<DataType> types,
+      int maxReadAhead,
+      byte @Nullable [] firstBlock) {
     return new BlockDecoder(
         types,
         output.blockCounts()[lane],
         maxReadAhead,
         index ->
-            PeerDiskFailure.attributeErrors(
-                    nodeId,
-                    transport.call(
-                        nodeId,
-                        new ReadBlock(queryId, output.attemptId(), lane, index),
-                        Reply.NO_PAYLOAD,
-                        account))
-                .thenApply(Reply::payload));
+            index == 0 && firstBlock != null
+                ? CompletableFuture.completedFuture(firstBlock)
+                : readBlock(output, lane, index));
+  }
+
+  private CompletableFuture<byte[]> readBlock(StoredOutput output, int lane, int index) {
+    String nodeId = output.nodeIds().get(lane);
+    ReadBlock request = new ReadBlock(queryId, output.attemptId(), lane, index);
+    return PeerDiskFailure.attributeErrors(
+            nodeId, transport.call(nodeId, request, Reply.NO_PAYLOAD, account))
+        .thenApply(Reply::payload);
   }
 }

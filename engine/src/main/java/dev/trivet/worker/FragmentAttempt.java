@@ -44,6 +44,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** One run of a fragment on one worker: connects the executor to storage, exchanges and outputs. */
 final class FragmentAttempt implements FragmentInputs {
   private static final int READ_AHEAD_BLOCK_COUNT = 8;
+  private static final int MAX_INLINE_BLOCK_BYTES = 8 << 10;
   private static final OperatingSystemMXBean OPERATING_SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
@@ -55,6 +56,7 @@ final class FragmentAttempt implements FragmentInputs {
   private final long startNanos;
   private final long startCpuNanos = OPERATING_SYSTEM.getProcessCpuTime();
   private final Map<Integer, Integer> blockCounts = new ConcurrentHashMap<>();
+  private final Map<Integer, byte[]> firstBlocks = new ConcurrentHashMap<>();
   private final AtomicLong outputRowCount = new AtomicLong();
   private final CompletableFuture<Void> diskLag = new CompletableFuture<>();
   private final FragmentExchanges exchanges;
@@ -108,7 +110,7 @@ final class FragmentAttempt implements FragmentInputs {
               outputRowCount.get(),
               executor.getRowCounts(),
               executor.getFinishSeconds());
-      return new Completed(statistics, blockCounts);
+      return new Completed(statistics, blockCounts, firstBlocks);
     } finally {
       worker.transport.removeAccount(account);
     }
@@ -146,7 +148,7 @@ final class FragmentAttempt implements FragmentInputs {
       return BlockDecoder.open(types, store, READ_AHEAD_BLOCK_COUNT, account);
     }
     return new StoredOutputs(worker.transport, request.queryId(), account)
-        .openReader(output, lane, types, READ_AHEAD_BLOCK_COUNT);
+        .openReader(output, lane, types, READ_AHEAD_BLOCK_COUNT, null);
   }
 
   @Override
@@ -188,6 +190,11 @@ final class FragmentAttempt implements FragmentInputs {
     }
 
     private void storeBlock(byte[] block) {
+      if (request.isResult()
+          && store.getBlockCount() == 0
+          && block.length <= MAX_INLINE_BLOCK_BYTES) {
+        firstBlocks.put(lane, block);
+      }
       if (!request.mirrorNodeIds().isEmpty()) {
         Futures.await(mirrorCall);
         MirrorBlock call =

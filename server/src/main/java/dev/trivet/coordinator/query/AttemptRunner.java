@@ -20,6 +20,7 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.SortKey;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +37,7 @@ final class AttemptRunner {
   private final QueryRunner runner;
   private final RunFragment request;
   private final Map<String, FragmentStatistics> statistics = new LinkedHashMap<>();
+  private final Map<Integer, byte[]> firstBlocks = new HashMap<>();
   private final CompletableFuture<Void> messageLoss = new CompletableFuture<>();
 
   AttemptRunner(QueryRunner runner, RunFragment request) {
@@ -69,6 +71,7 @@ final class AttemptRunner {
     calls.forEach(
         (nodeId, call) -> {
           statistics.put(nodeId, call.join().statistics());
+          firstBlocks.putAll(call.join().firstBlocks());
           call.join().blockCounts().forEach((lane, count) -> blockCounts[lane] = count);
         });
     return new StoredOutput(request.attemptId(), request.layout().laneNodeIds(), blockCounts);
@@ -96,7 +99,8 @@ final class AttemptRunner {
     for (int lane = 0; lane < laneCount; lane++) {
       if (output.blockCounts()[lane] > 0) {
         String nodeId = output.nodeIds().get(lane);
-        BatchReader reader = outputs.openReader(output, lane, types, readAhead);
+        BatchReader reader =
+            outputs.openReader(output, lane, types, readAhead, firstBlocks.get(lane));
         readers.add(
             () -> {
               try {

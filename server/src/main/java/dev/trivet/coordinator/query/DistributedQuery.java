@@ -191,6 +191,7 @@ final class DistributedQuery {
             scheduler.getInputs(fragment),
             isLast ? List.of() : scheduler.chooseMirrors(fragment),
             isLast ? getFirstBlockRowCount(plan) : 0,
+            isLast,
             List.copyOf(releasedAttemptIds),
             priority,
             compressesExchanges(),
