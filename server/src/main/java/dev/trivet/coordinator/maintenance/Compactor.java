@@ -88,41 +88,31 @@ final class Compactor {
     return tiny.size() > 1 ? tiny : List.of();
   }
 
-  /** Compacts each table at most once. The snapshot's lease keeps the sources on disk. */
+  /**
+   * For each table, runs at most one merge, and rewrites at most one load that predates a split.
+   * The snapshot's lease keeps the sources on disk.
+   */
   void compactTables(CatalogSnapshot snapshot) {
     observations
         .keySet()
         .retainAll(snapshot.getTables().stream().map(Table::id).collect(Collectors.toSet()));
+    int bucketCount = snapshot.getPlacement().getBucketCount();
     for (Table table : snapshot.getTables()) {
-      List<StoredLoad> sources = chooseTableSources(table, snapshot);
+      List<StoredLoad> sources = chooseMergeSources(table);
       if (!sources.isEmpty()) {
-        TableVersion whole = snapshot.getTableVersion(table.id());
-        compactLoads(
-            table,
-            snapshot.getPlacement(),
-            new TableVersion(
-                table.id(),
-                table.name(),
-                whole.types(),
-                sources,
-                whole.replicaMaps(),
-                whole.bucketCount()));
+        compactLoads(snapshot, table, sources);
       }
+      table.loads().stream()
+          .filter(load -> snapshot.getState().getReplicaMap(load).getBucketCount() < bucketCount)
+          .filter(load -> !sources.contains(load))
+          .max(Comparator.comparingLong(StoredLoad::rowCount))
+          .ifPresent(load -> compactLoads(snapshot, table, List.of(load)));
     }
   }
 
-  private List<StoredLoad> chooseTableSources(Table table, CatalogSnapshot snapshot) {
+  private List<StoredLoad> chooseMergeSources(Table table) {
     List<StoredLoad> sources = chooseSources(table.loads());
-    if (isQuiet(table) && sources.isEmpty()) {
-      sources = chooseQuietSources(table.loads());
-    }
-    int bucketCount = snapshot.getPlacement().getBucketCount();
-    return sources.isEmpty()
-        ? table.loads().stream()
-            .filter(load -> snapshot.getState().getReplicaMap(load).getBucketCount() < bucketCount)
-            .limit(1)
-            .toList()
-        : sources;
+    return isQuiet(table) && sources.isEmpty() ? chooseQuietSources(table.loads()) : sources;
   }
 
   private boolean isQuiet(Table table) {
@@ -134,7 +124,17 @@ final class Compactor {
     return clock.getSecondsSince(observation.sinceNanos) >= QUIET_PERIOD.toSeconds();
   }
 
-  private void compactLoads(Table table, Placement placement, TableVersion source) {
+  private void compactLoads(CatalogSnapshot snapshot, Table table, List<StoredLoad> sources) {
+    Placement placement = snapshot.getPlacement();
+    TableVersion whole = snapshot.getTableVersion(table.id());
+    TableVersion source =
+        new TableVersion(
+            table.id(),
+            table.name(),
+            whole.types(),
+            sources,
+            whole.replicaMaps(),
+            whole.bucketCount());
     List<List<String>> nodeIds = LoadReplicas.chooseNodes(membership, placement, table.name());
     long loadId = transactions.registerLoad(table, null, true).loadId();
     try {
