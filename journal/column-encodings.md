@@ -55,6 +55,23 @@ The last row shows that about a third of the last step is machine noise.
 - A lookup without offsets takes 0.37 ns, so a chunk gets one bin per distinct value if that costs
   at most 2% more. It cost `sales` 0.1 bit a row.
 
+## Wide values and selective scans
+
+TPC-H q08 and q17 spent over half their CPU time in the decoders. CPU-seconds of q02, q05, q08, q09,
+q11, q17, q19 and q21 at scale factor 3, on two workers; the best of four runs, each step added to the
+one above:
+
+| Version | CPU-seconds |
+|---|---|
+| Before | 8.65 |
+| A state's table entry serves as its own shift distance and holds a small value itself; faster runtime filters | 8.26 |
+| A loop for offsets too wide for four per load; bit-packed pages decode only selected rows | 5.37 |
+| One bin if it costs at most 6% more, in place of 2% (0.8% more stored bytes) | 5.21 |
+
+Wrong guess, again: that the entropy decoder was the slow part. Uniform keys and prices have offsets of
+17 bits or more, so every group of four failed its width test and fell back to the general bit reader.
+Siltmark's columns had never taken that path.
+
 ## Correlated columns
 
 `lot_id` is 40 times `product_id` plus a weekly base plus a number below 40. Alone it takes 16.9

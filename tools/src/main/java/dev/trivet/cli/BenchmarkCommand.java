@@ -33,7 +33,8 @@ import picocli.CommandLine.Spec;
       SqlLogicTestCommand.class,
       ScaleCommand.class,
       RecoveryCommand.class,
-      FaultsCommand.class
+      FaultsCommand.class,
+      ChartCommand.class
     },
     footer = {"", "Example:", "  trivet benchmark queries --profile small-5 --scale-factor 0.1"})
 @SuppressWarnings("NullAway.Init") // picocli sets the annotated fields.
