@@ -111,7 +111,11 @@ class PandasTest(unittest.TestCase):
         metadata.reflect(self.engine, views=True)
         self.assertEqual(
             [(c.name, str(c.type), c.nullable) for c in metadata.tables["reflected"].columns],
-            [("id", "BIGINT", False), ("price", "NUMERIC(9, 2)", True), ("code", "VARCHAR(5)", True)],
+            [
+                ("id", "BIGINT", False),
+                ("price", "NUMERIC(9, 2)", True),
+                ("code", "VARCHAR(5)", True),
+            ],
         )
         self.assertEqual(metadata.tables["reflected_view"].columns.keys(), ["id"])
         self.assertIn("public", sqlalchemy.inspect(self.engine).get_schema_names())

@@ -12,6 +12,12 @@ const BUSY_SECONDS = {
 
 let previousSamples = new Map();
 
+function getElement(id) {
+  const element = document.getElementById(id);
+  if (!element) throw new Error(`the page has no element with id ${id}`);
+  return element;
+}
+
 function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
   element.append(...children.filter((child) => child != null));
@@ -20,13 +26,13 @@ function createElement(tag, properties, ...children) {
 
 /** Keeps unchanged content, so that a text selection or a click survives the poll. */
 function replaceContent(id, children) {
-  const container = document.getElementById(id);
+  const container = getElement(id);
   children.forEach((child, index) => {
     const previous = container.children[index];
     if (!previous) container.append(child);
     else if (!previous.isEqualNode(child)) previous.replaceWith(child);
   });
-  while (container.children.length > children.length) container.lastElementChild.remove();
+  while (container.children.length > children.length) container.children[children.length].remove();
 }
 
 async function fetchJson(path, method = "GET") {
@@ -142,7 +148,7 @@ async function refreshWorkers() {
 }
 
 async function refreshQueries() {
-  const queries = (await fetchJson("/api/queries")).toSorted((a, b) => isActive(b) - isActive(a));
+  const queries = (await fetchJson("/api/queries")).toSorted((a, b) => Number(isActive(b)) - Number(isActive(a)));
   const selectedId = Number(location.hash.slice(1)) || queries[0]?.id;
   replaceContent("queries", queries.map((query) => renderQueryRow(query, selectedId)));
   replaceContent("detail", renderDetail(selectedId && (await fetchJson(`/api/queries/${selectedId}`))));
@@ -150,11 +156,11 @@ async function refreshQueries() {
 }
 
 async function pollCoordinator() {
-  const status = document.getElementById("cluster-status");
+  const status = getElement("cluster-status");
   try {
     status.textContent = (await Promise.all([refreshWorkers(), refreshQueries()])).join(", ");
   } catch (error) {
-    status.textContent = `The coordinator does not answer: ${error.message}`;
+    status.textContent = `The coordinator does not answer: ${error instanceof Error ? error.message : error}`;
   }
   setTimeout(pollCoordinator, POLL_INTERVAL_MILLIS);
 }
