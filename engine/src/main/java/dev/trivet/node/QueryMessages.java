@@ -87,12 +87,17 @@ public final class QueryMessages {
       implements Request<WorkerProgress> {}
 
   /**
-   * One worker's part of an attempt so far. The disk fields are as in {@link FragmentStatistics}.
+   * One worker's part of an attempt so far.
    *
+   * @param diskBusySeconds how long its busiest disk has worked for the attempt
+   * @param diskBytesPerSecond the latest sequential rate of its disks together; 0 if unknown
    * @param bestScores up to the requested number, if the fragment has a {@link TopThreshold}
    */
   public record WorkerProgress(
-      FragmentProgress counters, long diskBytes, double diskBusySeconds, long[] bestScores) {}
+      FragmentProgress counters,
+      double diskBusySeconds,
+      double diskBytesPerSecond,
+      long[] bestScores) {}
 
   /** Gives a worker the {@link TopThreshold} that the scores of all workers justify. */
   public record RaiseThreshold(long queryId, long attemptId, long score) implements Request<Void> {}

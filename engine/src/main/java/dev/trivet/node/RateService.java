@@ -48,7 +48,7 @@ public final class RateService {
     }
   }
 
-  private synchronized void probeRates(ProbeRates request) {
+  public synchronized void probeRates(ProbeRates request) {
     RateTracker current = tracker;
     if (current == null) {
       return;

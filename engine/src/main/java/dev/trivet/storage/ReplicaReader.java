@@ -139,8 +139,12 @@ final class ReplicaReader {
     Section section = getSection(request.loadId, request.bucket);
     RowGroupIndex rowGroup = section.index().readRowGroups().get(request.rowGroup);
     try {
+      // The reader waits for this slice, so it takes turns with this worker's own read-ahead.
+      IoAccount ownQueue = new IoAccount();
+      ownQueue.setPriority(account.getPriority());
+      ownQueue.mergeInto(account);
       return store.readSlice(
-          section, new Slice(rowGroup, request.columns, request.blocks), account);
+          section, new Slice(rowGroup, request.columns, request.blocks), ownQueue);
     } catch (TrivetException e) {
       if (getSection(request.loadId, request.bucket).equals(section)) {
         throw e;

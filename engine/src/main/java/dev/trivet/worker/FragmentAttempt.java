@@ -58,7 +58,7 @@ final class FragmentAttempt implements FragmentInputs {
   private final Map<Integer, Integer> blockCounts = new ConcurrentHashMap<>();
   private final Map<Integer, byte[]> firstBlocks = new ConcurrentHashMap<>();
   private final AtomicLong outputRowCount = new AtomicLong();
-  private final CompletableFuture<Void> diskLag = new CompletableFuture<>();
+  private final AttemptMonitoring monitoring;
   private final FragmentExchanges exchanges;
 
   FragmentAttempt(FragmentService worker, WorkerQuery query, RunFragment request) {
@@ -68,6 +68,9 @@ final class FragmentAttempt implements FragmentInputs {
     startNanos = worker.clock.getNanoTime();
     analysis = new FragmentAnalysis(request.fragment());
     account = query.createAccount(request.attemptId(), request.priority());
+    monitoring =
+        new AttemptMonitoring(
+            analysis.getCounters(), analysis.getThreshold(), account, worker.disks);
     exchanges =
         worker.exchanges.open(
             request.attemptId(),
@@ -87,11 +90,7 @@ final class FragmentAttempt implements FragmentInputs {
         ExecutionContext context =
             new ExecutionContext(
                 grant, worker.space, worker.cpu, account, request.options().batchRowCount())) {
-      TaskGroup tasks =
-          query.beginAttempt(
-              request.attemptId(),
-              end,
-              new AttemptMeters(analysis.getCounters(), analysis.getThreshold(), account, diskLag));
+      TaskGroup tasks = query.beginAttempt(request.attemptId(), end, monitoring);
       FragmentExecutor executor =
           new FragmentExecutor(
               analysis, request.layout(), worker.transport.getNodeId(), context, this, tasks);
@@ -135,7 +134,7 @@ final class FragmentAttempt implements FragmentInputs {
             request.options().usesBufferCache(),
             account),
         analysis.getCounters().getScanCounters(scan),
-        diskLag);
+        monitoring.diskLag);
   }
 
   @Override

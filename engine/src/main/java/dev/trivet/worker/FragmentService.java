@@ -14,6 +14,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.MessageWatch;
 import dev.trivet.io.Reply;
 import dev.trivet.io.Transport;
+import dev.trivet.node.NodeMessages.ProbeRates;
 import dev.trivet.node.PeerDiskFailure;
 import dev.trivet.node.QueryMessages.AbortAttempt;
 import dev.trivet.node.QueryMessages.DemoteQuery;
@@ -42,6 +43,7 @@ public final class FragmentService implements AutoCloseable {
 
   final Transport transport;
   final Clock clock;
+  final List<Disk> disks;
   final Storage storage;
   final ExchangeService exchanges;
   final MemoryPool memoryPool;
@@ -65,6 +67,7 @@ public final class FragmentService implements AutoCloseable {
     this.rates = rates;
     this.transport = transport;
     this.clock = clock;
+    this.disks = disks;
     this.storage = storage;
     this.exchanges = exchanges;
     this.memoryPool = memoryPool;
@@ -83,19 +86,17 @@ public final class FragmentService implements AutoCloseable {
         request ->
             queries
                 .get(request.queryId())
-                .getMeters(request.attemptId())
-                .getProgress(request.scoreCount()));
+                .getMonitoring(request.attemptId())
+                .pollProgress(request.scoreCount()));
     transport.registerAction(
         RaiseThreshold.class,
         request ->
             queries
                 .get(request.queryId())
-                .getMeters(request.attemptId())
+                .getMonitoring(request.attemptId())
                 .raiseThreshold(request.score()));
-    transport.registerAction(
-        ReadFromReplicas.class,
-        request ->
-            queries.get(request.queryId()).getMeters(request.attemptId()).diskLag().complete(null));
+
+    transport.registerAction(ReadFromReplicas.class, this::readFromReplicas);
     transport.registerAction(EndQuery.class, request -> queries.end(request.queryId()));
   }
 
@@ -160,6 +161,12 @@ public final class FragmentService implements AutoCloseable {
                         request.attemptId(), transport.getNodeId(), peerId, error.getMessage()));
           }
         });
+  }
+
+  private void readFromReplicas(ReadFromReplicas request) {
+    queries.get(request.queryId()).getMonitoring(request.attemptId()).diskLag.complete(null);
+    // The disks now get too little work to show their rate, which the next plans need.
+    rates.probeRates(new ProbeRates(false, true, null));
   }
 
   private Reply<Void> readBlock(Call<ReadBlock> call) {

@@ -25,7 +25,7 @@ final class WorkerQuery {
     private final Map<Integer, BlockStore> outputs = new HashMap<>();
     private CompletableFuture<Void> end = CompletableFuture.completedFuture(null);
     private @Nullable MessageWatch watch;
-    private @Nullable AttemptMeters meters;
+    private @Nullable AttemptMonitoring monitoring;
     private boolean isAborted;
 
     private void closeWatch() {
@@ -65,10 +65,10 @@ final class WorkerQuery {
 
   /** Registers a run of an attempt. The caller completes {@code end} once its memory is free. */
   synchronized TaskGroup beginAttempt(
-      long attemptId, CompletableFuture<Void> end, AttemptMeters meters) {
+      long attemptId, CompletableFuture<Void> end, AttemptMonitoring monitoring) {
     Attempt attempt = getLiveAttempt(attemptId);
     attempt.end = end;
-    attempt.meters = meters;
+    attempt.monitoring = monitoring;
     return attempt.tasks;
   }
 
@@ -82,13 +82,13 @@ final class WorkerQuery {
     attempts.computeIfAbsent(attemptId, _ -> new Attempt()).closeWatch();
   }
 
-  synchronized AttemptMeters getMeters(long attemptId) {
-    AttemptMeters meters = getLiveAttempt(attemptId).meters;
-    if (meters == null) {
+  synchronized AttemptMonitoring getMonitoring(long attemptId) {
+    AttemptMonitoring monitoring = getLiveAttempt(attemptId).monitoring;
+    if (monitoring == null) {
       throw new TrivetException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "attempt " + attemptId + " has not started");
     }
-    return meters;
+    return monitoring;
   }
 
   /** Returns the store of a lane's output or mirror, creating it if needed. */

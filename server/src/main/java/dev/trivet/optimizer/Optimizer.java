@@ -49,12 +49,13 @@ public final class Optimizer {
   private static final double MAX_LATE_TIME_FRACTION = 0.95;
 
   /** A new plan must save this part of the remaining time, since both times are predictions. */
-  private static final double MIN_REVISION_GAIN = 0.2;
+  private static final double MIN_REVISION_GAIN = 0.1;
 
   /** Stopping an attempt on every worker, and searching. */
   private static final double REVISION_SECONDS = 0.05;
 
   private static final int MAX_REVISION_COUNT = 4;
+  private static final double MAX_TRUSTED_FAN_OUT = 2;
 
   private final PlanNode root;
   private final List<Column> resultColumns;
@@ -67,6 +68,7 @@ public final class Optimizer {
   private final PlannerSettings settings;
   private final Estimator estimator;
   private final List<List<String>> replicas;
+  private final long largestTableRowCount;
 
   /**
    * The form of a top-N join that fetches wide columns last; null if there is none or it failed.
@@ -104,6 +106,11 @@ public final class Optimizer {
             ? Collections.nCopies(
                 resources.workers().stream().mapToInt(Worker::laneCount).sum(), List.of())
             : snapshot.getScanPlacement().replicas();
+    largestTableRowCount =
+        Plans.findNodes(logicalRoot, Scan.class).stream()
+            .mapToLong(scan -> snapshot.getTable(scan.tableId()).getRowCount())
+            .max()
+            .orElse(0);
     searchLayout = assignLanes(TYPICAL_DEMAND);
     PlanNode proposal =
         settings.strategy() == Strategy.BALANCED && settings.allows(Optimization.LATE_LOOKUPS)
@@ -187,20 +194,19 @@ public final class Optimizer {
     public @Nullable OptimizedPlan revise(RunState state) {
       List<RowCountCorrection> corrections =
           settings.allows(Optimization.REPLANNING) && revisionCount < MAX_REVISION_COUNT
-              ? result.trace().findCorrections(state.fragmentId(), state.observations(), estimator)
+              ? result.trace().findCorrections(state.fragmentId(), state.observations())
               : List.of();
       if (corrections.isEmpty()) {
         return null;
       }
       estimator.addCorrections(corrections);
+      double seconds = result.trace().predictRemainingSeconds(state.committedIds());
+      // On a busy or slow cluster, elapsed time overstates what is done.
       double remainingSeconds =
-          result
-                  .trace()
-                  .predictRemainingSeconds(
-                      result.prediction(), state.getFirstUnfinishedId(), estimator)
-              - state.runningSeconds();
+          seconds - Math.min(state.runningSeconds(), state.scannedFraction() * seconds);
       double maxSeconds = (1 - MIN_REVISION_GAIN) * remainingSeconds - REVISION_SECONDS;
       OptimizedPlan revised = maxSeconds > 0 ? planRemainder(state.committedIds()) : null;
+
       if (revised == null || revised.prediction().seconds() > maxSeconds) {
         return null;
       }
@@ -273,7 +279,12 @@ public final class Optimizer {
         new CostModel(assumedResources, plan.layout())
             .getMedianWorkerDemand(result.prediction().getTotalWork())
             .scaleTransfers(settings.diskRateFactor(), settings.linkRateFactor());
-    LaneLayout layout = assignLanes(demand);
+    // A predicted fan-out is the least reliable estimate. Shares that wrongly assume a CPU limit
+    // leave the slowest disks twice the work, while the opposite error costs about a tenth.
+    boolean hasFanOut =
+        result.prediction().rowCounts().values().stream()
+            .anyMatch(rowCount -> rowCount > MAX_TRUSTED_FAN_OUT * largestTableRowCount);
+    LaneLayout layout = assignLanes(hasFanOut ? TYPICAL_DEMAND : demand);
     return new QueryPlan(
         plan.fragments(),
         result.prediction().writesToDisk()

@@ -154,6 +154,10 @@ public record PlannerSettings(
         name.equals(ROW_COUNT_FACTORS) ? RowCountFactor.parseList(name, value) : rowCountFactors);
   }
 
+  public PlannerSettings withoutRuntimeFilters() {
+    return withValue(RUNTIME_FILTERS, Switch.OFF.name());
+  }
+
   public PlannerSettings withStrategy(Strategy newStrategy) {
     return withValue(STRATEGY, newStrategy.name());
   }

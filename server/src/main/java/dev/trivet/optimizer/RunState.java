@@ -1,6 +1,6 @@
 package dev.trivet.optimizer;
 
-import dev.trivet.optimizer.estimate.InputObservation;
+import dev.trivet.optimizer.estimate.Observation;
 import java.util.List;
 import java.util.Set;
 
@@ -10,14 +10,12 @@ import java.util.Set;
  * @param fragmentId the fragment that runs, or that has just been committed
  * @param observations that fragment's row counts
  * @param runningSeconds how long it has run, or 0 once it is committed
+ * @param scannedFraction the part of its scans that it has read
  * @param committedIds the fragments whose outputs the workers hold
  */
 public record RunState(
     int fragmentId,
-    List<InputObservation> observations,
+    List<Observation> observations,
     double runningSeconds,
-    Set<Integer> committedIds) {
-  int getFirstUnfinishedId() {
-    return fragmentId + (committedIds.contains(fragmentId) ? 1 : 0);
-  }
-}
+    double scannedFraction,
+    Set<Integer> committedIds) {}

@@ -9,6 +9,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -38,26 +39,30 @@ public record ResourceUse(
   }
 
   public static ResourceUse measure(Connection connection, String sql) throws SQLException {
+    return sumRuns(List.of(analyzeQuery(connection, sql)));
+  }
+
+  static JsonNode analyzeQuery(Connection connection, String sql) throws SQLException {
     String json = Jdbc.queryStrings(connection, "EXPLAIN (ANALYZE, FORMAT JSON) " + sql).getFirst();
-    JsonNode nodes = JsonMapper.shared().readTree(json).required("nodes");
+    return JsonMapper.shared().readTree(json);
+  }
+
+  /** Adds up each node's use in the results {@code plans} of {@link #analyzeQuery}. */
+  static ResourceUse sumRuns(List<JsonNode> plans) {
+    List<JsonNode> nodes =
+        plans.stream().flatMap(plan -> plan.required("nodes").valueStream()).toList();
     DoubleSummaryStatistics cpu = summarize(nodes, "cpu_seconds");
     DoubleSummaryStatistics disk = summarize(nodes, "disk_busy_seconds");
-    DoubleSummaryStatistics link =
-        nodes
-            .valueStream()
-            .mapToDouble(
-                node ->
-                    Math.max(
-                        node.required("network_sent_bytes").asDouble(),
-                        node.required("network_received_bytes").asDouble()))
-            .summaryStatistics();
+    DoubleSummaryStatistics sent = summarize(nodes, "network_sent_bytes");
+    double busiestLinkBytes =
+        Math.max(sent.getMax(), summarize(nodes, "network_received_bytes").getMax());
     return new ResourceUse(
         summarize(nodes, "disk_bytes").getSum(),
-        summarize(nodes, "network_sent_bytes").getSum(),
+        sent.getSum(),
         cpu.getSum(),
         cpu.getMax() / cpu.getAverage(),
         disk.getMax() / disk.getAverage(),
-        link.getMax() / link.getAverage());
+        busiestLinkBytes / sent.getAverage());
   }
 
   /** Returns the time of the busiest resource if this work were spread perfectly. */
@@ -97,10 +102,15 @@ public record ResourceUse(
     return worker.throttles().linkBytesPerSecond();
   }
 
-  private static DoubleSummaryStatistics summarize(JsonNode nodes, String key) {
-    return nodes
-        .valueStream()
-        .mapToDouble(node -> node.required(key).asDouble())
+  private static DoubleSummaryStatistics summarize(List<JsonNode> nodes, String key) {
+    return nodes.stream()
+        .collect(
+            Collectors.groupingBy(
+                node -> node.required("node_id"),
+                Collectors.summingDouble(node -> node.required(key).asDouble())))
+        .values()
+        .stream()
+        .mapToDouble(Double::doubleValue)
         .summaryStatistics();
   }
 

@@ -1,6 +1,8 @@
 package dev.trivet.cli;
 
+import dev.trivet.benchmark.BalanceBenchmark;
 import dev.trivet.benchmark.HotKeyBenchmark;
+import dev.trivet.benchmark.HotKeyWorkload;
 import dev.trivet.benchmark.MisestimateBenchmark;
 import dev.trivet.benchmark.QueryBenchmark;
 import dev.trivet.benchmark.ResourceUse.Resource;
@@ -18,7 +20,8 @@ import picocli.CommandLine.Parameters;
 /** The {@code trivet benchmark adaptation} command. */
 @Command(
     name = "adaptation",
-    description = "Measure what slow workers, wrong estimates and hot keys cost Siltmark's joins.",
+    description =
+        "Measure what slow workers, wrong estimates and hot keys cost, and how evenly joins load the workers.",
     footer = {
       "",
       "Example:",
@@ -29,10 +32,11 @@ final class AdaptationCommand implements Callable<Integer> {
   enum Experiment {
     SLOWDOWN,
     MISESTIMATE,
-    HOT_KEY
+    HOT_KEY,
+    BALANCE
   }
 
-  @Parameters(paramLabel = "slowdown|misestimate|hot_key", description = "The experiment.")
+  @Parameters(paramLabel = "slowdown|misestimate|hot_key|balance", description = "The experiment.")
   Experiment experiment = Experiment.SLOWDOWN;
 
   @Mixin BenchmarkOptions options = new BenchmarkOptions();
@@ -68,7 +72,11 @@ final class AdaptationCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    QueryBenchmark base = options.createQueryBenchmark(siltmark.createWorkload());
+    QueryBenchmark base =
+        options.createQueryBenchmark(
+            experiment == Experiment.HOT_KEY
+                ? new HotKeyWorkload(siltmark.scale.getValue())
+                : siltmark.createWorkload());
     boolean isCorrect =
         switch (experiment) {
           case SLOWDOWN ->
@@ -83,6 +91,10 @@ final class AdaptationCommand implements Callable<Integer> {
                   (url, _) ->
                       new MisestimateBenchmark(base, joins, comparesFixedPlan)
                           .run(url, options.getOutput()));
+          case BALANCE ->
+              options.runOnCluster(
+                  base.dataset(),
+                  (url, _) -> new BalanceBenchmark(base).run(url, options.getOutput()));
           case HOT_KEY ->
               options.runOnCluster(
                   base.dataset(),

@@ -123,9 +123,8 @@ public final class FragmentExecutor {
   }
 
   Pipeline prepare(PlanNode node, Scope scope) {
-    return analysis
-        .getCounters()
-        .countRows(node, applyThreshold(node, createPipeline(node, scope)));
+    Pipeline pipeline = applyThreshold(node, createPipeline(node, scope));
+    return sink -> pipeline.run(analysis.getCounters().countRows(node, sink));
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal subplans may occur in several places.

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.plan.FragmentProgress;
-import dev.trivet.plan.JoinInput;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
@@ -17,20 +16,20 @@ import java.util.function.Function;
 
 /** Counts a worker's part of a {@link FragmentProgress}. Any thread may read it. */
 public final class ProgressCounters {
-  private record InputCounters(AtomicLong rowCount, AtomicLong finishCount) {}
+  private record NodeCounters(AtomicLong rowCount, AtomicLong finishCount) {}
 
-  private final IdentityHashMap<PlanNode, InputCounters> countersByInput = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanNode, NodeCounters> countersByNode = new IdentityHashMap<>();
   private final IdentityHashMap<Scan, ScanCounters> countersByScan = new IdentityHashMap<>();
-  private final List<InputCounters> inputs;
+  private final List<NodeCounters> nodes;
   private final List<ScanCounters> scans;
 
   ProgressCounters(PlanNode root) {
-    inputs =
-        JoinInput.findAll(root).stream()
+    nodes =
+        Plans.findNodes(root, PlanNode.class).stream()
             .map(
-                input ->
-                    countersByInput.computeIfAbsent(
-                        input.node(), _ -> new InputCounters(new AtomicLong(), new AtomicLong())))
+                node ->
+                    countersByNode.computeIfAbsent(
+                        node, _ -> new NodeCounters(new AtomicLong(), new AtomicLong())))
             .toList();
     scans =
         Plans.findNodes(root, Scan.class).stream()
@@ -43,24 +42,20 @@ public final class ProgressCounters {
   }
 
   public FragmentProgress getProgress() {
-    // Causes are read before their effects, so a count is never older than what vouches for it.
+    // Read first, so that a node never appears finished with only a part of its rows.
+    long[] finishCounts = readCounts(nodes, NodeCounters::finishCount);
     long[] readRowCounts = readCounts(scans, ScanCounters::readRowCount);
-    long[] finishCounts = readCounts(inputs, InputCounters::finishCount);
     return new FragmentProgress(
-        readCounts(inputs, InputCounters::rowCount),
+        readCounts(nodes, NodeCounters::rowCount),
         finishCounts,
         readCounts(scans, ScanCounters::plannedRowCount),
         readCounts(scans, ScanCounters::selectedRowCount),
         readRowCounts);
   }
 
-  /** Returns {@code pipeline}, with its rows counted if {@code node} is the input of a join. */
-  Pipeline countRows(PlanNode node, Pipeline pipeline) {
-    InputCounters counters = countersByInput.get(node);
-    return counters == null ? pipeline : sink -> pipeline.run(createCountingSink(counters, sink));
-  }
-
-  private static BatchSink createCountingSink(InputCounters counters, BatchSink sink) {
+  /** Returns {@code sink}, with what it receives counted as the output of {@code node}. */
+  BatchSink countRows(PlanNode node, BatchSink sink) {
+    NodeCounters counters = requireNonNull(countersByNode.get(node));
     return new ForwardingSink(sink) {
       @Override
       public void accept(Batch batch) {
@@ -70,7 +65,7 @@ public final class ProgressCounters {
 
       @Override
       public void finish() {
-        // An input that its consumer stopped has more rows than were counted.
+        // A node that its consumer stopped has more rows than were counted.
         counters.finishCount.addAndGet(downstream.needsInput() ? 1 : 0);
         downstream.finish();
       }

@@ -1,9 +1,8 @@
 package dev.trivet.coordinator.query;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.trivet.node.QueryMessages.WorkerProgress;
 import dev.trivet.plan.LaneLayout;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,13 +10,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 
-/**
- * Finds the workers of an attempt whose disks fall behind. All workers read the same columns of
- * similar buckets, so their busy times compare directly, whatever the seeks and other queries.
- */
+/** Finds the workers of an attempt whose disks are too slow for the buckets that they scan. */
 final class DiskLagDetector {
   /** The other replicas take all of the worker's reads, which must not make them the stragglers. */
-  private static final double MIN_LAG_FACTOR = 2;
+  private static final double MIN_LAG_FACTOR = 1.7;
 
   /** A disk that is idle for much of the time does not limit the attempt. */
   private static final double MIN_BUSY_FRACTION = 0.6;
@@ -25,7 +21,7 @@ final class DiskLagDetector {
   private final Map<String, Integer> bucketCounts = new HashMap<>();
   private final ToDoubleFunction<String> linkRates;
   private final Set<String> laggingIds = new HashSet<>();
-  private Map<String, WorkerProgress> previousReports = Map.of();
+  private final Map<String, Double> previousBusySeconds = new HashMap<>();
   private double previousSeconds;
 
   DiskLagDetector(LaneLayout layout, ToDoubleFunction<String> linkRates) {
@@ -37,48 +33,34 @@ final class DiskLagDetector {
 
   /** Returns the workers that {@code reports}, taken after {@code seconds}, first show to lag. */
   List<String> findNewLaggingWorkers(Map<String, WorkerProgress> reports, double seconds) {
-    double[] paces =
+    double[] loads =
         reports.entrySet().stream()
-            .filter(entry -> entry.getValue().diskBytes() > 0)
-            .mapToDouble(
-                entry ->
-                    computePace(
-                        entry.getKey(),
-                        entry.getValue().diskBusySeconds() / entry.getValue().diskBytes()))
+            .mapToDouble(entry -> computeLoad(entry.getKey(), entry.getValue()))
+            .filter(load -> load > 0)
             .sorted()
             .toArray();
-    List<String> found =
-        reports.keySet().stream()
-            .filter(nodeId -> paces.length > 0 && !laggingIds.contains(nodeId))
-            .filter(
-                nodeId ->
-                    isLagging(
-                        nodeId,
-                        requireNonNull(reports.get(nodeId)),
-                        seconds,
-                        paces[(paces.length - 1) / 2]))
-            .toList();
-    laggingIds.addAll(found);
-    previousReports = reports;
+    List<String> found = new ArrayList<>();
+    reports.forEach(
+        (nodeId, report) -> {
+          double busySeconds =
+              report.diskBusySeconds() - previousBusySeconds.getOrDefault(nodeId, 0.0);
+          previousBusySeconds.put(nodeId, report.diskBusySeconds());
+          if (loads.length > 0
+              && computeLoad(nodeId, report) > MIN_LAG_FACTOR * loads[(loads.length - 1) / 2]
+              && busySeconds >= MIN_BUSY_FRACTION * (seconds - previousSeconds)
+              && linkRates.applyAsDouble(nodeId) > MIN_LAG_FACTOR * report.diskBytesPerSecond()
+              && laggingIds.add(nodeId)) {
+            found.add(nodeId);
+          }
+        });
     previousSeconds = seconds;
     return found;
   }
 
-  private boolean isLagging(
-      String nodeId, WorkerProgress report, double seconds, double medianPace) {
-    WorkerProgress previous = previousReports.get(nodeId);
-    double busySeconds =
-        report.diskBusySeconds() - (previous == null ? 0 : previous.diskBusySeconds());
-    double secondsPerByte =
-        busySeconds
-            / Math.max(1, report.diskBytes() - (previous == null ? 0 : previous.diskBytes()));
-    return busySeconds >= MIN_BUSY_FRACTION * (seconds - previousSeconds)
-        && computePace(nodeId, secondsPerByte) > MIN_LAG_FACTOR * medianPace
-        && linkRates.applyAsDouble(nodeId) * secondsPerByte > MIN_LAG_FACTOR;
-  }
-
-  /** Returns the time in which the worker reads one byte of each of its buckets. */
-  private double computePace(String nodeId, double secondsPerByte) {
-    return secondsPerByte * bucketCounts.getOrDefault(nodeId, 0);
+  /** Returns the time in which a worker reads one byte of each of its buckets; 0 if unknown. */
+  private double computeLoad(String nodeId, WorkerProgress report) {
+    return report.diskBytesPerSecond() == 0
+        ? 0
+        : bucketCounts.getOrDefault(nodeId, 0) / report.diskBytesPerSecond();
   }
 }

@@ -20,10 +20,13 @@ import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.optimizer.RunState;
-import dev.trivet.optimizer.estimate.InputObservation;
+import dev.trivet.optimizer.estimate.Observation;
+import dev.trivet.optimizer.estimate.ProgressExtrapolator;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.FragmentStatistics;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.QueryStatistics;
 import dev.trivet.plan.QueryStatistics.FragmentRun;
@@ -38,6 +41,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -225,32 +229,33 @@ final class DistributedQuery {
           attempt.getStatistics().values().stream()
               .mapToLong(FragmentStatistics::outputRowCount)
               .sum();
-      checkPlan(fragment, List.of(InputObservation.ofOutput(rowCount)), 0);
+      checkPlan(
+          new RunState(
+              fragment.id(),
+              List.of(Observation.ofCommittedOutput(rowCount)),
+              0,
+              0,
+              scheduler.getCommittedFragmentIds()));
     }
   }
 
   private void checkProgress(Fragment fragment, FragmentProgress progress, double runningSeconds) {
-    List<InputObservation> observations =
-        InputObservation.observeAll(
-            fragment,
-            scheduler.getLayout(),
-            progress,
-            scan -> request.snapshot().getTable(scan.tableId()).getRowCount());
-    checkPlan(fragment, observations, runningSeconds);
+    ToLongFunction<Scan> tableRowCounts =
+        scan -> request.snapshot().getTable(scan.tableId()).getRowCount();
+    checkPlan(
+        new RunState(
+            fragment.id(),
+            ProgressExtrapolator.extrapolate(
+                fragment, scheduler.getLayout(), progress, tableRowCounts),
+            runningSeconds,
+            progress.getScannedFraction(
+                Plans.findNodes(fragment.root(), Scan.class), tableRowCounts),
+            scheduler.getCommittedFragmentIds()));
   }
 
-  /** Throws a {@link PlanRevision} if {@code observations} make another plan faster. */
-  private void checkPlan(
-      Fragment fragment, List<InputObservation> observations, double runningSeconds) {
-    OptimizedPlan revised =
-        optimized
-            .replanner()
-            .revise(
-                new RunState(
-                    fragment.id(),
-                    observations,
-                    runningSeconds,
-                    scheduler.getCommittedFragmentIds()));
+  /** Throws a {@link PlanRevision} if {@code state} makes another plan faster. */
+  private void checkPlan(RunState state) {
+    OptimizedPlan revised = optimized.replanner().revise(state);
     if (revised != null) {
       throw new PlanRevision(revised);
     }

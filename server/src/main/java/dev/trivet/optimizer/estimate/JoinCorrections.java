@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
  * a set is assumed to carry over to every set that includes it.
  */
 final class JoinCorrections {
-  /** Replaces the estimate of a set of inputs. */
-  private record Change(long mask, DoubleUnaryOperator rowCount) {}
+  /** Replaces the estimate of the set {@code mask}, whose last join is between {@code keyMask}. */
+  private record Change(long mask, long keyMask, DoubleUnaryOperator rowCount) {}
 
   private record Factor(long mask, double value) {}
 
@@ -30,9 +30,9 @@ final class JoinCorrections {
   JoinCorrections(
       JoinGraph graph, List<RowCountFactor> settings, Collection<RowCountCorrection> corrections) {
     for (RowCountFactor setting : settings) {
-      addChange(
-          findMask(graph, setting.tableNames(), (name, bit) -> scansTable(graph, bit, name)),
-          rowCount -> rowCount * setting.factor());
+      long mask =
+          findMask(graph, setting.tableNames(), (name, bit) -> scansTable(graph, bit, name));
+      addChange(mask, mask, rowCount -> rowCount * setting.factor());
     }
     corrections.stream()
         .sorted(Comparator.comparingInt(correction -> correction.inputs().size()))
@@ -57,7 +57,11 @@ final class JoinCorrections {
     for (Change change : changes) {
       if (Long.bitCount(change.mask) > 1) {
         double rowCount = rowCounts.applyAsDouble(change.mask) * getFactor(change.mask);
-        factors.add(new Factor(change.mask, change.rowCount.applyAsDouble(rowCount) / rowCount));
+        double factor = change.rowCount.applyAsDouble(rowCount) / rowCount;
+        // An excess is blamed on the last join's condition, so that no other order repeats it. A
+        // shortfall is not, because a wrong guess there would be an underestimate, which costs
+        // more.
+        factors.add(new Factor(factor > 1 ? change.keyMask : change.mask, factor));
       }
     }
   }
@@ -75,18 +79,17 @@ final class JoinCorrections {
   }
 
   private void addCorrection(JoinGraph graph, RowCountCorrection correction) {
-    long mask =
-        findMask(
-            graph, correction.inputs(), (input, bit) -> graph.identifyInputs(bit).contains(input));
-    addChange(mask, correction::correct);
+    BiPredicate<PlanNode, Long> matches = (input, bit) -> graph.identifyInputs(bit).contains(input);
+    long mask = findMask(graph, correction.inputs(), matches);
+    addChange(mask, findMask(graph, correction.keyInputs(), matches), correction::correct);
     if (!correction.isLowerBound()) {
       measuredMasks.add(mask);
     }
   }
 
-  private void addChange(long mask, DoubleUnaryOperator rowCount) {
+  private void addChange(long mask, long keyMask, DoubleUnaryOperator rowCount) {
     if (mask != 0) {
-      changes.add(new Change(mask, rowCount));
+      changes.add(new Change(mask, keyMask, rowCount));
     }
   }
 

@@ -7,7 +7,6 @@ import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.Routing;
 import java.util.BitSet;
 import java.util.List;
@@ -111,12 +110,17 @@ record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, 
   }
 
   /** Returns the read of this stored output, which a run has committed with {@code actualSize}. */
-  Candidate reread(ReadOutput read, RowSize actualSize) {
+  Candidate reread(Step read, RowSize actualSize) {
     double ratio = actualSize.rowCount() / size.rowCount();
     Cost readCost =
         Cost.ofSource(cost.fixedWork().multiply(ratio))
             .addStage(Work.NONE, cost.heldBytes() * ratio);
-    return new Candidate(new Step.Source(read), actualSize, distribution, readCost, new BitSet());
+    return new Candidate(read, actualSize, distribution, readCost, new BitSet());
+  }
+
+  /** Returns this candidate without its last step, if that is an exchange. */
+  Candidate skipTransfer() {
+    return step instanceof Step.Transfer transfer ? transfer.input() : this;
   }
 
   Candidate withDistribution(Distribution newDistribution) {

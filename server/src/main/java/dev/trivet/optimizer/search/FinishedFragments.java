@@ -59,6 +59,8 @@ public record FinishedFragments(
         joinOutputs.isEmpty()
             ? null
             : joinOutputs.get(JoinedInputs.of(graph, set.mask(), set.columns()));
-    return stored == null ? null : stored.candidate.reread(stored.read, set.size());
+    return stored == null
+        ? null
+        : stored.candidate.reread(new Step.Source(stored.read), set.size());
   }
 }

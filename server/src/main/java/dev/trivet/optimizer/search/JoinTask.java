@@ -43,6 +43,20 @@ record JoinTask(
     BUILD
   }
 
+  JoinTask withOutput(RowSize newOutputSize, double newMatchFraction) {
+    return new JoinTask(
+        type,
+        keys,
+        residual,
+        outputs,
+        mark,
+        newOutputSize,
+        newMatchFraction,
+        estimator,
+        probeMask,
+        buildMask);
+  }
+
   /**
    * Returns the keys by which {@code side} is partitioned under {@code distribution}, in hash
    * order. Returns an empty list if matching rows are not guaranteed to be where those keys say.

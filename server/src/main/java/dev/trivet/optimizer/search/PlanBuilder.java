@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Turns chosen candidates into fragments, and records what is predicted for each segment. */
 final class PlanBuilder {
@@ -73,7 +74,7 @@ final class PlanBuilder {
   PlanBuilder(SearchContext context) {
     this.context = context;
     FinishedFragments finished = context.finished();
-    trace = new PlanTrace(context.model(), finished);
+    trace = new PlanTrace(context);
     fragments.addAll(finished.fragments());
     segments.addAll(finished.prediction().segments());
     rowCounts.putAll(finished.prediction().rowCounts());
@@ -90,11 +91,13 @@ final class PlanBuilder {
     sharedSeconds += materialized.cost().past().fragmentSeconds();
     sharedPeakBytes = Math.max(sharedPeakBytes, materialized.cost().past().fragmentPeakBytes());
     sharedResidentBytes += materialized.cost().heldBytes();
-    return addStoredFragment((Step.Materialize) materialized.step());
+    trace.roots.add(materialized);
+    return addStoredFragment(materialized);
   }
 
   /** Adds the last fragment, and returns all of them in order of execution. */
   List<Fragment> finish(Candidate result) {
+    trace.roots.add(result);
     addFragment(result, Work.NONE, 1, false, Boundary.RESULT);
     return List.copyOf(fragments);
   }
@@ -126,7 +129,8 @@ final class PlanBuilder {
             .anyMatch(join -> join.maxResidentBytes() != Join.NO_MEMORY_LIMIT);
   }
 
-  private ReadOutput addStoredFragment(Step.Materialize step) {
+  private ReadOutput addStoredFragment(Candidate materialized) {
+    Step.Materialize step = (Step.Materialize) materialized.step();
     double residentFraction = step.residentFraction();
     Boundary boundary =
         residentFraction == 0
@@ -140,7 +144,7 @@ final class PlanBuilder {
             fragment.id(),
             fragment.root().outputs(),
             Domains.getFields(fragment.root()).stream().map(Field::domain).toList());
-    trace.reads.put(step, read);
+    trace.storedOutputs.put(step, new FinishedFragments.StoredInput(read, materialized));
     return read;
   }
 
@@ -177,7 +181,7 @@ final class PlanBuilder {
     Fragment fragment =
         new Fragment(fragments.size(), root, residentFraction, mirrored, usesThreshold);
     fragments.add(fragment);
-    trace.fragmentRoots.put(fragment.id(), output);
+
     state.fragmentSegments.forEach(segment -> segments.add(segment.withFragmentId(fragment.id())));
     return fragment;
   }
@@ -208,7 +212,7 @@ final class PlanBuilder {
     return switch (candidate.step()) {
       case Step.Source source -> source.node();
       case Step.Operator operator -> operator.factory().apply(build(operator.input(), position));
-      case Step.Materialize materialize -> addStoredFragment(materialize);
+      case Step.Materialize _ -> addStoredFragment(candidate);
       case Step.HashJoin join -> buildJoin(candidate, join, position);
       case Step.Concatenate union ->
           new Union(
@@ -283,12 +287,10 @@ final class PlanBuilder {
             size.rowCount() * Math.max(MIN_BROADCAST_EXCESS, Math.min(timeRatio, memoryRatio)));
     // The run shows only a lower bound of the row count.
 
+    Set<PlanNode> inputs =
+        step.task().estimator().getGraph().identifyInputs(step.task().buildMask());
     corrections.put(
-        joinId,
-        new RowCountCorrection(
-            step.task().estimator().getGraph().identifyInputs(step.task().buildMask()),
-            MIN_BROADCAST_EXCESS * maxRowCount,
-            true));
+        joinId, new RowCountCorrection(inputs, inputs, MIN_BROADCAST_EXCESS * maxRowCount, true));
     return (long) maxRowCount;
   }
 

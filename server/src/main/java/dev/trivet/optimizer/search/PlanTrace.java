@@ -3,19 +3,18 @@ package dev.trivet.optimizer.search;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.optimizer.Prediction;
-import dev.trivet.optimizer.cost.CostModel;
-import dev.trivet.optimizer.cost.Work;
-import dev.trivet.optimizer.estimate.Estimator;
-import dev.trivet.optimizer.estimate.InputObservation;
 import dev.trivet.optimizer.estimate.JoinEstimator;
+import dev.trivet.optimizer.estimate.Observation;
 import dev.trivet.optimizer.estimate.RowCountCorrection;
+import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.search.FinishedFragments.JoinedInputs;
 import dev.trivet.optimizer.search.FinishedFragments.StoredInput;
-import dev.trivet.plan.JoinInput;
+import dev.trivet.plan.Expression;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Shared;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -32,48 +31,58 @@ public final class PlanTrace {
   /** Added to both row counts in that comparison, so that a handful of rows is no error. */
   private static final double ROW_COUNT_SLACK = 10;
 
-  /** One input of a join: a set of its graph's inputs, and its candidate before any exchange. */
-  private record Side(JoinEstimator estimator, long mask, Candidate source) {
-    static Side of(Step.HashJoin join, boolean isBuild) {
-      Candidate input = isBuild ? join.build() : join.probe();
-      return new Side(
-          join.task().estimator(),
-          isBuild ? join.task().buildMask() : join.task().probeMask(),
-          input.step() instanceof Step.Transfer transfer ? transfer.input() : input);
+  /** A set of a join graph's inputs, and the step that emits its rows before any exchange. */
+  private record Relation(JoinEstimator estimator, long mask, Step source) {
+    static Relation ofSide(JoinTask task, long mask, Candidate side) {
+      return new Relation(task.estimator(), mask, side.skipTransfer().step());
+    }
+
+    /** Returns the inputs that the keys of the last join read, or else all. */
+    long findKeyMask() {
+      Step last = source instanceof Step.Materialize stored ? stored.input().step() : source;
+      if (!(last instanceof Step.HashJoin join)
+          || Long.bitCount(mask) == 1
+          || join.task().keys().isEmpty()) {
+        return mask;
+      }
+      List<Expression> operands =
+          join.task().keys().stream()
+              .flatMap(key -> Stream.of(key.probe().definition(), key.build().definition()))
+              .toList();
+      return estimator.getGraph().getMask(PlanNodes.findColumns(operands));
     }
   }
 
   final Map<Integer, Step.HashJoin> joins = new HashMap<>();
   final Map<Integer, StoredInput> sharedOutputs;
 
-  /** The candidate of each fragment that is planned here, by the fragment's identifier. */
-  final Map<Integer, Candidate> fragmentRoots = new HashMap<>();
+  /** The output of each {@link Step.Materialize}. */
+  final IdentityHashMap<Step, StoredInput> storedOutputs = new IdentityHashMap<>();
 
-  final IdentityHashMap<Step, ReadOutput> reads = new IdentityHashMap<>();
-  private final CostModel model;
-  private final FinishedFragments finished;
+  /** The candidates of the shared inputs and of the result, which hold all that must still run. */
+  final List<Candidate> roots = new ArrayList<>();
 
-  PlanTrace(CostModel model, FinishedFragments finished) {
-    this.model = model;
-    this.finished = finished;
-    sharedOutputs = new HashMap<>(finished.sharedOutputs());
+  private final SearchContext context;
+
+  PlanTrace(SearchContext context) {
+    this.context = context;
+    sharedOutputs = new HashMap<>(context.finished().sharedOutputs());
   }
 
-  /** Returns all that {@code observations} show, or nothing if {@code estimator} expects it. */
-  public List<RowCountCorrection> findCorrections(
-      int fragmentId, List<InputObservation> observations, Estimator estimator) {
+  /** Returns all that {@code observations} show, or nothing if the estimates are close to it. */
+  public List<RowCountCorrection> findCorrections(int fragmentId, List<Observation> observations) {
     List<RowCountCorrection> corrections = new ArrayList<>();
     boolean hasError = false;
-    for (InputObservation observation : observations) {
-      for (Side side : findSides(fragmentId, observation)) {
-        long mask = side.mask;
-        JoinEstimator current = estimator.findCounterpart(side.estimator);
+    for (Observation observation : observations) {
+      for (Relation relation : findRelations(fragmentId, observation)) {
+        JoinEstimator current = context.estimator().findCounterpart(relation.estimator);
         RowCountCorrection correction =
             new RowCountCorrection(
-                current.getGraph().identifyInputs(mask),
+                current.getGraph().identifyInputs(relation.mask),
+                current.getGraph().identifyInputs(relation.findKeyMask()),
                 observation.rowCount(),
                 observation.isLowerBound());
-        double estimate = current.estimateRowCount(mask);
+        double estimate = current.estimateRowCount(relation.mask);
         double ratio =
             (correction.correct(estimate) + ROW_COUNT_SLACK) / (estimate + ROW_COUNT_SLACK);
         hasError |= Math.max(ratio, 1 / ratio) >= MIN_ERROR_FACTOR;
@@ -83,27 +92,16 @@ public final class PlanTrace {
     return hasError ? corrections : List.of();
   }
 
-  /** Predicts the fragments from {@code firstFragmentId} on, with the rows of {@code estimator}. */
-  public double predictRemainingSeconds(
-      Prediction prediction, int firstFragmentId, Estimator estimator) {
-    WorkRescaler rescaler = new WorkRescaler(model, estimator);
-    fragmentRoots.forEach(
-        (fragmentId, root) -> {
-          if (fragmentId >= firstFragmentId) {
-            rescaler.addFragment(root);
-          }
-        });
-    Work remainingWork = sumWork(prediction, firstFragmentId);
-    double remainingFraction =
-        remainingWork.getElapsedSeconds()
-            / sumWork(prediction, finished.fragments().size()).getElapsedSeconds();
-    return prediction.seconds() * Math.min(1, remainingFraction)
-        + rescaler.getExtraSeconds(remainingWork);
+  /** Predicts the time that follows the committed fragments, with the current estimates. */
+  public double predictRemainingSeconds(Set<Integer> committedIds) {
+    PlanRepricer repricer =
+        new PlanRepricer(context, step -> committedIds.contains(getFragmentId(step)));
+    return roots.stream().mapToDouble(root -> repricer.reprice(root).cost().getSeconds()).sum();
   }
 
-  /** Returns what a revision of {@code plan} can keep, given the committed fragments. */
+  /** Returns what a revision of {@code plan} can keep, given at least one committed fragment. */
   public FinishedFragments keepFragments(PlanSearch.Result plan, Set<Integer> committedIds) {
-    int keptCount = committedIds.stream().mapToInt(id -> id + 1).max().orElse(0);
+    int keptCount = Collections.max(committedIds) + 1;
     Prediction prediction = plan.prediction();
     return new FinishedFragments(
         plan.plan().fragments().subList(0, keptCount),
@@ -119,39 +117,59 @@ public final class PlanTrace {
   }
 
   /** A kept fragment that is computed again has no joins in this trace. */
-  private List<Side> findSides(int fragmentId, InputObservation observation) {
-    if (observation.joinId() == JoinInput.OUTPUT) {
-      return streamSides().filter(side -> readsOutput(side, fragmentId)).toList();
-    }
+  private List<Relation> findRelations(int fragmentId, Observation observation) {
     Step.HashJoin join = joins.get(observation.joinId());
-    return join == null ? List.of() : List.of(Side.of(join, observation.isBuild()));
+    if (join == null) {
+      return observation.part() == Observation.Part.FRAGMENT_OUTPUT
+          ? streamSides().filter(side -> readsOutput(side, fragmentId)).toList()
+          : List.of();
+    }
+    JoinTask task = join.task();
+    long mask = task.probeMask() | task.buildMask();
+    return switch (observation.part()) {
+      case PROBE -> List.of(Relation.ofSide(task, task.probeMask(), join.probe()));
+      case BUILD -> List.of(Relation.ofSide(task, task.buildMask(), join.build()));
+      // Conditions on the columns of an outer join are applied after it, to more rows than the
+      // set's.
+      default ->
+          task.outputSize().rowCount() > task.estimator().estimateRowCount(mask)
+              ? List.of()
+              : List.of(new Relation(task.estimator(), mask, join));
+    };
   }
 
-  private boolean readsOutput(Side side, int fragmentId) {
-    ReadOutput read = reads.get(side.source.step());
+  private boolean readsOutput(Relation side, int fragmentId) {
     List<PlanNode> inputs = side.estimator.getGraph().getNodes(side.mask);
-    if (inputs.size() == 1 && inputs.getFirst() instanceof Shared shared) {
-      read = requireNonNull(sharedOutputs.get(shared.id())).read();
-    }
-    return read != null && read.fragmentId() == fragmentId;
+    StoredInput stored =
+        inputs.size() == 1 && inputs.getFirst() instanceof Shared shared
+            ? sharedOutputs.get(shared.id())
+            : storedOutputs.get(side.source);
+    return stored != null && stored.read().fragmentId() == fragmentId;
   }
 
   private Map<JoinedInputs, StoredInput> findJoinOutputs() {
-    Map<JoinedInputs, StoredInput> outputs = new HashMap<>(finished.joinOutputs());
-    for (Side side : streamSides().toList()) {
-      ReadOutput read = reads.get(side.source.step());
-      if (read != null) {
-        outputs.put(
-            JoinedInputs.of(side.estimator.getGraph(), side.mask, read.outputs()),
-            new StoredInput(read, side.source));
+    Map<JoinedInputs, StoredInput> outputs = new HashMap<>(context.finished().joinOutputs());
+    for (Relation side : streamSides().toList()) {
+      StoredInput stored = storedOutputs.get(side.source);
+      if (stored != null) {
+        ReadOutput read = stored.read();
+        outputs.put(JoinedInputs.of(side.estimator.getGraph(), side.mask, read.outputs()), stored);
       }
     }
     return outputs;
   }
 
-  private Stream<Side> streamSides() {
+  private Stream<Relation> streamSides() {
     return joins.values().stream()
-        .flatMap(join -> Stream.of(Side.of(join, false), Side.of(join, true)));
+        .flatMap(
+            join ->
+                Stream.of(
+                    Relation.ofSide(join.task(), join.task().probeMask(), join.probe()),
+                    Relation.ofSide(join.task(), join.task().buildMask(), join.build())));
+  }
+
+  private int getFragmentId(Step materialize) {
+    return requireNonNull(storedOutputs.get(materialize)).read().fragmentId();
   }
 
   private static <K> Map<K, StoredInput> selectCommitted(
@@ -159,12 +177,5 @@ public final class PlanTrace {
     return outputs.entrySet().stream()
         .filter(entry -> committedIds.contains(entry.getValue().read().fragmentId()))
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-  }
-
-  private static Work sumWork(Prediction prediction, int firstFragmentId) {
-    return prediction.segments().stream()
-        .filter(segment -> segment.fragmentId() >= firstFragmentId)
-        .map(Prediction.Segment::work)
-        .reduce(Work.NONE, Work::add);
   }
 }

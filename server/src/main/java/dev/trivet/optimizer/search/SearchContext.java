@@ -28,6 +28,11 @@ public record SearchContext(
     return correctionCount < MAX_CORRECTION_COUNT;
   }
 
+  SearchContext withoutRuntimeFilters() {
+    return new SearchContext(
+        estimator, model, settings.withoutRuntimeFilters(), allocator, correctionCount, finished);
+  }
+
   boolean usesRuntimeFilters() {
     return settings.runtimeFilters() == Switch.ON;
   }

@@ -18,14 +18,14 @@ class DiskLagDetectorTest {
   void reportsADiskThatSlowsDownDuringTheAttemptOnce() {
     DiskLagDetector detector = new DiskLagDetector(LAYOUT, _ -> 3000);
     assertThat(detector.findNewLaggingWorkers(createReports(1000, 1, 1), 1)).isEmpty();
-    assertThat(detector.findNewLaggingWorkers(createReports(1250, 2, 2), 2)).containsExactly("a");
-    assertThat(detector.findNewLaggingWorkers(createReports(1500, 3, 3), 3)).isEmpty();
+    assertThat(detector.findNewLaggingWorkers(createReports(250, 2, 2), 2)).containsExactly("a");
+    assertThat(detector.findNewLaggingWorkers(createReports(250, 3, 3), 3)).isEmpty();
   }
 
   @Test
   void ignoresASlowDiskThatIsMostlyIdle() {
     DiskLagDetector detector = new DiskLagDetector(LAYOUT, _ -> 3000);
-    assertThat(detector.findNewLaggingWorkers(createReports(50, 0.2, 1), 1)).isEmpty();
+    assertThat(detector.findNewLaggingWorkers(createReports(250, 0.2, 1), 1)).isEmpty();
   }
 
   @Test
@@ -36,12 +36,12 @@ class DiskLagDetectorTest {
 
   /** Workers b and c read at the rates that their shares assume. */
   private static Map<String, WorkerProgress> createReports(
-      long bytesOfA, double busySecondsOfA, int seconds) {
+      double rateOfA, double busySecondsOfA, int seconds) {
     long[] none = {};
     FragmentProgress counters = new FragmentProgress(none, none, none, none, none);
     return Map.of(
-        "a", new WorkerProgress(counters, bytesOfA, busySecondsOfA, new long[0]),
-        "b", new WorkerProgress(counters, 1000L * seconds, seconds, new long[0]),
-        "c", new WorkerProgress(counters, 500L * seconds, seconds, new long[0]));
+        "a", new WorkerProgress(counters, busySecondsOfA, rateOfA, none),
+        "b", new WorkerProgress(counters, seconds, 1000, none),
+        "c", new WorkerProgress(counters, seconds, 500, none));
   }
 }

@@ -1,0 +1,116 @@
+package dev.trivet.optimizer.search;
+
+import dev.trivet.optimizer.cost.Cost;
+import dev.trivet.optimizer.cost.Work;
+import dev.trivet.optimizer.estimate.JoinEstimator;
+import dev.trivet.optimizer.estimate.RowSize;
+import dev.trivet.plan.Routing;
+import java.util.function.Predicate;
+
+/**
+ * Prices a chosen plan again after its row counts were corrected, by repeating its steps. The
+ * search cannot do that, because it prunes a plan that has become a bad one.
+ */
+final class PlanRepricer {
+  private final SearchContext context;
+  private final SearchContext contextWithoutFilters;
+  private final Predicate<Step> isCommitted;
+
+  /** {@code isCommitted} tests whether the output of a {@link Step.Materialize} exists. */
+  PlanRepricer(SearchContext context, Predicate<Step> isCommitted) {
+    this.context = context;
+    this.isCommitted = isCommitted;
+    contextWithoutFilters = context.withoutRuntimeFilters();
+  }
+
+  /** Returns {@code planned} with the sizes and the cost that follow from the current estimates. */
+  Candidate reprice(Candidate planned) {
+    return switch (planned.step()) {
+      case Step.Source _ -> planned;
+      case Step.HashJoin join -> repriceJoin(planned, join);
+      case Step.Operator operator -> repriceOperator(planned, operator.input());
+      case Step.Transfer transfer -> repriceTransfer(planned, transfer, reprice(transfer.input()));
+      case Step.Materialize stored ->
+          isCommitted.test(stored)
+              ? planned.reread(stored, planned.size())
+              : reprice(stored.input()).materialize(stored.residentFraction());
+      case Step.Concatenate union ->
+          replaceCost(
+              planned,
+              planned.size(),
+              union.inputs().stream()
+                  .map(input -> reprice(input).cost())
+                  .reduce(Cost::combine)
+                  .orElseThrow());
+    };
+  }
+
+  /** An operator's work is taken to grow with its input, and the groups of an aggregate to stay. */
+  private Candidate repriceOperator(Candidate planned, Candidate plannedInput) {
+    Candidate input = reprice(plannedInput);
+    double ratio = input.size().rowCount() / plannedInput.size().rowCount();
+    Cost before = plannedInput.cost();
+    Cost after = planned.cost();
+    Work work = after.getFragmentWork().add(before.getFragmentWork().multiply(-1)).multiply(ratio);
+    double stateBytes = after.heldBytes() - before.heldBytes();
+    return after.past().phaseDepth() > before.past().phaseDepth()
+        ? replaceCost(planned, planned.size(), input.cost().closePipeline(work, after.heldBytes()))
+        : replaceCost(
+            planned,
+            scaleRows(planned.size(), stateBytes > 0 ? 1 : ratio),
+            input.cost().addStage(work, stateBytes));
+  }
+
+  private Candidate repriceTransfer(Candidate planned, Step.Transfer transfer, Candidate input) {
+    if (transfer.routing() instanceof Routing.Broadcast) {
+      Work work = context.model().getBroadcastWork(input.size());
+      return replaceCost(planned, input.size(), input.cost().addStage(work, 0));
+    }
+    return input.addExchange(transfer.routing(), planned.distribution(), context.model());
+  }
+
+  private Candidate repriceJoin(Candidate planned, Step.HashJoin join) {
+    JoinTask task = join.task();
+    double outputRatio = computeRatio(task, task.probeMask() | task.buildMask());
+    double probeRatio = computeRatio(task, task.probeMask());
+    boolean isReplicated =
+        join.build().step() instanceof Step.Transfer transfer
+            && transfer.routing() instanceof Routing.Broadcast;
+    Candidate repriced =
+        JoinCosts.createJoin(
+            join.globalFilter() ? context : contextWithoutFilters,
+            task.withOutput(
+                scaleRows(task.outputSize(), outputRatio),
+                Math.min(1, task.matchFraction() * outputRatio / probeRatio)),
+            repriceSide(join.probe(), probeRatio),
+            repriceSide(join.build(), computeRatio(task, task.buildMask())),
+            isReplicated
+                ? JoinCosts.Locality.REPLICATED
+                : join.perBucket() ? JoinCosts.Locality.PER_BUCKET : JoinCosts.Locality.PER_LANE);
+    return repriced.withDistribution(planned.distribution());
+  }
+
+  private Candidate repriceSide(Candidate planned, double ratio) {
+    if (planned.step() instanceof Step.Transfer transfer) {
+      return repriceTransfer(planned, transfer, repriceSide(transfer.input(), ratio));
+    }
+    RowSize size = scaleRows(planned.size(), ratio);
+    return planned.step() instanceof Step.Materialize && isCommitted.test(planned.step())
+        ? planned.reread(planned.step(), size)
+        : replaceCost(planned, size, reprice(planned).cost());
+  }
+
+  private double computeRatio(JoinTask task, long mask) {
+    JoinEstimator planned = task.estimator();
+    return context.estimator().findCounterpart(planned).estimateRowCount(mask)
+        / planned.estimateRowCount(mask);
+  }
+
+  private static Candidate replaceCost(Candidate planned, RowSize size, Cost cost) {
+    return new Candidate(planned.step(), size, planned.distribution(), cost, planned.sourceIds());
+  }
+
+  private static RowSize scaleRows(RowSize size, double ratio) {
+    return size.withRowCount(size.rowCount() * ratio);
+  }
+}
