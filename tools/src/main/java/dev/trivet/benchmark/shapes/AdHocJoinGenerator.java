@@ -20,19 +20,28 @@ public final class AdHocJoinGenerator {
   private static final int QUERY_COUNT = 30;
   private static final Pattern ALIAS = Pattern.compile("\\b([a-z]+)\\.");
 
-  /** A question mark stands for a digit from 1 to 9, which is the same throughout a filter. */
-  private static final List<String> FILTERS =
+  /**
+   * A query has at most one of the date filters and one of the price filters, since two would leave
+   * no row. A question mark stands for a digit from 1 to 9, which is the same throughout a filter.
+   */
+  private static final List<String> DATE_FILTERS =
       List.of(
           "b.basket_date >= DATE '2026-0?-01' AND s.sale_date >= DATE '2026-0?-01'",
           "l.received_date < DATE '2024-0?-20' AND s.sale_date < DATE '2024-0?-20'",
-          "b.line_count >= 2? AND s.line_number >= 2?",
+          "cal.fiscal_year = 2025 AND cal.month_number = ?");
+
+  private static final List<String> PRICE_FILTERS =
+      List.of(
           "pr.discount_percent >= 3? AND s.discount_amount > ?",
-          "p.list_price > 1? AND s.unit_price > 1?",
-          "l.unit_cost < 0.? + 0.5 AND p.list_price < 1.?",
+          "p.list_price > ? AND s.unit_price > ?",
+          "l.unit_cost < 0.? + 0.5 AND p.list_price < 1.?");
+
+  private static final List<String> OTHER_FILTERS =
+      List.of(
+          "b.line_count >= 2? AND s.line_number >= 2?",
           "b.channel = 'Delivery' AND b.line_count > ?",
           "b.customer_id < ?0",
           "c.household_size >= 5 AND c.segment = 'Family'",
-          "cal.fiscal_year = 2025 AND cal.month_number = ?",
           "cal.is_holiday",
           "cat.is_perishable AND cat.department = 'Bakery'",
           "hs.region = st.region",
@@ -123,8 +132,11 @@ public final class AdHocJoinGenerator {
       }
     }
     String keys = String.join(", ", pickItems(GROUP_KEYS, aliases, 2));
+    List<String> compatibleFilters = new ArrayList<>(OTHER_FILTERS);
+    compatibleFilters.addAll(pickItems(DATE_FILTERS, aliases, 1));
+    compatibleFilters.addAll(pickItems(PRICE_FILTERS, aliases, 1));
     String filters =
-        pickItems(FILTERS, aliases, random.nextInt(4)).stream()
+        pickItems(compatibleFilters, aliases, random.nextInt(4)).stream()
             .map(filter -> filter.replace("?", Integer.toString(random.nextInt(1, 10))))
             .collect(Collectors.joining("\n  AND "));
     return "SELECT %s, count(*), %s\nFROM sales s%s%s\nGROUP BY %s"
