@@ -12,7 +12,7 @@ is 4.1 s, and messages took 89 of its 250 CPU-seconds.
 |---|---|
 | Add up the sort key's known terms before each exchange | 13 to 18% fewer bytes, by arithmetic on the bit widths. Not built. |
 | Carry a row number in place of the receipt's key | At most 9 bits of 116 in the first exchange. Not built. |
-| Bound the key, and compare with each lane's own 1,000th row | Drops nothing: a lane sees 1.2M rows, and its threshold is below the largest shelf price alone. |
+| Bound the key, and compare with each lane's own 1,000th row | Drops little, by the quantiles below: a lane sees only 1.2M rows. |
 | **The same with the 1,000th row of all lanes** | Built. |
 
 The key is `quantity * unit_cost - net_amount + shelf_price - unit_price`. After the join with `lots`
