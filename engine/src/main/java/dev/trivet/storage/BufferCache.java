@@ -1,114 +1,157 @@
 package dev.trivet.storage;
 
 import dev.trivet.columnar.encoding.ByteInput;
-import dev.trivet.io.Clock;
 import java.util.Arrays;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Verified, encoded blocks in the part of a worker's memory that queries do not use.
  *
- * <p>Queries evict the least recently used chunks at once. A new block evicts only a chunk that has
- * been idle for a while: under plain LRU, repeated scans of a table larger than the cache would
- * evict each block just before its next use.
+ * <p>It keeps the chunks that scans use most often, and counts the uses of absent chunks too. Under
+ * LRU, repeated scans of a table larger than the cache would evict each block just before its next
+ * use. Queries take memory back at once.
  */
 public final class BufferCache {
-  private static final double MIN_IDLE_SECONDS = 120;
+  /** The counts are halved after this many uses per chunk, so that a change of traffic shows. */
+  private static final int USES_PER_HALVING = 16;
+
+  /** A scan in progress has counted some chunks of a column and not yet others. */
+  private static final int REPLACEMENT_MARGIN = 2;
+
   private static final int CHUNK_OVERHEAD_BYTES = 128;
   private static final int BLOCK_OVERHEAD_BYTES = 32;
 
   /** Sections never change and load identifiers are never reused, so no entry becomes invalid. */
   record ChunkKey(long loadId, int bucket, int rowGroup, int column) {}
 
-  private static final class CachedChunk {
-    final byte[] @Nullable [] blocks;
+  private static final class Chunk {
+    final long sequenceNumber;
+    int useCount;
+    byte[] @Nullable [] blocks;
     long bytes;
-    long lastUseNanos;
 
-    CachedChunk(int blockCount) {
-      blocks = new byte[blockCount][];
+    Chunk(long sequenceNumber) {
+      this.sequenceNumber = sequenceNumber;
     }
   }
 
-  private final Clock clock;
   private final LongPredicate resizeReservation;
-  private final Map<ChunkKey, CachedChunk> chunks = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<ChunkKey, Chunk> chunks = new HashMap<>();
+
+  /** The chunks that have blocks, in eviction order. */
+  private final NavigableSet<Chunk> residentChunks =
+      new TreeSet<>(
+          Comparator.<Chunk>comparingInt(chunk -> chunk.useCount)
+              .thenComparingLong(chunk -> chunk.sequenceNumber));
+
+  private long createdCount;
+  private long totalUseCount;
   private long usedBytes;
   private boolean isGrowing;
 
   /** Creates a cache whose reservation in the pool is set by {@code resizeReservation}. */
-  public BufferCache(Clock clock, LongPredicate resizeReservation) {
-    this.clock = clock;
+  public BufferCache(LongPredicate resizeReservation) {
     this.resizeReservation = resizeReservation;
   }
 
   /** Releases at least {@code bytes} if it holds that many. This is the pool's reclaimer. */
   public synchronized void evictBytes(long bytes) {
     if (!isGrowing) { // The pool also asks when the cache's own reservation does not fit.
-      evictChunks(bytes, 0);
+      evictChunks(bytes, Integer.MAX_VALUE);
     }
   }
 
   /** Returns a cursor at each of {@code blocks}, by block number, or null if any is absent. */
   synchronized ByteInput @Nullable [] findBlocks(ChunkKey key, int[] blocks) {
-    CachedChunk chunk = chunks.get(key);
-    if (chunk == null) {
+    Chunk chunk = chunks.computeIfAbsent(key, _ -> new Chunk(createdCount++));
+    if (blocks[0] == 0) { // A scan reads a chunk's header once.
+      countUse(chunk);
+    }
+    byte[][] cached = chunk.blocks;
+    if (cached == null) {
       return null;
     }
-    chunk.lastUseNanos = clock.getNanoTime();
-    ByteInput[] inputs = new ByteInput[chunk.blocks.length];
+    ByteInput[] inputs = new ByteInput[cached.length];
     for (int block : blocks) {
-      if (chunk.blocks[block] == null) {
+      if (cached[block] == null) {
         return null;
       }
-      inputs[block] = new ByteInput(chunk.blocks[block], 0);
+      inputs[block] = new ByteInput(cached[block], 0);
     }
     return inputs;
   }
 
-  /** Copies {@code blocks}, which are consecutive from {@code data[start]}, if there is room. */
+  /**
+   * Offers {@code blocks}, which are consecutive from {@code data[start]}, after {@link
+   * #findBlocks} has missed them.
+   */
   synchronized void addBlocks(
       ChunkKey key, ChunkIndex index, int[] blocks, byte[] data, int start) {
-    CachedChunk chunk = chunks.remove(key); // Out of the map, it cannot be evicted for itself.
+    Chunk chunk = chunks.get(key);
     if (chunk == null) {
-      chunk = new CachedChunk(index.blockChecksums().length);
+      return;
     }
+    byte[][] cached =
+        chunk.blocks == null ? new byte[index.blockChecksums().length][] : chunk.blocks;
     long addedBytes = chunk.bytes == 0 ? CHUNK_OVERHEAD_BYTES : 0;
     for (int block : blocks) {
-      addedBytes +=
-          chunk.blocks[block] == null ? index.getBlockLength(block) + BLOCK_OVERHEAD_BYTES : 0;
+      addedBytes += cached[block] == null ? index.getBlockLength(block) + BLOCK_OVERHEAD_BYTES : 0;
     }
-    if (reserveBytes(addedBytes)) {
-      chunk.bytes += addedBytes;
+    if (reserveBytes(addedBytes, chunk.useCount - REPLACEMENT_MARGIN)) {
       int offset = start;
       for (int block : blocks) {
         int end = offset + index.getBlockLength(block);
-        chunk.blocks[block] = Arrays.copyOfRange(data, offset, end + ByteInput.PADDING_BYTES);
+        cached[block] = Arrays.copyOfRange(data, offset, end + ByteInput.PADDING_BYTES);
         offset = end;
       }
-    }
-    if (chunk.bytes > 0) {
-      chunk.lastUseNanos = clock.getNanoTime();
-      chunks.put(key, chunk);
+      chunk.blocks = cached;
+      chunk.bytes += addedBytes;
+      residentChunks.add(chunk);
     }
   }
 
   synchronized void removeLoad(long loadId) {
-    chunks.forEach((key, chunk) -> usedBytes -= key.loadId == loadId ? chunk.bytes : 0);
-    chunks.keySet().removeIf(key -> key.loadId == loadId);
+    for (ChunkKey key : chunks.keySet().stream().filter(k -> k.loadId == loadId).toList()) {
+      Chunk chunk = chunks.remove(key);
+      totalUseCount -= chunk.useCount;
+      dropBlocks(chunk);
+    }
     var _ = resizeReservation.test(usedBytes); // Shrinking cannot fail.
   }
 
-  private boolean reserveBytes(long bytes) {
+  private void countUse(Chunk chunk) {
+    boolean isResident = residentChunks.remove(chunk);
+    chunk.useCount++;
+    if (isResident) {
+      residentChunks.add(chunk);
+    }
+    if (++totalUseCount > (long) USES_PER_HALVING * chunks.size()) {
+      halveUseCounts();
+    }
+  }
+
+  private void halveUseCounts() {
+    List<Chunk> residents = List.copyOf(residentChunks);
+    residentChunks.clear();
+    chunks.values().forEach(chunk -> chunk.useCount /= 2);
+    chunks.values().removeIf(chunk -> chunk.useCount == 0 && chunk.blocks == null);
+    totalUseCount = chunks.values().stream().mapToLong(chunk -> chunk.useCount).sum();
+    residentChunks.addAll(residents);
+  }
+
+  private boolean reserveBytes(long bytes, int maxEvictedUseCount) {
     isGrowing = true;
     try {
       boolean isReserved =
           resizeReservation.test(usedBytes + bytes)
-              || (evictChunks(bytes, MIN_IDLE_SECONDS)
+              || (evictChunks(bytes, maxEvictedUseCount)
                   && resizeReservation.test(usedBytes + bytes));
       usedBytes += isReserved ? bytes : 0;
       return isReserved;
@@ -118,19 +161,21 @@ public final class BufferCache {
   }
 
   /** Returns whether it released {@code bytes}. */
-  private boolean evictChunks(long bytes, double minIdleSeconds) {
-    long releasedBytes = 0;
-    Iterator<CachedChunk> iterator = chunks.values().iterator();
-    while (releasedBytes < bytes && iterator.hasNext()) {
-      CachedChunk chunk = iterator.next();
-      if (clock.getSecondsSince(chunk.lastUseNanos) < minIdleSeconds) {
-        break;
-      }
-      releasedBytes += chunk.bytes;
-      iterator.remove();
+  private boolean evictChunks(long bytes, int maxUseCount) {
+    long targetBytes = usedBytes - bytes;
+    while (usedBytes > targetBytes
+        && !residentChunks.isEmpty()
+        && residentChunks.first().useCount <= maxUseCount) {
+      dropBlocks(residentChunks.first());
     }
-    usedBytes -= releasedBytes;
     var _ = resizeReservation.test(usedBytes); // Shrinking cannot fail.
-    return releasedBytes >= bytes;
+    return usedBytes <= targetBytes;
+  }
+
+  private void dropBlocks(Chunk chunk) {
+    residentChunks.remove(chunk);
+    usedBytes -= chunk.bytes;
+    chunk.bytes = 0;
+    chunk.blocks = null;
   }
 }

@@ -33,7 +33,7 @@ public final class Worker implements AutoCloseable {
     CpuScheduler cpu = new CpuScheduler(config.laneCount());
     MemoryPool memoryPool = new MemoryPool(config.memoryBytes());
     MemoryReservation cacheMemory = memoryPool.createReservation();
-    BufferCache cache = new BufferCache(node.getClock(), cacheMemory::tryResize);
+    BufferCache cache = new BufferCache(cacheMemory::tryResize);
     memoryPool.setReclaimer(cache::evictBytes);
     storage =
         node.addService(

@@ -3,9 +3,7 @@ package dev.trivet.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.execution.MemoryPool;
-import dev.trivet.io.ManualClock;
 import dev.trivet.storage.BufferCache.ChunkKey;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,35 +13,41 @@ class BufferCacheTest {
   private static final int CHUNK_BYTES = 25_000;
   private static final int[] BLOCKS = {0, 1};
 
-  private final ManualClock clock = new ManualClock();
-
   /** Has room for three chunks. */
   private final MemoryPool pool = new MemoryPool(100_000);
 
-  private final BufferCache cache = new BufferCache(clock, pool.createReservation()::tryResize);
+  private final BufferCache cache = new BufferCache(pool.createReservation()::tryResize);
 
   @BeforeEach
   void fillCache() {
     pool.setReclaimer(cache::evictBytes);
-    IntStream.range(0, 5).forEach(this::addChunk);
+    IntStream.range(0, 5).forEach(this::scanChunk);
   }
 
   @Test
-  void aScanLargerThanTheCacheKeepsItsFirstChunks() {
+  void repeatedScansLargerThanTheCacheKeepTheirFirstChunks() {
+    for (int scan = 0; scan < 50; scan++) {
+      IntStream.range(0, 5).forEach(this::scanChunk);
+    }
     assertThat(listCachedLoads()).containsExactly(0, 1, 2);
   }
 
   @Test
-  void aNewChunkReplacesOneThatHasBeenIdle() {
-    clock.advance(Duration.ofMinutes(5));
-    cache.findBlocks(createKey(0), BLOCKS);
-    addChunk(4);
+  void aFrequentChunkReplacesTheLeastFrequentOne() {
+    IntStream.of(0, 2, 4, 4).forEach(this::scanChunk);
     assertThat(listCachedLoads()).containsExactly(0, 2, 4);
   }
 
   @Test
-  void aQueryEvictsTheLeastRecentlyUsedChunksAtOnce() {
-    cache.findBlocks(createKey(0), BLOCKS);
+  void oldUseCountsDecay() {
+    IntStream.range(0, 3000).forEach(use -> scanChunk(use % 3));
+    IntStream.range(0, 40).forEach(_ -> scanChunk(4));
+    assertThat(listCachedLoads()).contains(4);
+  }
+
+  @Test
+  void aQueryEvictsTheLeastFrequentChunksAtOnce() {
+    scanChunk(0);
     assertThat(pool.createReservation().tryResize(50_000)).isTrue();
     assertThat(listCachedLoads()).containsExactly(0);
   }
@@ -54,12 +58,14 @@ class BufferCacheTest {
     assertThat(pool.getUsedBytes()).isZero();
   }
 
-  private void addChunk(int loadId) {
+  private void scanChunk(int loadId) {
     byte[] data = new byte[CHUNK_BYTES];
     ChunkIndex index =
         ChunkIndex.create(
             ColumnReference.NONE, data, 0, new int[] {10, CHUNK_BYTES}, PageBounds.UNKNOWN);
-    cache.addBlocks(createKey(loadId), index, BLOCKS, data, 0);
+    if (cache.findBlocks(createKey(loadId), BLOCKS) == null) {
+      cache.addBlocks(createKey(loadId), index, BLOCKS, data, 0);
+    }
   }
 
   private List<Integer> listCachedLoads() {

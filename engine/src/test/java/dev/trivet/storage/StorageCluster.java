@@ -3,7 +3,6 @@ package dev.trivet.storage;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.encoding.RandomColumns;
-import dev.trivet.io.Clock;
 import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
@@ -107,7 +106,7 @@ final class StorageCluster implements AutoCloseable {
                 return bytes <= MEMORY_BYTES;
               },
               _ -> () -> {},
-              new BufferCache(Clock.getSystemClock(), bytes -> bytes <= MEMORY_BYTES),
+              new BufferCache(bytes -> bytes <= MEMORY_BYTES),
               new CpuScheduler(1));
       nodes.put(nodeId, new Node(transport, disks, storage, reservedBytes));
     } catch (RuntimeException e) {
