@@ -11,7 +11,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,11 @@ final class ReadAhead implements AutoCloseable {
 
   /** What all scans of a worker share. */
   record Resources(
-      SectionStore store, ReplicaReader replicas, BufferCache cache, AtomicLong bufferedBytes) {}
+      SectionStore store,
+      ReplicaReader replicas,
+      BufferCache cache,
+      SharedReads shared,
+      AtomicLong bufferedBytes) {}
 
   /** Slices that are read together; {@code completion} waits for their bytes and adds them. */
   private record Window(List<SliceRead> reads, int bufferBytes, Runnable completion) {}
@@ -42,6 +45,7 @@ final class ReadAhead implements AutoCloseable {
   private final IoAccount account;
   private final Deque<Window> windows = new ArrayDeque<>();
   private final Deque<SliceRead> completedReads = new ArrayDeque<>();
+  private final Deque<CompletableFuture<byte[]>> sharedData = new ArrayDeque<>();
   private long bufferedBytes;
   private int currentWindowBytes;
 
@@ -79,6 +83,7 @@ final class ReadAhead implements AutoCloseable {
 
   @Override
   public void close() {
+    sharedData.forEach(resources.shared::removeChunks);
     windows.clear();
     completedReads.clear();
     addBufferedBytes(-bufferedBytes);
@@ -126,14 +131,30 @@ final class ReadAhead implements AutoCloseable {
   private Runnable startLocalRead(Section first, List<SliceRead> reads) {
     List<ByteRange> ranges = new ArrayList<>();
     for (SliceRead read : reads) {
+      read.joinSharedReads(resources.shared, account);
       read.getUncached().addRanges(getLocalSection(read).offset(), ranges);
     }
     try {
-      Supplier<byte[]> data = first.file().startRead(ranges, account);
-      return () -> completeReads(reads, data.get());
+      CompletableFuture<byte[]> data = Futures.supplyAsync(first.file().startRead(ranges, account));
+      int offset = 0;
+      for (SliceRead read : reads) {
+        read.shareRead(resources.shared, account, data, offset);
+        offset += read.getUncached().getLength();
+      }
+      sharedData.add(data);
+      return () -> {
+        completeReads(reads, Futures.await(data));
+        while (!data.equals(sharedData.peek())) {
+          resources.shared.removeChunks(sharedData.remove());
+        }
+        completeSharedReads(reads);
+      };
     } catch (TrivetException e) {
       PeerCalls.checkNotCanceled(e);
-      return () -> reads.forEach(read -> recoverRead(read, e));
+      return () -> {
+        reads.forEach(read -> recoverRead(read, e));
+        completeSharedReads(reads);
+      };
     }
   }
 
@@ -147,6 +168,14 @@ final class ReadAhead implements AutoCloseable {
         recoverRead(read, e);
       }
       offset += read.getUncached().getLength();
+    }
+  }
+
+  private void completeSharedReads(List<SliceRead> reads) {
+    for (SliceRead read : reads) {
+      if (!read.awaitSharedReads()) {
+        read.complete(readFromReplica(read), 0);
+      }
     }
   }
 

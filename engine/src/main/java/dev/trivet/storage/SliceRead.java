@@ -1,17 +1,21 @@
 package dev.trivet.storage;
 
 import dev.trivet.columnar.encoding.ByteInput;
+import dev.trivet.io.IoAccount;
 import dev.trivet.storage.BufferCache.ChunkKey;
 import dev.trivet.storage.ScanSections.ScanSection;
+import dev.trivet.storage.SharedReads.PendingChunk;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A slice that a scan needs: the columns that the cache had, and the rest once they are read. */
 final class SliceRead {
   private final ScanSection section;
-  private final Slice uncached;
+  private final Map<Integer, PendingChunk> sharedChunks = new HashMap<>();
+  private Slice uncached;
   private final @Nullable BufferCache cache;
   private final Map<Integer, ByteInput[]> columnBlocks = new HashMap<>();
 
@@ -44,6 +48,48 @@ final class SliceRead {
   /** Returns for each column a cursor at each of the slice's blocks, by block number. */
   Map<Integer, ByteInput[]> getColumnBlocks() {
     return columnBlocks;
+  }
+
+  /** Leaves the columns that another scan is reading out of {@link #getUncached}. */
+  void joinSharedReads(SharedReads shared, IoAccount account) {
+    for (int column : uncached.columns()) {
+      PendingChunk chunk =
+          shared.findChunk(createKey(uncached, column), uncached.blocks(), account);
+      if (chunk != null) {
+        sharedChunks.put(column, chunk);
+      }
+    }
+    int[] ownColumns =
+        Arrays.stream(uncached.columns()).filter(c -> !sharedChunks.containsKey(c)).toArray();
+    uncached = new Slice(uncached.rowGroup(), ownColumns, uncached.blocks());
+  }
+
+  /**
+   * Offers the bytes of {@link #getUncached}, which will start at {@code start} in {@code data}.
+   */
+  void shareRead(SharedReads shared, IoAccount account, CompletableFuture<byte[]> data, int start) {
+    int offset = start;
+    for (int column : uncached.columns()) {
+      ChunkIndex index = uncached.rowGroup().getChunk(column);
+      shared.addChunk(
+          createKey(uncached, column),
+          new PendingChunk(account, index, uncached.blocks(), data, offset));
+      offset += Arrays.stream(uncached.blocks()).map(index::getBlockLength).sum();
+    }
+  }
+
+  /** Adds the shared columns. If one is corrupt, {@link #getUncached} becomes the shared part. */
+  boolean awaitSharedReads() {
+    for (Map.Entry<Integer, PendingChunk> entry : sharedChunks.entrySet()) {
+      ByteInput[] blocks = entry.getValue().awaitBlocks();
+      if (blocks == null) {
+        int[] columns = sharedChunks.keySet().stream().mapToInt(c -> c).sorted().toArray();
+        uncached = new Slice(uncached.rowGroup(), columns, uncached.blocks());
+        return false;
+      }
+      columnBlocks.put(entry.getKey(), blocks);
+    }
+    return true;
   }
 
   /** Adds the verified bytes of {@link #getUncached}, which start at {@code data[start]}. */

@@ -52,7 +52,8 @@ public final class Storage implements AutoCloseable {
     store = new SectionStore(diskSet, memory);
     staging = new StagingArea(diskSet, memory, loadAccount);
     ReplicaReader replicas = new ReplicaReader(transport, store);
-    scanResources = new ReadAhead.Resources(store, replicas, cache, new AtomicLong());
+    scanResources =
+        new ReadAhead.Resources(store, replicas, cache, new SharedReads(), new AtomicLong());
     LoadSealer sealer =
         new LoadSealer(
             staging, store, new EncoderSlots(memoryBytes, awaitMemory), cpu, loadAccount);

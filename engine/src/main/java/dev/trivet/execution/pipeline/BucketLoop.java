@@ -17,7 +17,11 @@ final class BucketLoop implements Pipeline {
   /** While one bucket computes, the next one's reads keep the disks busy. */
   private static final int CONCURRENT_BUCKET_COUNT = 2;
 
+  /** A loop starts where another one is, so that their scans can share reads. */
+  private static final AtomicInteger LATEST_INDEX = new AtomicInteger();
+
   private final FragmentExecutor executor;
+  private int firstIndex;
   private final PlanNode input;
   private final Scope laneScope;
   private final List<CompletableFuture<BuildSide>> replicatedBuilds = new ArrayList<>();
@@ -32,6 +36,7 @@ final class BucketLoop implements Pipeline {
 
   @Override
   public void run(BatchSink sink) {
+    firstIndex = Math.max(0, LATEST_INDEX.get() - 1);
     BatchSink shared = new SharedSink(sink);
     List<CompletableFuture<Void>> loops = new ArrayList<>();
     for (int i = 0; i < CONCURRENT_BUCKET_COUNT; i++) {
@@ -51,6 +56,8 @@ final class BucketLoop implements Pipeline {
   private void runBuckets(BatchSink sink) {
     int index;
     while (sink.needsInput() && (index = nextIndex.getAndIncrement()) < laneScope.buckets.length) {
+      index = (firstIndex + index) % laneScope.buckets.length;
+      LATEST_INDEX.set(index);
       Scope scope = laneScope.enterBucket(laneScope.buckets[index]);
       executor.prepare(input, scope).run(sink);
       scope.releaseFilterMemory();
