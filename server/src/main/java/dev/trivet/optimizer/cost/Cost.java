@@ -12,7 +12,7 @@ package dev.trivet.optimizer.cost;
  */
 public record Cost(Past past, Work fixedWork, Work streamWork, double heldBytes, double peakBytes) {
   /** Starting a pipeline on every worker and draining it. */
-  private static final double PHASE_LATENCY_SECONDS = 0.003;
+  private static final double PHASE_LATENCY_SECONDS = 0.01;
 
   /** A coordinator's round trips to commit one fragment and start the next. */
   private static final double FRAGMENT_LATENCY_SECONDS = 0.03;
