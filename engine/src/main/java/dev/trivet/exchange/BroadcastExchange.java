@@ -10,6 +10,7 @@ import java.util.Map;
 /** Sends every lane's rows to every worker, over a tree or an all-gather {@link RelayGraph}. */
 final class BroadcastExchange implements Exchange, Relay.Distributor {
   private static final int MAX_MESSAGE_BYTES = 32 << 10;
+  private static final int WINDOW = 4;
 
   /** The size up to which a tree's inner workers send their copies in a negligible time. */
   private static final long MAX_TREE_BYTES = 16 << 10;
@@ -38,7 +39,7 @@ final class BroadcastExchange implements Exchange, Relay.Distributor {
             : RelayGraph.createAllGather(workerCount, attempt.getLocalWorker());
     share = attempt.getBudget().createShare(STREAMS_PER_EDGE * (graph.outputs().size() + 1));
     inbox = new Inbox(attempt, 1, share::release);
-    relay = new Relay(attempt, messenger, exchangeId, graph, this);
+    relay = new Relay(attempt, messenger, exchangeId, graph, WINDOW, this);
   }
 
   @Override

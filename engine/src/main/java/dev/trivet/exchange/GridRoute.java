@@ -13,8 +13,9 @@ import java.util.Map;
 final class GridRoute implements Relay.Distributor {
   private static final int MAX_MESSAGE_BYTES = 64 << 10;
 
-  /** An edge has a buffer, a window, and a message that waits for a local receiver. */
-  private static final int MESSAGES_PER_EDGE = Relay.WINDOW + 2;
+  /** An edge has a buffer, a window, and its part of what waits for local receivers. */
+  private static final double MESSAGES_PER_EDGE =
+      1 + Messenger.MIN_WINDOW + 1.0 / Relay.EDGES_PER_UNREAD_MESSAGE;
 
   private final Attempt attempt;
   private final WorkerGrid grid;
@@ -34,7 +35,13 @@ final class GridRoute implements Relay.Distributor {
     this.inboxes = inboxes;
     grid = new WorkerGrid(attempt.getWorkerIds().size());
     relay =
-        new Relay(attempt, messenger, channelId, grid.createGraph(attempt.getLocalWorker()), this);
+        new Relay(
+            attempt,
+            messenger,
+            channelId,
+            grid.createGraph(attempt.getLocalWorker()),
+            Messenger.MIN_WINDOW,
+            this);
   }
 
   /**
@@ -77,7 +84,7 @@ final class GridRoute implements Relay.Distributor {
   @Override
   public int acquireMessageBytes() {
     return Math.clamp(
-        share.acquireWindowBytes() / (grid.getEdgeCount() * MESSAGES_PER_EDGE),
+        (int) (share.acquireWindowBytes() / (grid.getEdgeCount() * MESSAGES_PER_EDGE)),
         BufferBudget.MIN_BLOCK_BYTES,
         MAX_MESSAGE_BYTES);
   }

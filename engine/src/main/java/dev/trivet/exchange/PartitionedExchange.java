@@ -41,7 +41,7 @@ final class PartitionedExchange implements Exchange, Channel {
     @Override
     public void emitBlock(int target, byte[] block, boolean isLast) {
       byte[] encoded = attempt.isLocalLane(target) ? block : attempt.encodeBlock(block, layout);
-      if (gridInput != null && encoded.length < attempt.getOptions().minDirectBlockBytes()) {
+      if (gridInput != null && encoded.length < minDirectBlockBytes) {
         gridInput.addBlock(encoded);
       } else {
         sendBlock(target, encoded, isLast);
@@ -95,6 +95,7 @@ final class PartitionedExchange implements Exchange, Channel {
   private final ExchangeSpec spec;
   private final RowLayout layout;
   private final int targetCount;
+  private final int minDirectBlockBytes;
   private final BufferBudget.Share share;
   private final CountReduction reduction;
   private final Map<Integer, Outbox> outboxes = new HashMap<>();
@@ -108,6 +109,10 @@ final class PartitionedExchange implements Exchange, Channel {
     this.spec = spec;
     layout = new RowLayout(spec.fields());
     targetCount = Router.getTargetCount(spec.routing(), attempt.getLayout());
+    minDirectBlockBytes =
+        attempt.getWorkerIds().size() > Routing.MAX_MESH_WORKER_COUNT
+            ? Integer.MAX_VALUE
+            : attempt.getOptions().minDirectBlockBytes();
     int[] localLanes = attempt.getLocalLanes();
     share =
         attempt

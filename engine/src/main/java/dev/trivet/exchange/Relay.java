@@ -21,8 +21,10 @@ import java.util.concurrent.atomic.AtomicInteger;
  * have ended. The graph's edges depend on each other without a cycle, so none waits forever.
  */
 final class Relay implements Channel {
-  /** The messages that an edge may have in flight. */
-  static final int WINDOW = 4;
+  /**
+   * Local receivers may leave one message unread for this many input edges, and at least a window.
+   */
+  static final int EDGES_PER_UNREAD_MESSAGE = 4;
 
   /** Decides where blocks go. Its methods run under the relay's lock. */
   interface Distributor {
@@ -81,7 +83,7 @@ final class Relay implements Channel {
     int totalCount = -1;
   }
 
-  private static final class Output {
+  private final class Output {
     final RelayGraph.Edge edge;
     final ByteArrayOutputStream buffer = new ByteArrayOutputStream(0);
     int openInputCount;
@@ -94,7 +96,7 @@ final class Relay implements Channel {
     }
 
     boolean hasCredit() {
-      return sentCount - creditCount < WINDOW;
+      return sentCount - creditCount < window;
     }
 
     void addInput(Input input) {
@@ -107,6 +109,7 @@ final class Relay implements Channel {
   private final Attempt attempt;
   private final Messenger messenger;
   private final int channelId;
+  private final int window;
   private final Distributor distributor;
   private final Map<Integer, LaneInput> laneInputs = new HashMap<>();
   private final Map<Integer, Input> workerInputs = new HashMap<>();
@@ -121,15 +124,18 @@ final class Relay implements Channel {
   private long unreadBytes;
   private boolean accepting;
 
+  /** Creates a relay whose edges may each have {@code window} messages in flight. */
   Relay(
       Attempt attempt,
       Messenger messenger,
       int channelId,
       RelayGraph graph,
+      int window,
       Distributor distributor) {
     this.attempt = attempt;
     this.messenger = messenger;
     this.channelId = channelId;
+    this.window = window;
     this.distributor = distributor;
     for (int lane : attempt.getLocalLanes()) {
       laneInputs.put(lane, new LaneInput());
@@ -167,7 +173,10 @@ final class Relay implements Channel {
     addArrival(
         getPart(workerInputs, header.source()),
         new Arrival(
-            List.of(payload), () -> messenger.returnCredit(header.source(), header, WINDOW - 1)),
+            List.of(payload),
+            () ->
+                messenger.returnCredit(
+                    header.source(), header, Math.max(Messenger.MIN_WINDOW, window - 1))),
         header.finalCount());
   }
 
@@ -229,7 +238,7 @@ final class Relay implements Channel {
   }
 
   private boolean hasRoom(Input input) {
-    if (isFull(unreadBytes / Math.max(WINDOW, workerInputs.size()))) {
+    if (isFull(unreadBytes / Math.max(window, workerInputs.size() / EDGES_PER_UNREAD_MESSAGE))) {
       return false;
     }
     for (Output output : input.outputs) {

@@ -29,10 +29,10 @@ import tools.jackson.databind.ValueSerializer;
  */
 public final class Deduplicator {
   /** The encoded size of the values that a receiver keeps; decoded, they take a few times more. */
-  static final int RECEIVER_CAPACITY_BYTES = 2 << 20;
+  static final int RECEIVER_CAPACITY_BYTES = 3 << 20;
 
   /** Less than a receiver's, so that a repetition is rare even with several senders. */
-  static final int SENDER_CAPACITY_BYTES = RECEIVER_CAPACITY_BYTES / 2;
+  static final int SENDER_CAPACITY_BYTES = 2 << 20;
 
   private static final int DIGEST_BYTES = 32;
 

@@ -11,6 +11,7 @@ import dev.trivet.node.NodeMessages.HeartbeatReply;
 import dev.trivet.node.NodeMessages.SetAddresses;
 import dev.trivet.node.NodeMessages.SetCaughtUp;
 import dev.trivet.node.NodeMessages.WorkerDescription;
+import dev.trivet.plan.Routing;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,11 +26,6 @@ public final class MembershipAgent implements AutoCloseable {
 
   /** A multiple of the idle interval, so that the first idle heartbeat announces the gap. */
   private static final int QUIET_INTERVALS_UNTIL_IDLE = Heartbeat.IDLE_INTERVAL_COUNT;
-
-  /**
-   * In a larger cluster most blocks are relayed, so a worker dials only the peers that it needs.
-   */
-  private static final int MAX_MESH_WORKER_COUNT = 512;
 
   private final Node node;
   private final Transport transport;
@@ -150,7 +146,7 @@ public final class MembershipAgent implements AutoCloseable {
       isCalibrated = true;
       triggerHeartbeats();
       // After calibration, whose CPU measurement the handshakes would disturb.
-      if (workerIds.size() <= MAX_MESH_WORKER_COUNT) {
+      if (workerIds.size() <= Routing.MAX_MESH_WORKER_COUNT) {
         transport.connectMesh(workerIds);
       }
     }

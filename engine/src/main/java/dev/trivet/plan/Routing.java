@@ -6,6 +6,12 @@ import java.util.List;
 /** Where an exchange sends each row. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface Routing {
+  /**
+   * Up to this many workers connect to all others. More would have tiny direct blocks, and their
+   * handshakes would time out, so they repartition only in two hops.
+   */
+  int MAX_MESH_WORKER_COUNT = 512;
+
   /** To lane 0. */
   record Gather() implements Routing {}
 

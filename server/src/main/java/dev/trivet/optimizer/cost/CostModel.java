@@ -6,6 +6,7 @@ import dev.trivet.optimizer.ClusterResources;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.Routing;
 import dev.trivet.plan.Routing.Owners;
 import java.util.HashMap;
 import java.util.Map;
@@ -156,7 +157,7 @@ public final class CostModel {
     double secondsPerReceiver =
         hashLanes.getCpuWork(workers.size() * CpuCosts.MESSAGE_NANOS).cpuSeconds();
     double laneCount = Math.sqrt(workSeconds / secondsPerReceiver);
-    return 4 * laneCount > workers.size()
+    return 4 * laneCount > workers.size() || laneCount > getMaxDirectReceiverCount() / 2
         ? hashLanes
         : getFirstLanes(Integer.highestOneBit((int) Math.max(1, 1.5 * laneCount)));
   }
@@ -182,7 +183,8 @@ public final class CostModel {
 
   /** Returns the work of a repartitioning that grows with its rows. */
   public Work getRepartitionWork(RowSize rows, Lanes senders, Lanes receivers) {
-    double remoteBytes = rows.getEncodedBytes() * (1 - 1.0 / workers.size());
+    int hopCount = receivers.laneCount() > getMaxDirectReceiverCount() ? 2 : 1;
+    double remoteBytes = hopCount * rows.getEncodedBytes() * (1 - 1.0 / workers.size());
     double messageNanos = remoteBytes / BYTES_PER_MESSAGE * CpuCosts.MESSAGE_NANOS / 2;
     double cpuNanos =
         (CpuCosts.getSendNanos(rows) + messageNanos) * senders.cpuFactor()
@@ -194,11 +196,15 @@ public final class CostModel {
         cpuNanos * 1e-9);
   }
 
-  /** Returns the work of one message from each sending worker to each receiving one. */
+  /**
+   * Returns the work of one message from each sending worker to each receiving one, or of the fewer
+   * that two hops need.
+   */
   public Work getMessageWork(Lanes senders, Lanes receivers) {
     double pairCount =
         (double) Math.min(senders.laneCount(), workers.size())
-            * Math.min(receivers.laneCount(), workers.size());
+            * Math.min(
+                Math.min(receivers.laneCount(), workers.size()), getMaxDirectReceiverCount());
     return Work.ofCpu(
         pairCount
             * CpuCosts.MESSAGE_NANOS
@@ -229,6 +235,15 @@ public final class CostModel {
     return lanes
         .getDiskWork(rows.getEncodedBytes())
         .add(lanes.getCpuWork(CpuCosts.getTransferNanos(rows)));
+  }
+
+  /**
+   * Returns the receivers beyond which all rows take the grid: twice a worker's neighbors in it.
+   */
+  private double getMaxDirectReceiverCount() {
+    return workers.size() <= Routing.MAX_MESH_WORKER_COUNT
+        ? Double.POSITIVE_INFINITY
+        : 4 * Math.sqrt(workers.size());
   }
 
   private Lanes getFirstLanes(int laneCount) {
