@@ -111,7 +111,7 @@ class QueryRecoveryTest extends ClusterFixture {
       spinUntil(() -> isSecondQueryPastABoundary() || plan.isDone());
       inject(Fault.KILL);
       assertThat(String.join("\n", plan.join()))
-          .containsPattern("Segment 1: .*output disk, mirrored.*\n.*\n.* in 1 attempt;")
+          .containsPattern("Segment 1 .*output disk, mirrored.*\n.*\n.* in 1 attempt;")
           .containsPattern("output result.*\n.*\n.* in 2 attempts;");
     }
   }

@@ -1,5 +1,8 @@
 package dev.trivet.coordinator.query;
 
+import static java.util.stream.Collectors.toMap;
+
+import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Futures;
 import dev.trivet.node.QueryMessages.GetProgress;
 import dev.trivet.node.QueryMessages.ReadFromReplicas;
@@ -10,6 +13,7 @@ import dev.trivet.optimizer.PlannerSettings.NodeShares;
 import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.plan.FragmentProgress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +47,7 @@ final class AttemptMonitor {
       QueryRunner runner,
       RunFragment request,
       PlannerSettings settings,
+      List<WorkerStatus> workers,
       ObjDoubleConsumer<FragmentProgress> listener) {
     this.runner = runner;
     this.request = request;
@@ -51,7 +56,9 @@ final class AttemptMonitor {
     thresholds = new ThresholdPublisher(runner.transport, request, workerIds);
     lagDetector =
         settings.nodeShares() == NodeShares.MEASURED && settings.allows(Optimization.REPLICA_READS)
-            ? new DiskLagDetector(request.layout(), this::getLinkRate)
+            ? new DiskLagDetector(
+                request.layout(),
+                workers.stream().collect(toMap(WorkerStatus::getNodeId, WorkerStatus::rates)))
             : null;
   }
 
@@ -95,14 +102,6 @@ final class AttemptMonitor {
                 nodeId, new ReadFromReplicas(request.queryId(), request.attemptId()));
       }
     }
-  }
-
-  private double getLinkRate(String nodeId) {
-    return runner
-        .membership
-        .findWorker(nodeId)
-        .map(worker -> worker.rates().linkBytesPerSecond())
-        .orElse(0.0);
   }
 
   /** A worker that fails or has not started is left out. Its failure also ends the attempt. */

@@ -1,5 +1,8 @@
 package dev.trivet.coordinator.query;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.io.NodeRates;
 import dev.trivet.node.QueryMessages.WorkerProgress;
 import dev.trivet.plan.LaneLayout;
 import java.util.ArrayList;
@@ -8,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToDoubleFunction;
 
 /** Finds the workers of an attempt whose disks are too slow for the buckets that they scan. */
 final class DiskLagDetector {
@@ -19,13 +21,13 @@ final class DiskLagDetector {
   private static final double MIN_BUSY_FRACTION = 0.6;
 
   private final Map<String, Integer> bucketCounts = new HashMap<>();
-  private final ToDoubleFunction<String> linkRates;
+  private final Map<String, NodeRates> plannedRates;
   private final Set<String> laggingIds = new HashSet<>();
   private final Map<String, Double> previousBusySeconds = new HashMap<>();
   private double previousSeconds;
 
-  DiskLagDetector(LaneLayout layout, ToDoubleFunction<String> linkRates) {
-    this.linkRates = linkRates;
+  DiskLagDetector(LaneLayout layout, Map<String, NodeRates> plannedRates) {
+    this.plannedRates = plannedRates;
     for (int lane : layout.scanLanes()) {
       bucketCounts.merge(layout.laneNodeIds().get(lane), 1, Integer::sum);
     }
@@ -48,13 +50,20 @@ final class DiskLagDetector {
           if (loads.length > 0
               && computeLoad(nodeId, report) > MIN_LAG_FACTOR * loads[(loads.length - 1) / 2]
               && busySeconds >= MIN_BUSY_FRACTION * (seconds - previousSeconds)
-              && linkRates.applyAsDouble(nodeId) > MIN_LAG_FACTOR * report.diskBytesPerSecond()
+              && isUnexpectedlySlow(nodeId, report)
               && laggingIds.add(nodeId)) {
             found.add(nodeId);
           }
         });
     previousSeconds = seconds;
     return found;
+  }
+
+  /** A plan may load a slow disk on purpose. And the link must be faster than the disks. */
+  private boolean isUnexpectedlySlow(String nodeId, WorkerProgress report) {
+    NodeRates planned = requireNonNull(plannedRates.get(nodeId));
+    return MIN_LAG_FACTOR * report.diskBytesPerSecond()
+        < Math.min(planned.getTotalDiskBytesPerSecond(), planned.linkBytesPerSecond());
   }
 
   /** Returns the time in which a worker reads one byte of each of its buckets; 0 if unknown. */

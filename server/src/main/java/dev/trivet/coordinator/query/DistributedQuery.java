@@ -211,6 +211,7 @@ final class DistributedQuery {
                 runner,
                 call,
                 request.settings(),
+                workers,
                 (progress, seconds) -> checkProgress(fragment, progress, seconds)));
     if (isLast) {
       attempt.fetchResult(output, plan.resultOrder(), spool.openSink());

@@ -23,20 +23,21 @@ final class JoinCorrections {
 
   private record Factor(long mask, double value) {}
 
+  private final JoinGraph graph;
   private final List<Change> changes = new ArrayList<>();
   private final List<Factor> factors = new ArrayList<>();
   private final Set<Long> measuredMasks = new HashSet<>();
 
   JoinCorrections(
       JoinGraph graph, List<RowCountFactor> settings, Collection<RowCountCorrection> corrections) {
+    this.graph = graph;
     for (RowCountFactor setting : settings) {
-      long mask =
-          findMask(graph, setting.tableNames(), (name, bit) -> scansTable(graph, bit, name));
+      long mask = findMask(setting.tableNames(), (name, bit) -> scansTable(bit, name));
       addChange(mask, mask, rowCount -> rowCount * setting.factor());
     }
     corrections.stream()
         .sorted(Comparator.comparingInt(correction -> correction.inputs().size()))
-        .forEach(correction -> addCorrection(graph, correction));
+        .forEach(this::addCorrection);
   }
 
   /** Returns the estimates of the single inputs, corrected. */
@@ -53,17 +54,62 @@ final class JoinCorrections {
   }
 
   /** Computes the factors of joins, given the estimates that follow from the corrected inputs. */
-  void computeFactors(LongToDoubleFunction rowCounts) {
+  void computeFactors(LongToDoubleFunction rowCounts, List<Estimate> inputs) {
     for (Change change : changes) {
       if (Long.bitCount(change.mask) > 1) {
         double rowCount = rowCounts.applyAsDouble(change.mask) * getFactor(change.mask);
         double factor = change.rowCount.applyAsDouble(rowCount) / rowCount;
-        // An excess is blamed on the last join's condition, so that no other order repeats it. A
-        // shortfall is not, because a wrong guess there would be an underestimate, which costs
-        // more.
-        factors.add(new Factor(factor > 1 ? change.keyMask : change.mask, factor));
+        if (factor > 1) {
+          // The last join's condition is blamed, so that no other order repeats the excess.
+          factors.add(new Factor(change.keyMask, factor));
+        } else if (factor < 1) {
+          addShortfall(change.mask, factor, rowCounts, inputs);
+        }
       }
     }
+  }
+
+  /**
+   * Blames missing rows on the largest predicted fan-out between two inputs, as far as it explains
+   * them. The rest stays with the whole set, since a wrong guess would cause an underestimate.
+   */
+  private void addShortfall(
+      long mask, double factor, LongToDoubleFunction rowCounts, List<Estimate> inputs) {
+    Factor blamed = new Factor(mask, 1);
+    for (long pair : findJoinedPairs()) {
+      double foreignKeyRowCount = estimateForeignKeyJoin(pair, inputs);
+      double value =
+          Math.max(factor, foreignKeyRowCount / (rowCounts.applyAsDouble(pair) * getFactor(pair)));
+      blamed =
+          JoinGraph.contains(mask, pair) && value < blamed.value ? new Factor(pair, value) : blamed;
+    }
+    factors.add(blamed);
+    factors.add(new Factor(mask, factor / blamed.value));
+  }
+
+  /** Returns the rows of the join of {@code pair} if its key were unique in the smaller table. */
+  private static double estimateForeignKeyJoin(long pair, List<Estimate> inputs) {
+    Estimate first = inputs.get(Long.numberOfTrailingZeros(pair));
+    Estimate second = inputs.get(Long.numberOfTrailingZeros(Long.highestOneBit(pair)));
+    return first.rowCount()
+        * second.rowCount()
+        / Math.min(first.unfilteredRowCount(), second.unfilteredRowCount());
+  }
+
+  /** Returns the sets of two inputs that have a key in common. */
+  private long[] findJoinedPairs() {
+    return graph.keyClasses().stream()
+        .flatMap(
+            keyClass ->
+                keyClass.members().stream()
+                    .flatMap(
+                        first ->
+                            keyClass.members().stream()
+                                .map(second -> graph.getMask(first) | graph.getMask(second))))
+        .mapToLong(Long::longValue)
+        .filter(pair -> Long.bitCount(pair) == 2)
+        .distinct()
+        .toArray();
   }
 
   double getFactor(long mask) {
@@ -78,10 +124,10 @@ final class JoinCorrections {
     return !measuredMasks.isEmpty() && measuredMasks.contains(mask);
   }
 
-  private void addCorrection(JoinGraph graph, RowCountCorrection correction) {
+  private void addCorrection(RowCountCorrection correction) {
     BiPredicate<PlanNode, Long> matches = (input, bit) -> graph.identifyInputs(bit).contains(input);
-    long mask = findMask(graph, correction.inputs(), matches);
-    addChange(mask, findMask(graph, correction.keyInputs(), matches), correction::correct);
+    long mask = findMask(correction.inputs(), matches);
+    addChange(mask, findMask(correction.keyInputs(), matches), correction::correct);
     if (!correction.isLowerBound()) {
       measuredMasks.add(mask);
     }
@@ -94,8 +140,7 @@ final class JoinCorrections {
   }
 
   /** Returns the set with the first input that matches each of {@code items}; 0 if one has none. */
-  private static <T> long findMask(
-      JoinGraph graph, Collection<T> items, BiPredicate<T, Long> matches) {
+  private <T> long findMask(Collection<T> items, BiPredicate<T, Long> matches) {
     long mask = 0;
     for (T item : items) {
       long input =
@@ -112,7 +157,7 @@ final class JoinCorrections {
     return mask;
   }
 
-  private static boolean scansTable(JoinGraph graph, long inputMask, String tableName) {
+  private boolean scansTable(long inputMask, String tableName) {
     PlanNode input = graph.inputs().get(Long.numberOfTrailingZeros(inputMask)).node();
     return input instanceof Scan scan && scan.tableName().equals(tableName);
   }

@@ -75,7 +75,7 @@ public final class JoinEstimator {
     markUnmatchedRows(columns);
     conditionFactors =
         graph.conditions().stream().mapToDouble(this::estimateConditionFactor).toArray();
-    corrections.computeFactors(this::multiplyFactors);
+    corrections.computeFactors(this::multiplyFactors, inputs);
   }
 
   public JoinGraph getGraph() {

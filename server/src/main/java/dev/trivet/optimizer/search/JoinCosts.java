@@ -14,6 +14,7 @@ final class JoinCosts {
   /** Workers abandon a global runtime filter that has more keys. */
   static final double MAX_GLOBAL_FILTER_KEY_COUNT = 1_500_000;
 
+  private static final double FILTER_BYTES_PER_KEY = 2;
   private static final double MAX_GLOBAL_FILTER_MATCH_FRACTION = 0.6;
 
   /**
@@ -76,7 +77,14 @@ final class JoinCosts {
             : build.cost().closePipeline(buildWork, memory.heldBytes());
     Cost cost = probe.cost().combine(buildCost).addStage(probeWork, 0);
     boolean globalFilter = false;
-    if (locality == Locality.PER_LANE && canUseGlobalFilter(context, task, probe, build)) {
+    if (locality == Locality.PER_LANE
+        && context.usesRuntimeFilters()
+        && ColocatedFilter.isAvailable(task, probe, build)) {
+      cost =
+          filterScan(model, task, probe, build.size().rowCount() / lanes.laneCount())
+              .combine(buildCost)
+              .addStage(probeWork.multiply(task.matchFraction()), 0);
+    } else if (locality == Locality.PER_LANE && canUseGlobalFilter(context, task, probe, build)) {
       Cost filtered =
           applyGlobalFilter(model, task, probe, build.size(), buildCost)
               .addStage(probeWork.multiply(task.matchFraction()), 0);
@@ -168,7 +176,7 @@ final class JoinCosts {
       keyBits += Math.log(key.build().estimate().keySpaceSize()) / Math.log(2) + 1;
     }
     RowSize keys = new RowSize(build.rowCount(), task.keys().size(), keyBits, 0);
-    double filterBytes = 2 * keys.rowCount();
+    double filterBytes = FILTER_BYTES_PER_KEY * keys.rowCount();
     Work spreadWork =
         model
             .getBroadcastWork(keys)
@@ -176,15 +184,20 @@ final class JoinCosts {
                 model
                     .getEveryWorker()
                     .getCpuWork(CpuCosts.getFilterTestNanos(keys.rowCount(), filterBytes)));
-    Work testWork =
-        model
-            .getScanLanes()
-            .getCpuWork(CpuCosts.getFilterTestNanos(probe.size().rowCount(), filterBytes));
+    return filterScan(model, task, probe, keys.rowCount())
+        .combine(buildCost.closePipeline(spreadWork, buildCost.heldBytes() + filterBytes));
+  }
+
+  /**
+   * Returns the cost of {@code probe} when a filter of {@code keyCount} keys tests its scan's rows.
+   */
+  private static Cost filterScan(CostModel model, JoinTask task, Candidate probe, double keyCount) {
+    double testNanos =
+        CpuCosts.getFilterTestNanos(probe.size().rowCount(), FILTER_BYTES_PER_KEY * keyCount);
     return probe
         .cost()
         .filterSource(task.matchFraction())
-        .addFixedWork(testWork)
-        .combine(buildCost.closePipeline(spreadWork, buildCost.heldBytes() + filterBytes));
+        .addFixedWork(model.getScanLanes().getCpuWork(testNanos));
   }
 
   /**

@@ -78,7 +78,9 @@ final class PlanRepricer {
             && transfer.routing() instanceof Routing.Broadcast;
     Candidate repriced =
         JoinCosts.createJoin(
-            join.globalFilter() ? context : contextWithoutFilters,
+            join.globalFilter() || ColocatedFilter.isAvailable(task, join.probe(), join.build())
+                ? context
+                : contextWithoutFilters,
             task.withOutput(
                 scaleRows(task.outputSize(), outputRatio),
                 Math.min(1, task.matchFraction() * outputRatio / probeRatio)),

@@ -28,7 +28,7 @@ import java.util.TreeMap;
  */
 final class RuntimeFilterPlacer {
   /** A filter that passes more rows does not repay its test. */
-  private static final double MAX_MATCH_FRACTION = 0.7;
+  static final double MAX_MATCH_FRACTION = 0.7;
 
   private static final double MIN_DROPPED_ROWS_PER_KEY = 2;
 

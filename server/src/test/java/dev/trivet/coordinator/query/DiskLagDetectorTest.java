@@ -2,6 +2,7 @@ package dev.trivet.coordinator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.io.NodeRates;
 import dev.trivet.node.QueryMessages.WorkerProgress;
 import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.LaneLayout;
@@ -16,7 +17,7 @@ class DiskLagDetectorTest {
 
   @Test
   void reportsADiskThatSlowsDownDuringTheAttemptOnce() {
-    DiskLagDetector detector = new DiskLagDetector(LAYOUT, _ -> 3000);
+    DiskLagDetector detector = createDetector(1000, 3000);
     assertThat(detector.findNewLaggingWorkers(createReports(1000, 1, 1), 1)).isEmpty();
     assertThat(detector.findNewLaggingWorkers(createReports(250, 2, 2), 2)).containsExactly("a");
     assertThat(detector.findNewLaggingWorkers(createReports(250, 3, 3), 3)).isEmpty();
@@ -24,14 +25,25 @@ class DiskLagDetectorTest {
 
   @Test
   void ignoresASlowDiskThatIsMostlyIdle() {
-    DiskLagDetector detector = new DiskLagDetector(LAYOUT, _ -> 3000);
+    DiskLagDetector detector = createDetector(1000, 3000);
     assertThat(detector.findNewLaggingWorkers(createReports(250, 0.2, 1), 1)).isEmpty();
   }
 
   @Test
   void ignoresASlowDiskWhoseLinkIsNoFaster() {
-    DiskLagDetector detector = new DiskLagDetector(LAYOUT, _ -> 300);
+    DiskLagDetector detector = createDetector(1000, 300);
     assertThat(detector.findNewLaggingWorkers(createReports(250, 1, 1), 1)).isEmpty();
+  }
+
+  @Test
+  void ignoresASlowDiskThatThePlanKnewOf() {
+    DiskLagDetector detector = createDetector(250, 3000);
+    assertThat(detector.findNewLaggingWorkers(createReports(250, 1, 1), 1)).isEmpty();
+  }
+
+  private static DiskLagDetector createDetector(double plannedDiskRate, double linkRate) {
+    NodeRates rates = new NodeRates(List.of(plannedDiskRate), linkRate, 1);
+    return new DiskLagDetector(LAYOUT, Map.of("a", rates, "b", rates, "c", rates));
   }
 
   /** Workers b and c read at the rates that their shares assume. */
