@@ -3,20 +3,29 @@ package dev.trivet.benchmark;
 import dev.trivet.benchmark.Workload.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
 import dev.trivet.loader.FileLoader;
+import dev.trivet.loader.FileOptions;
 import dev.trivet.loader.LoadRequest;
 import dev.trivet.loader.SqlUrl;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
  * Creates and loads a dataset's tables. The table {@code benchmark_dataset} records which dataset a
  * cluster holds, so a later run skips what is loaded. No table is ever dropped.
  */
 public record DatasetLoader(String url, Dataset dataset, Layout layout) {
+  private static final int MAX_CONCURRENT_LOADS = 3;
+  private static final int MIN_THREADS_PER_LOAD = 2;
+
   /** How tables are distributed. */
   public enum Layout {
     /** As the schema says. */
@@ -49,14 +58,45 @@ public record DatasetLoader(String url, Dataset dataset, Layout layout) {
     }
   }
 
-  /** Loads each of {@code tables} atomically, and returns the total row count. */
+  /**
+   * Loads each of {@code tables} atomically, and returns the total row count. Several loads
+   * overlap, largest first, because a load keeps the client busy at first and the workers
+   * afterwards.
+   */
   public long loadTables(List<Table> tables) {
-    return tables.stream()
-        .mapToLong(
-            table ->
-                FileLoader.load(LoadRequest.of(url, table.name(), dataset.getFiles(table)))
-                    .rowCount())
-        .sum();
+    int totalThreadCount = LoadRequest.getDefaultThreadCount();
+    int concurrency = Math.clamp(totalThreadCount / MIN_THREADS_PER_LOAD, 1, MAX_CONCURRENT_LOADS);
+    ExecutorService executor = Executors.newFixedThreadPool(concurrency);
+    try {
+      List<CompletableFuture<Long>> loads =
+          tables.stream()
+              .sorted(Comparator.comparingLong(this::getFileBytes).reversed())
+              .map(
+                  table ->
+                      CompletableFuture.supplyAsync(
+                          () -> loadTable(table, totalThreadCount / concurrency), executor))
+              .toList();
+      return Futures.awaitAll(loads).stream().mapToLong(Long::longValue).sum();
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private long loadTable(Table table, int threadCount) {
+    return FileLoader.load(
+            new LoadRequest(
+                url,
+                table.name(),
+                dataset.getFiles(table),
+                null,
+                false,
+                FileOptions.DEFAULT,
+                threadCount))
+        .rowCount();
+  }
+
+  private long getFileBytes(Table table) {
+    return dataset.getFiles(table).stream().mapToLong(file -> file.toFile().length()).sum();
   }
 
   private String getDescription() {
