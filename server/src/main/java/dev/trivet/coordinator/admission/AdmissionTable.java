@@ -26,8 +26,8 @@ final class AdmissionTable {
   /** A query behind this many running ones would find no resource idle, so it stays queued. */
   static final int MAX_AHEAD_COUNT = 3;
 
-  /** The seconds of remaining work that one second since arrival cancels. */
-  private static final double AGING_RATE = 0.1;
+  /** The seconds of remaining work that one second of waiting for other queries cancels. */
+  private static final double AGING_RATE = 0.5;
 
   /** A query that exceeds its prediction is assumed to need this part of its service again. */
   private static final double MIN_REMAINING_FRACTION = 0.25;
@@ -50,11 +50,15 @@ final class AdmissionTable {
       arrivalSeconds = nowSeconds - claim.ageSeconds();
     }
 
+    /** Omits the aging term of the current time, which is the same for all entries. */
     double computeSortKey() {
+      if (demand.sharesFairly()) {
+        return AGING_RATE * arrivalSeconds;
+      }
       double remainingSeconds =
           Math.max(
               demand.predictedSeconds() - servedSeconds, MIN_REMAINING_FRACTION * servedSeconds);
-      return AGING_RATE * arrivalSeconds + (demand.sharesFairly() ? 0 : remainingSeconds);
+      return remainingSeconds + AGING_RATE * (arrivalSeconds + servedSeconds);
     }
   }
 
