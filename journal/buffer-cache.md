@@ -1,0 +1,55 @@
+# The buffer cache, and shared scans
+
+In the keyed layout the disks are 60 to 85% busy whenever a query runs, so every byte that a query
+need not read shortens waits. Three things could save such bytes: a better replacement policy, more
+memory for the cache, and sharing one read between concurrent scans.
+
+## Replacement: first come, or most frequently used
+
+Plain LRU is useless here: a scan of a table larger than the cache evicts each chunk just before its
+next use. The first cache therefore replaced only chunks that had been idle for two minutes, which
+under steady traffic keeps whatever was read first. The second counts the uses of every chunk, cached
+or not, and keeps the most used.
+
+Five workers with `dense-40`'s rates and 24 MB of memory, scale factor 3, 24 arrivals after one warmup
+pass, alternating on one cluster. The machine was busy with other work, so the figure to read is the
+disks' busy seconds per answer, which does not depend on that.
+
+| Traffic seed | Two-disk workers: first come | most used | One-disk worker: first come | most used |
+|---|---|---|---|---|
+| 1 | 1.01 | 0.94 | 0.75 | 0.69 |
+| 2 | 0.98 | 0.94 | 0.81 | 0.77 |
+| 3 | 0.86 | 0.84 | 0.64 | 0.69 |
+
+Counting saves about 4% of the disk time, and lost on one of six pairs. It stays because it also
+follows a change of traffic without a time constant. The gain is small because the cache holds a small
+part of the data, and the first chunks that any query reads are mostly of popular columns anyway.
+
+CACHE_MEMORY
+
+## Shared scans: no gain
+
+Commit `12ad8c8` lets a scan take any chunk that is in another scan's read-ahead, unless that read is
+still queued at a lower priority. It also starts a query's bucket loop at the bucket that another
+query is reading, since otherwise the two would never be at the same position.
+
+Each line is one 8-vCPU machine with `siltmark-240`'s data and rates per worker, the cache off and 60
+arrivals. The rival is the run before or after it on the same cluster. Measured seconds:
+
+| Workers, rate an hour | Not shared: median, 95th percentile, disks busy | Shared |
+|---|---|---|
+| 40, 120 | 2.13, 12.20, 81% | 1.93, 11.87, 80% |
+| 40, 120 | 2.16, 7.77, 75% | 2.19, 7.40, 75% |
+| 40, 120 | 2.06, 6.90, 80% | 2.06, 6.90, 80% |
+| 60, 90 | 1.97, 7.16, 70% | 2.04, 6.92, 69% |
+| 60, 90 | 1.91, 6.97, 77% | 2.57, 15.07, 63% |
+| 60, 90 | 2.56, 21.15, 61% | 2.47, 22.86, 59% |
+
+(In the first, third and fourth lines the rival ran without CPU priorities, and in the last two with
+up to six queries admitted; neither changed these figures much. The fifth line's shared run used 85%
+of the CPU against 58%, for a reason that was not found.)
+
+The disks were as busy, for as long, with sharing as without. The likely reason is the scheduler:
+it serves one query first, so two queries that start at the same bucket drift apart by more than the
+read-ahead within a fraction of a second. Keeping the bytes for the slower one is what the buffer
+cache does. The code was not adopted.
