@@ -26,16 +26,19 @@ public final class BytesVectorBuilder extends VectorBuilder {
 
   /** Appends the bytes of {@code source} from {@code start} up to {@code end} as one row. */
   public void append(byte[] source, int start, int end) {
-    int offset = addRow(end - start);
-    if (end - start <= SHORT_BYTES
+    copyBytes(source, start, addRow(end - start), end - start);
+  }
+
+  /** May overwrite the bytes after them, which must belong to no written row. */
+  private void copyBytes(byte[] source, int start, int offset, int length) {
+    if (length <= SHORT_BYTES
         && start <= source.length - SHORT_BYTES
         && offset <= data.length - SHORT_BYTES) {
-      // The excess bytes belong to no row yet.
       long second = ByteRanges.readWord(source, start + Long.BYTES);
       ByteRanges.writeWord(data, offset, ByteRanges.readWord(source, start));
       ByteRanges.writeWord(data, offset + Long.BYTES, second);
     } else {
-      System.arraycopy(source, start, data, offset, end - start);
+      System.arraycopy(source, start, data, offset, length);
     }
   }
 
@@ -89,16 +92,24 @@ public final class BytesVectorBuilder extends VectorBuilder {
 
   /** Adds a row of {@code length} unwritten bytes, and returns its offset. */
   private int addRow(int length) {
-    if (rowCount + 1 == offsets.length) {
-      offsets = Arrays.copyOf(offsets, offsets.length * 2);
-    }
+    reserveOffsets(rowCount + 1);
     int offset = offsets[rowCount];
     int nextOffset = Math.addExact(offset, length);
-    if (nextOffset > data.length) {
-      data = Arrays.copyOf(data, Math.max(nextOffset, data.length * 2));
-    }
+    reserveData(nextOffset);
     offsets[++rowCount] = nextOffset;
     return offset;
+  }
+
+  private void reserveOffsets(int totalRowCount) {
+    if (totalRowCount >= offsets.length) {
+      offsets = Arrays.copyOf(offsets, Math.max(totalRowCount + 1, offsets.length * 2));
+    }
+  }
+
+  private void reserveData(int totalBytes) {
+    if (totalBytes > data.length) {
+      data = Arrays.copyOf(data, Math.max(totalBytes, data.length * 2));
+    }
   }
 
   @Override
@@ -129,12 +140,47 @@ public final class BytesVectorBuilder extends VectorBuilder {
     // The range is copied as one row, which is then divided.
     append(flat.data(), sourceOffsets[start], sourceOffsets[end]);
     rowCount = firstRow + end - start;
-    if (rowCount >= offsets.length) {
-      offsets = Arrays.copyOf(offsets, Math.max(rowCount + 1, offsets.length * 2));
-    }
+    reserveOffsets(rowCount);
     for (int i = 1; i <= end - start; i++) {
       offsets[firstRow + i] = sourceOffsets[start + i] + shift;
     }
+  }
+
+  /**
+   * Reads all source offsets before it copies. A store whose address depends on a cache miss would
+   * keep the misses of later rows from overlapping.
+   */
+  @Override
+  public void appendRows(Vector source, int[] rows, int start, int end) {
+    if (!(source instanceof BytesVector flat) || start >= end) {
+      super.appendRows(source, rows, start, end);
+      return;
+    }
+    int firstRow = rowCount;
+    int count = end - start;
+    reserveOffsets(firstRow + count);
+    int[] sourceOffsets = flat.offsets();
+    int[] ends = offsets;
+    for (int i = 0; i < count; i++) {
+      ends[firstRow + 1 + i] = sourceOffsets[rows[start + i] + 1] - sourceOffsets[rows[start + i]];
+    }
+    boolean[] nulls = flat.nulls();
+    for (int i = 0; nulls != null && i < count; i++) {
+      if (nulls[rows[start + i]]) {
+        markNull(firstRow + i);
+        ends[firstRow + 1 + i] = 0;
+      }
+    }
+    for (int row = firstRow; row < firstRow + count; row++) {
+      ends[row + 1] = Math.addExact(ends[row + 1], ends[row]);
+    }
+    reserveData(ends[firstRow + count]);
+    for (int i = 0; i < count; i++) {
+      int offset = ends[firstRow + i];
+      copyBytes(
+          flat.data(), sourceOffsets[rows[start + i]], offset, ends[firstRow + 1 + i] - offset);
+    }
+    rowCount += count;
   }
 
   @Override

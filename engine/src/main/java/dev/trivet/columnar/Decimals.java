@@ -32,7 +32,8 @@ public final class Decimals {
   }
 
   /** Compares two non-NULL values of a wide DECIMAL type, by sign, then length, then bytes. */
-  static int compareWide(ByteStringVector left, int leftRow, ByteStringVector right, int rightRow) {
+  public static int compareWide(
+      ByteStringVector left, int leftRow, ByteStringVector right, int rightRow) {
     int leftStart = left.getStart(leftRow);
     int rightStart = right.getStart(rightRow);
     int leftEnd = left.getEnd(leftRow);

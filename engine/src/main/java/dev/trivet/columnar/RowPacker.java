@@ -56,7 +56,26 @@ public final class RowPacker {
     return new Batch(rowCount, packed);
   }
 
+  /** Loops over NULL flags are not vectorized, and grouping sets make whole batches NULL or not. */
   private void packField(Slot slot, long[] values, boolean @Nullable [] nulls, int rowCount) {
+    if (nulls == null
+        || rowCount == 0
+        || !Arrays.equals(nulls, 1, rowCount, nulls, 0, rowCount - 1)) {
+      packRows(slot, values, nulls, rowCount);
+    } else if (nulls[0] && slot.nullFlag().bitCount() > 0) {
+      setBit(words[slot.nullFlag().word()], slot.nullFlag().shift(), rowCount);
+    } else {
+      packRows(slot, values, nulls[0] ? nulls : null, rowCount);
+    }
+  }
+
+  private static void setBit(long[] word, int shift, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      word[row] |= 1L << shift;
+    }
+  }
+
+  private void packRows(Slot slot, long[] values, boolean @Nullable [] nulls, int rowCount) {
     BitRange range = slot.value();
     long usedBits = 0;
     if (range.bitCount() == 0) {

@@ -104,6 +104,10 @@ public final class ExpressionCompiler {
   }
 
   private CompiledExpression compileCall(Call call) {
+    LongOperator operator = ArithmeticResolver.findKernelOperator(call);
+    if (operator != null) {
+      return compileArithmetic(call, operator);
+    }
     List<CompiledExpression> arguments = call.arguments().stream().map(this::compileNode).toList();
     if (call.function().equals(PHYSICAL_VALUE_FUNCTION)) {
       return arguments.getFirst();
@@ -115,10 +119,7 @@ public final class ExpressionCompiler {
       return new ComparisonEvaluator(
           comparison, nullSafe, type, arguments.get(0), arguments.get(1));
     }
-    LongOperator operator = ArithmeticResolver.findKernelOperator(call);
-    if (operator != null) {
-      return compileArithmetic(call, operator, arguments.get(0), arguments.get(1));
-    }
+
     OptionalLong shift = ArithmeticResolver.findTimestampShift(call);
     if (shift.isPresent()) {
       CompiledExpression offset = new ConstantEvaluator(Constant.ofLong(BIGINT, shift.getAsLong()));
@@ -129,14 +130,25 @@ public final class ExpressionCompiler {
         FunctionRegistry.findImplementation(call), call.arguments(), arguments, call.type());
   }
 
-  private static CompiledExpression compileArithmetic(
-      Call call, LongOperator operator, CompiledExpression left, CompiledExpression right) {
+  private CompiledExpression compileArithmetic(Call call, LongOperator operator) {
+    CompiledExpression left = compileNode(removeWidening(call.arguments().get(0)));
+    CompiledExpression right = compileNode(removeWidening(call.arguments().get(1)));
     DataType type = call.type();
     if (type.isLong() && call.arguments().stream().allMatch(operand -> operand.type().isLong())) {
       // A DECIMAL result's precision bounds its values.
       return new LongArithmeticEvaluator(operator, left, right, type, type.kind() != Kind.DECIMAL);
     }
     return new WideArithmeticEvaluator(operator, left, right, type);
+  }
+
+  /** Wide arithmetic reads longs too, so an operand need not be converted to bytes first. */
+  private static Expression removeWidening(Expression operand) {
+    return operand instanceof Cast(Expression argument, DataType type)
+            && !type.isLong()
+            && CastCompiler.isWidening(argument.type(), type)
+            && argument.type().scale() == type.scale()
+        ? argument
+        : operand;
   }
 
   /** A CASE that picks among byte string constants picks dictionary codes, which group faster. */

@@ -3,6 +3,7 @@ package dev.trivet.expression;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.LongVectorBuilder;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
 import java.math.BigDecimal;
@@ -18,6 +19,9 @@ final class WideArithmeticEvaluator implements CompiledExpression {
   private final CompiledExpression right;
   private final DataType type;
   private final VectorBuilder output;
+  private final WideOperand leftWords = new WideOperand();
+  private final WideOperand rightWords = new WideOperand();
+  private final ResultBuffer buffer = new ResultBuffer();
 
   /** A result of at most this many bits, without the sign, is within the type. */
   private final int safeBitCount;
@@ -29,73 +33,64 @@ final class WideArithmeticEvaluator implements CompiledExpression {
     this.right = right;
     this.type = type;
     output = VectorBuilder.create(type);
-    safeBitCount =
-        BigInteger.TEN.pow(NumericMath.getIntegerDigits(type) + type.scale()).bitLength() - 1;
+    BigInteger limit =
+        type.isLong()
+            ? BigInteger.valueOf(TypeRanges.getMaximum(type))
+            : BigInteger.TEN.pow(type.precision());
+    safeBitCount = limit.bitLength() - 1;
   }
 
   @Override
   public Vector evaluate(Batch batch) {
     Vector a = left.evaluate(batch);
     Vector b = right.evaluate(batch);
+    leftWords.load(a, batch.rowCount());
+    rightWords.load(b, batch.rowCount());
+    boolean[] nulls = buffer.mergeNulls(a, b, batch.rowCount());
     output.clear();
     for (int row = 0; row < batch.rowCount(); row++) {
-      if (a.isNull(row) || b.isNull(row)) {
+      if (nulls != null && nulls[row]) {
         output.appendNull();
-      } else if (!tryAppendLong(a, b, row) && !tryAppendTwoLongs(a, b, row)) {
+      } else if (countResultBits(row) <= safeBitCount) {
+        appendWords(row);
+      } else {
         appendBig(WideDecimals.readBig(a, row), WideDecimals.readBig(b, row));
       }
     }
     return output.build();
   }
 
-  private boolean tryAppendLong(Vector leftVector, Vector rightVector, int row) {
-    if (!WideDecimals.fitsLong(leftVector, row) || !WideDecimals.fitsLong(rightVector, row)) {
-      return false;
-    }
-    long a = WideDecimals.readLong(leftVector, row);
-    long b = WideDecimals.readLong(rightVector, row);
-    if (operator.overflows(a, b)) {
-      return false;
-    }
-    WideDecimals.append(TypeRanges.check(type, operator.apply(a, b)), output);
-    return true;
+  private int countResultBits(int row) {
+    int leftBits = leftWords.countBits(row);
+    int rightBits = rightWords.countBits(row);
+    return operator == LongOperator.MULTIPLY
+        ? leftBits + rightBits
+        : Math.max(leftBits, rightBits) + 1;
   }
 
-  private boolean tryAppendTwoLongs(Vector leftVector, Vector rightVector, int row) {
-    long leftHigh = WideDecimals.readHighWord(leftVector, row);
-    long leftLow = WideDecimals.readLowWord(leftVector, row);
-    long rightHigh = WideDecimals.readHighWord(rightVector, row);
-    long rightLow = WideDecimals.readLowWord(rightVector, row);
-    int leftBits = countBits(leftHigh, leftLow);
-    int rightBits = countBits(rightHigh, rightLow);
-    int resultBits =
-        operator == LongOperator.MULTIPLY
-            ? leftBits + rightBits
-            : Math.max(leftBits, rightBits) + 1;
-    if (resultBits > safeBitCount || !(output instanceof BytesVectorBuilder wide)) {
-      return false;
+  private void appendWords(int row) {
+    long leftHigh = leftWords.highWords[row];
+    long leftLow = leftWords.lowWords[row];
+    long rightHigh = rightWords.highWords[row];
+    long rightLow = rightWords.lowWords[row];
+    long low;
+    long high;
+    if (operator == LongOperator.ADD) {
+      low = leftLow + rightLow;
+      high = leftHigh + rightHigh + (Long.compareUnsigned(low, leftLow) < 0 ? 1 : 0);
+    } else if (operator == LongOperator.SUBTRACT) {
+      low = leftLow - rightLow;
+      high = leftHigh - rightHigh - (Long.compareUnsigned(leftLow, rightLow) < 0 ? 1 : 0);
+    } else {
+      low = leftLow * rightLow;
+      high =
+          Math.unsignedMultiplyHigh(leftLow, rightLow) + leftHigh * rightLow + leftLow * rightHigh;
     }
-    long low = operator.apply(leftLow, rightLow);
-    long high =
-        switch (operator) {
-          case ADD -> leftHigh + rightHigh + (Long.compareUnsigned(low, leftLow) < 0 ? 1 : 0);
-          case SUBTRACT ->
-              leftHigh - rightHigh - (Long.compareUnsigned(leftLow, rightLow) < 0 ? 1 : 0);
-          default ->
-              Math.unsignedMultiplyHigh(leftLow, rightLow)
-                  + leftHigh * rightLow
-                  + leftLow * rightHigh;
-        };
-    wide.appendTwosComplement(high, low);
-    return true;
-  }
-
-  /** Returns the smallest n for which a 128-bit value lies from -2^n up to 2^n. */
-  private static int countBits(long high, long low) {
-    long sign = high >> 63;
-    return high == sign
-        ? Long.SIZE - Long.numberOfLeadingZeros(low ^ sign)
-        : 2 * Long.SIZE - Long.numberOfLeadingZeros(high ^ sign);
+    if (output instanceof BytesVectorBuilder wide) {
+      wide.appendTwosComplement(high, low);
+    } else {
+      ((LongVectorBuilder) output).append(low);
+    }
   }
 
   private void appendBig(BigInteger a, BigInteger b) {

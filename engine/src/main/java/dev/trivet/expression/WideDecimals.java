@@ -1,6 +1,5 @@
 package dev.trivet.expression;
 
-import dev.trivet.columnar.ByteRanges;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.Decimals;
@@ -27,22 +26,6 @@ final class WideDecimals {
     return ((LongVector) vector).values()[row];
   }
 
-  /** Returns bits 64 to 127 of a value. A DECIMAL has no more. */
-  static long readHighWord(Vector vector, int row) {
-    if (fitsLong(vector, row)) {
-      return readLong(vector, row) >> 63;
-    }
-    ByteStringVector strings = (ByteStringVector) vector;
-    int start = strings.getStart(row);
-    return Decimals.readLong(strings.data(), start, strings.getEnd(row) - start - Long.BYTES);
-  }
-
-  static long readLowWord(Vector vector, int row) {
-    return vector instanceof ByteStringVector strings && !fitsLong(vector, row)
-        ? ByteRanges.readWord(strings.data(), strings.getEnd(row) - Long.BYTES)
-        : readLong(vector, row);
-  }
-
   static BigInteger readBig(Vector vector, int row) {
     return vector instanceof ByteStringVector strings
         ? new BigInteger(strings.copyValue(row))
@@ -59,9 +42,11 @@ final class WideDecimals {
 
   /** Compares two non-NULL values of equal scale. */
   static int compare(Vector left, Vector right, int row) {
-    int order = Long.compare(readHighWord(left, row), readHighWord(right, row));
-    return order != 0
-        ? order
-        : Long.compareUnsigned(readLowWord(left, row), readLowWord(right, row));
+    if (left instanceof ByteStringVector a && right instanceof ByteStringVector b) {
+      return Decimals.compareWide(a, row, b, row);
+    }
+    return fitsLong(left, row) && fitsLong(right, row)
+        ? Long.compare(readLong(left, row), readLong(right, row))
+        : readBig(left, row).compareTo(readBig(right, row));
   }
 }

@@ -5,6 +5,7 @@ import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.ByteRanges;
 import dev.trivet.columnar.ByteStringVector;
+import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * tagged by its hash, and each match is then verified one column at a time.
  */
 final class GroupTable {
+  private static final int MAX_CACHED_GROUP_COUNT = 1 << 14;
+
   private final List<DataType> types;
   private final RowPacker packer;
   private final RowUnpacker unpacker;
@@ -212,12 +215,28 @@ final class GroupTable {
   }
 
   private boolean matchStrings(Vector strings, Vector stored, int rowCount) {
+    if (getGroupCount() > MAX_CACHED_GROUP_COUNT) {
+      loadStrings((BytesVector) stored, rowCount);
+    }
     for (int row = 0; row < rowCount; row++) {
       if (groups[row] != GroupIndex.ABSENT && !isSameString(strings, row, stored, groups[row])) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Brings the groups' keys into the cache with a loop short enough for many misses to overlap. */
+  private void loadStrings(BytesVector stored, int rowCount) {
+    byte[] data = stored.data();
+    int[] offsets = stored.offsets();
+    int[] scratch = rows;
+    for (int row = 0; row < rowCount; row++) {
+      scratch[row] = offsets[Math.max(0, groups[row])];
+    }
+    for (int row = 0; row < rowCount; row++) {
+      scratch[row] = data[Math.min(scratch[row], data.length - 1)];
+    }
   }
 
   private void resolveCollisions(Batch keys, Batch packed, boolean canAdd) {

@@ -94,13 +94,20 @@ final class JoinTable {
 
   /** Copies one string of each of {@code rows}. Row -1 reads as NULL. */
   void gatherStrings(int column, int[] rows, int count, BytesVectorBuilder output) {
+    // A pass of its own lets the cache misses of each level of indirection overlap.
+    int[] sourceRows = new int[count];
+    for (int i = 0; i < count; i++) {
+      sourceRows[i] = rows[i] < 0 ? -1 : stringRows[rows[i]];
+    }
+    int runStart = 0;
     for (int i = 0; i < count; i++) {
       if (rows[i] < 0) {
+        output.appendRows(strings[column], sourceRows, runStart, i);
         output.appendNull();
-      } else {
-        output.appendRow(strings[column], stringRows[rows[i]]);
+        runStart = i + 1;
       }
     }
+    output.appendRows(strings[column], sourceRows, runStart, count);
   }
 
   private void storeRows(Batch chunk, int[] rows, int firstStringRow) {

@@ -102,7 +102,9 @@ final class DistinctAggregates {
       for (Column argument : input.arguments()) {
         arguments.put(argument, expand.addToOne(copy, argument.name(), argument));
       }
-      Column filter = expand.addToOne(copy, "is_counted", input.getCondition());
+      // Every function skips the other copies, since their first argument is NULL.
+      Column filter =
+          input.filter() == null ? null : expand.addToOne(copy, "is_counted", input.filter());
       distinctCalls.stream()
           .filter(call -> DistinctInput.of(call).equals(input))
           .forEach(call -> boundDistinctCalls.add(bindCall(call, arguments, filter)));
