@@ -44,8 +44,12 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
       double seconds =
           Math.max(demand.getNetworkSeconds() / link[index], demand.cpuSeconds() / cpu[index]);
       hashWeights.add(quantize(hashSeconds / seconds));
+      double diskSeconds = demand.diskSeconds() / disk[index];
+      double scanWeight = scanSeconds / Math.max(seconds, diskSeconds);
+      // Disk demand is known and the rest is estimated, so a slow disk that would not stay hidden
+      // gets no more than its rate: see journal/node-shares.md.
       scanWeights.add(
-          quantize(scanSeconds / Math.max(seconds, demand.diskSeconds() / disk[index])));
+          quantize(diskSeconds > hashSeconds ? Math.min(scanWeight, disk[index]) : scanWeight));
     }
     return new NodeWeights(scanWeights, hashWeights);
   }
