@@ -23,7 +23,8 @@ every exchange the full round. A tiny broadcast over a tree cost 0.6.
 
 **No grid.** Routing over two hops would cut a round to about 7,000 messages, but doubles the bytes
 on the link. It could only help exchanges that are too large for a few lanes and too small to fill
-one block per stream, by at most those 3 CPU-seconds, or 0.1 s. It was not built.
+one block per stream, by at most those 3 CPU-seconds, or 0.1 s. It was not built then; see
+[two-hop-exchanges.md](two-hop-exchanges.md).
 
 **Staggered first blocks.** With uniform keys all 240 blocks fill at the same moment, and the link
 would idle until 4 MB are buffered. The first full-size blocks end at evenly spread sizes. This
