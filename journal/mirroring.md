@@ -51,7 +51,14 @@ machine's noise, so these runs do not measure it; they should be repeated on a q
 
 - At this scale the default mirrors none of the 12 queries or the 30 ad hoc ones. Their long segment
   is the last, whose output is the result. With 12 MB of memory it mirrors one output, of q11.
-- In every default plan that was tried, a mirrored output stayed at least partly in memory, and only
-  its mirror was on disk. An output that is small enough for the 2% rule rarely has to leave memory.
-  A restart from a boundary that is entirely on disk is tested with `materialize_all`
-  (`QueryRecoveryTest.mirroredOutputIsNeverRecomputed`).
+- An output that is small enough for the 2% rule rarely has to leave memory. A default plan has a
+  mirrored boundary that is entirely on disk when the segment's own tables fill the memory and the
+  link is the bottleneck
+  (`QueryRecoveryTest.queryWithDefaultSettingsResumesFromADiskBoundary`).
+
+## A wrong suspect
+
+A broken connection does not say which end is at fault, so a query may first avoid the healthy end.
+It also forgot that worker's copies for good. If the faulty end held the other copy, one fault could
+then repeat a mirrored segment. Found by reading the code; an avoided worker now keeps its copies
+unless it has really failed.

@@ -202,8 +202,9 @@ final class Repairer {
                 unwritableSinceNanos.put(nodeId, clock.getNanoTime());
               }
             });
-    if (replies.errors().isEmpty()) {
-      // Repair takes at most half of any disk's or link's time.
+    if (replies.errors().isEmpty() && repair.load.storedBytes() >= MAX_BATCH_BYTES) {
+      // Repair takes at most half of any disk's or link's time. The time of a small copy is mostly
+      // its wait behind queries, which is no reason to pause.
       clock.sleep(Duration.ofNanos(clock.getNanoTime() - startNanos));
     }
     return replies.errors().keySet();
