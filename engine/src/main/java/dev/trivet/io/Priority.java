@@ -22,8 +22,8 @@ public record Priority(ServiceClass serviceClass, double rank) {
     /** Queries, each of which has the whole weight for itself. */
     FAIR(7),
     LOAD(2),
-    /** Repair, compaction and scrubbing. */
-    MAINTENANCE(1);
+    /** Repair, compaction and scrubbing. Above loads, or small loads outpace their compaction. */
+    MAINTENANCE(4);
 
     private final int weight;
 

@@ -69,7 +69,7 @@ class TokenBucketTest {
             Priority.MAINTENANCE,
             new Priority(RANKED, 2),
             new Priority(RANKED, 1)),
-        List.of(0.1, 0.1, 0.1, 0.0, 0.7));
+        List.of(1.0 / 13, 1.0 / 13, 4.0 / 13, 0.0, 7.0 / 13));
   }
 
   @Test

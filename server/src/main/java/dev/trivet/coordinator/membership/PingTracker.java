@@ -8,45 +8,50 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Decides from unanswered pings that a worker has stalled. It must be an outlier twice: far slower
- * than any recent reply, and the only slow worker now, since an overloaded host or a fault of this
- * coordinator delays many.
+ * Decides from unanswered pings that a worker has stalled. Its ping must be far older than those of
+ * the other workers in the last seconds, since an overloaded host or link delays many, and than any
+ * in the last minutes that was as much of an outlier and was still answered.
  */
 final class PingTracker {
   static final int TICKS_PER_FAILURE_TIMEOUT = 24;
-  static final int HALF_LIFE_TICKS = 10 * TICKS_PER_FAILURE_TIMEOUT;
-  static final int MIN_TIMEOUT_TICKS = 6;
+  static final int OUTLIER_HALF_LIFE_TICKS = 20 * TICKS_PER_FAILURE_TIMEOUT;
+  static final int INITIAL_TIMEOUT_TICKS = 12;
 
+  /** A lone healthy worker of 240 on saturated hosts has taken up to 5 ticks to answer. */
+  static final int MIN_TIMEOUT_TICKS = 8;
+
+  private static final int COMMON_HALF_LIFE_TICKS = 8;
   private static final int PING_INTERVAL_TICKS = 2;
-  private static final int TIMEOUT_PER_SLOWEST_REPLY = 3;
-  private static final double DECAY_PER_TICK = Math.pow(0.5, 1.0 / HALF_LIFE_TICKS);
+  private static final int TIMEOUT_PER_DELAY = 2;
 
   private final Map<String, Long> startTicks = new HashMap<>();
   private final Set<String> stalledIds = new HashSet<>();
+  private double commonDelayTicks;
 
-  /** Starts at twice the least timeout, until replies under load have been observed. */
-  private double slowestReplyTicks = 2.0 * MIN_TIMEOUT_TICKS / TIMEOUT_PER_SLOWEST_REPLY;
-
+  private double outlierDelayTicks = (double) INITIAL_TIMEOUT_TICKS / TIMEOUT_PER_DELAY;
   private long tick;
   private long stallCount;
 
   /** Advances time, and returns the worker that stalls with this tick. */
   synchronized Optional<String> advanceTick() {
     tick++;
-    slowestReplyTicks *= DECAY_PER_TICK;
+    commonDelayTicks *= Math.pow(0.5, 1.0 / COMMON_HALF_LIFE_TICKS);
+    outlierDelayTicks *= Math.pow(0.5, 1.0 / OUTLIER_HALF_LIFE_TICKS);
+    List<Map.Entry<String, Long>> oldest =
+        startTicks.entrySet().stream().sorted(Map.Entry.comparingByValue()).limit(2).toList();
+    if (oldest.size() == 2) {
+      commonDelayTicks = Math.max(commonDelayTicks, (double) (tick - oldest.getLast().getValue()));
+    }
     double timeoutTicks =
-        Math.max(MIN_TIMEOUT_TICKS, TIMEOUT_PER_SLOWEST_REPLY * slowestReplyTicks);
-    List<Map.Entry<String, Long>> slowPings =
-        startTicks.entrySet().stream()
-            .filter(ping -> tick - ping.getValue() >= timeoutTicks / 2)
-            .toList();
-    if (slowPings.size() != 1
-        || tick - slowPings.getFirst().getValue() < timeoutTicks
-        || !stalledIds.add(slowPings.getFirst().getKey())) {
+        Math.max(
+            MIN_TIMEOUT_TICKS, TIMEOUT_PER_DELAY * Math.max(commonDelayTicks, outlierDelayTicks));
+    if (oldest.isEmpty()
+        || tick - oldest.getFirst().getValue() < timeoutTicks
+        || !stalledIds.add(oldest.getFirst().getKey())) {
       return Optional.empty();
     }
     stallCount++;
-    return Optional.of(slowPings.getFirst().getKey());
+    return Optional.of(oldest.getFirst().getKey());
   }
 
   synchronized boolean arePingsDue() {
@@ -61,8 +66,8 @@ final class PingTracker {
   synchronized void endPing(String nodeId, boolean isAnswered) {
     Long startTick = startTicks.remove(nodeId);
     stalledIds.remove(nodeId);
-    if (isAnswered && startTick != null) {
-      slowestReplyTicks = Math.max(slowestReplyTicks, (double) (tick - startTick));
+    if (isAnswered && startTick != null && tick - startTick >= TIMEOUT_PER_DELAY * commonDelayTicks) {
+      outlierDelayTicks = Math.max(outlierDelayTicks, (double) (tick - startTick));
     }
   }
 

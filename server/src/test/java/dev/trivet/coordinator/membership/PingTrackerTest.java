@@ -1,6 +1,6 @@
 package dev.trivet.coordinator.membership;
 
-import static dev.trivet.coordinator.membership.PingTracker.HALF_LIFE_TICKS;
+import static dev.trivet.coordinator.membership.PingTracker.OUTLIER_HALF_LIFE_TICKS;
 import static dev.trivet.coordinator.membership.PingTracker.MIN_TIMEOUT_TICKS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +13,7 @@ class PingTrackerTest {
 
   @Test
   void loneSilentWorkerStallsOnceUntilItAnswers() {
-    advanceTicks(3 * HALF_LIFE_TICKS);
+    advanceTicks(3 * OUTLIER_HALF_LIFE_TICKS);
     pings.tryStartPing("a");
     assertThat(advanceTicks(MIN_TIMEOUT_TICKS - 1)).isEmpty();
     assertThat(advanceTicks(10)).containsExactly("a");
@@ -25,7 +25,7 @@ class PingTrackerTest {
 
   @Test
   void nothingStallsWhileSeveralWorkersAreSlow() {
-    advanceTicks(3 * HALF_LIFE_TICKS);
+    advanceTicks(3 * OUTLIER_HALF_LIFE_TICKS);
     pings.tryStartPing("a");
     pings.tryStartPing("b");
     assertThat(advanceTicks(100)).isEmpty();
@@ -33,19 +33,19 @@ class PingTrackerTest {
 
   @Test
   void slowReplyRaisesTheTimeout() {
-    advanceTicks(3 * HALF_LIFE_TICKS);
+    advanceTicks(3 * OUTLIER_HALF_LIFE_TICKS);
     pings.tryStartPing("a");
     advanceTicks(5);
     pings.endPing("a", true);
     pings.tryStartPing("b");
-    assertThat(advanceTicks(14)).isEmpty();
+    assertThat(advanceTicks(9)).isEmpty();
     assertThat(advanceTicks(1)).containsExactly("b");
   }
 
   @Test
-  void timeoutStartsAtTwiceItsMinimum() {
+  void timeoutStartsAboveItsMinimum() {
     pings.tryStartPing("a");
-    assertThat(advanceTicks(2 * MIN_TIMEOUT_TICKS - 1)).isEmpty();
+    assertThat(advanceTicks(PingTracker.INITIAL_TIMEOUT_TICKS - 1)).isEmpty();
   }
 
   private List<String> advanceTicks(int tickCount) {
