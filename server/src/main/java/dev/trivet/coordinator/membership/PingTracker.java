@@ -66,7 +66,9 @@ final class PingTracker {
   synchronized void endPing(String nodeId, boolean isAnswered) {
     Long startTick = startTicks.remove(nodeId);
     stalledIds.remove(nodeId);
-    if (isAnswered && startTick != null && tick - startTick >= TIMEOUT_PER_DELAY * commonDelayTicks) {
+    if (isAnswered
+        && startTick != null
+        && tick - startTick >= TIMEOUT_PER_DELAY * commonDelayTicks) {
       outlierDelayTicks = Math.max(outlierDelayTicks, (double) (tick - startTick));
     }
   }

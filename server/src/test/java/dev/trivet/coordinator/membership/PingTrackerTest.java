@@ -1,7 +1,7 @@
 package dev.trivet.coordinator.membership;
 
-import static dev.trivet.coordinator.membership.PingTracker.OUTLIER_HALF_LIFE_TICKS;
 import static dev.trivet.coordinator.membership.PingTracker.MIN_TIMEOUT_TICKS;
+import static dev.trivet.coordinator.membership.PingTracker.OUTLIER_HALF_LIFE_TICKS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
