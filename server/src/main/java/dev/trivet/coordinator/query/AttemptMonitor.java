@@ -33,7 +33,7 @@ final class AttemptMonitor {
   private static final double MIN_INTERVAL_SECONDS_PER_WORKER = 0.0004;
 
   /** An error is noticed at most this fraction of the attempt's time after it shows. */
-  private static final double INTERVAL_GROWTH = 0.3;
+  private static final double INTERVAL_GROWTH = 0.2;
 
   private final QueryRunner runner;
   private final RunFragment request;

@@ -30,10 +30,11 @@ public final class ProgressExtrapolator {
   /** Limits how far the first rows of a scan are extrapolated. */
   private static final double MIN_FRACTION = 0.02;
 
-  private static final double MIN_REPRESENTATIVE_FRACTION = 0.05;
+  /** So many rows on each lane show that the rows read so far are not all without a match. */
+  private static final long MIN_MATCHED_LANE_ROW_COUNT = 2048;
 
   /** With fewer rows, those that are still inside a pipeline's operators are not negligible. */
-  private static final long MIN_REPRESENTATIVE_LANE_ROW_COUNT = 32_768;
+  private static final long MIN_REPRESENTATIVE_LANE_ROW_COUNT = 16_384;
 
   /**
    * A node's output so far.
@@ -87,10 +88,10 @@ public final class ProgressExtrapolator {
     Output output = getOutput(node instanceof Exchange exchange ? exchange.input() : node);
     // Buckets are sorted, so less than one on each lane may hold none of the matching rows.
     double minFraction =
-        Math.clamp(
-            (double) layout.getLaneCount() / layout.scanLanes().length,
-            MIN_REPRESENTATIVE_FRACTION,
-            1);
+        output.rowCount >= (double) MIN_MATCHED_LANE_ROW_COUNT * layout.getLaneCount()
+            ? MIN_FRACTION
+            : Math.clamp(
+                (double) layout.getLaneCount() / layout.scanLanes().length, MIN_FRACTION, 1);
     return new Observation(
         joinId,
         part,
