@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FinalAggregation implements BatchSink {
   /** The groups at which partitioning starts, in batches, so that small test batches reach it. */
-  private static final int PARTITIONING_BATCH_COUNT = 32;
+  private static final int PARTITIONING_BATCH_COUNT = 64;
 
   private final PlanNode.Aggregate node;
   private final List<Field> fields;

@@ -93,7 +93,7 @@ class AggregationOperatorTest {
     List<List<Object>> rows = createRows(random, 20_000);
     rows.forEach(row -> row.set(medium.id(), random.nextLong(1000)));
     for (List<Column> keys : List.of(List.of(narrow, medium), List.of(medium, text))) {
-      // With batches of 8 rows, the table is partitioned at 256 groups.
+      // With batches of 8 rows, the table is partitioned at 512 groups.
       TestOperatorContext context = new TestOperatorContext(8, memoryBytes);
 
       assertSameRows(
