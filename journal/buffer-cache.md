@@ -25,8 +25,6 @@ Counting saves about 4% of the disk time, and lost on one of six pairs. It stays
 follows a change of traffic without a time constant. The gain is small because the cache holds a small
 part of the data, and the first chunks that any query reads are mostly of popular columns anyway.
 
-CACHE_MEMORY
-
 ## Shared scans: no gain
 
 Commit `12ad8c8` lets a scan take any chunk that is in another scan's read-ahead, unless that read is

@@ -2,6 +2,7 @@ package dev.trivet.optimizer;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.RowCountFactor;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +16,9 @@ import java.util.stream.Collectors;
  * @param diskRateFactor the search assumes this many times the measured disk rates, which shows the
  *     plan for other hardware. Node shares still follow the measured rates.
  * @param linkRateFactor the same for links
+ * @param loadAwarePlanning whether both factors also follow what other queries leave of each
+ *     resource. Off, because it has shortened no measured wait (journal/query-scheduling.md). Turn
+ *     it on where plans can trade between resources and one of them is saturated for long periods.
  * @param rowCountFactors corrects the estimates of joins, or misleads the search on purpose
  */
 public record PlannerSettings(
@@ -26,6 +30,7 @@ public record PlannerSettings(
     Set<Optimization> disabledOptimizations,
     double diskRateFactor,
     double linkRateFactor,
+    Switch loadAwarePlanning,
     List<RowCountFactor> rowCountFactors) {
   private static final String STRATEGY = "trivet.strategy";
   private static final String JOIN_DISTRIBUTION = "trivet.join_distribution";
@@ -35,6 +40,7 @@ public record PlannerSettings(
   private static final String DISABLED_OPTIMIZATIONS = "trivet.disabled_optimizations";
   private static final String DISK_RATE_FACTOR = "trivet.disk_rate_factor";
   private static final String LINK_RATE_FACTOR = "trivet.link_rate_factor";
+  private static final String LOAD_AWARE_PLANNING = "trivet.load_aware_planning";
   private static final String ROW_COUNT_FACTORS = "trivet.row_count_factors";
   private static final double MAX_RATE_FACTOR = 1000;
 
@@ -49,6 +55,7 @@ public record PlannerSettings(
           DISABLED_OPTIMIZATIONS,
           DISK_RATE_FACTOR,
           LINK_RATE_FACTOR,
+          LOAD_AWARE_PLANNING,
           ROW_COUNT_FACTORS);
 
   public static final PlannerSettings DEFAULT =
@@ -61,6 +68,7 @@ public record PlannerSettings(
           Set.of(),
           1,
           1,
+          Switch.OFF,
           List.of());
 
   /** Which shapes the search may choose. */
@@ -151,7 +159,33 @@ public record PlannerSettings(
         name.equals(DISABLED_OPTIMIZATIONS) ? parseOptimizations(value) : disabledOptimizations,
         name.equals(DISK_RATE_FACTOR) ? parseRateFactor(name, value) : diskRateFactor,
         name.equals(LINK_RATE_FACTOR) ? parseRateFactor(name, value) : linkRateFactor,
+        name.equals(LOAD_AWARE_PLANNING)
+            ? parseValue(name, value, Switch.values())
+            : loadAwarePlanning,
         name.equals(ROW_COUNT_FACTORS) ? RowCountFactor.parseList(name, value) : rowCountFactors);
+  }
+
+  /**
+   * Returns these settings for a cluster that has {@code backlog} to do, if planning is load-aware.
+   * The query gets half of the busiest resource, and more of the others.
+   */
+  public PlannerSettings withBacklog(Work backlog) {
+    double longestSeconds =
+        Math.max(
+            backlog.cpuSeconds(), Math.max(backlog.diskSeconds(), backlog.getNetworkSeconds()));
+    if (loadAwarePlanning == Switch.OFF || longestSeconds == 0) {
+      return this;
+    }
+    double cpuShare = 2 * longestSeconds - backlog.cpuSeconds();
+    double diskShare = 2 * longestSeconds - backlog.diskSeconds();
+    double linkShare = 2 * longestSeconds - backlog.getNetworkSeconds();
+    return withRateFactor(DISK_RATE_FACTOR, diskRateFactor * diskShare / cpuShare)
+        .withRateFactor(LINK_RATE_FACTOR, linkRateFactor * linkShare / cpuShare);
+  }
+
+  private PlannerSettings withRateFactor(String name, double factor) {
+    return withValue(
+        name, Double.toString(Math.clamp(factor, 1 / MAX_RATE_FACTOR, MAX_RATE_FACTOR)));
   }
 
   public PlannerSettings withoutRuntimeFilters() {
@@ -177,6 +211,7 @@ public record PlannerSettings(
               .collect(Collectors.joining(", "));
       case DISK_RATE_FACTOR -> Double.toString(diskRateFactor);
       case LINK_RATE_FACTOR -> Double.toString(linkRateFactor);
+      case LOAD_AWARE_PLANNING -> formatValue(loadAwarePlanning);
       case ROW_COUNT_FACTORS ->
           rowCountFactors.stream().map(String::valueOf).collect(Collectors.joining(", "));
       default ->

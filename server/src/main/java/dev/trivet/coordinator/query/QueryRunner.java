@@ -133,7 +133,7 @@ public final class QueryRunner {
     return result;
   }
 
-  private static OptimizedPlan optimize(QueryRequest request, ClusterResources resources) {
+  private OptimizedPlan optimize(QueryRequest request, ClusterResources resources) {
     BoundQuery query = request.query();
     OptimizedPlan plan =
         Optimizer.optimize(
@@ -142,7 +142,7 @@ public final class QueryRunner {
             query.allocator(),
             request.snapshot(),
             resources,
-            request.settings());
+            request.settings().withBacklog(admission.getLoad().admittedWork()));
     request.progress().setPlan(plan);
     return plan;
   }
