@@ -60,3 +60,6 @@ BEGIN;
 INSERT INTO dropped VALUES (1);
 ROLLBACK;
 DROP TABLE dropped;
+
+-- Since format 2. The cluster stops before the split is complete.
+CALL trivet.split_buckets();

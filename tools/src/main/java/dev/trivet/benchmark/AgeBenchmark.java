@@ -35,6 +35,7 @@ public final class AgeBenchmark {
   private final Map<String, List<QueryTimer>> timersByPhase = new LinkedHashMap<>();
   private final List<Double> loadSeconds = Collections.synchronizedList(new ArrayList<>());
   private int queryCount;
+  private int failedQueryCount;
 
   /** Generates the files of {@code loadCount} loads, which arrive evenly over {@code duration}. */
   public AgeBenchmark(QueryBenchmark base, int loadCount, Duration duration, PrintWriter output)
@@ -46,7 +47,7 @@ public final class AgeBenchmark {
     smallLoads.generateFiles();
   }
 
-  /** Prints the report, and returns whether every timed answer was right. Any error ends it. */
+  /** Prints the report, and returns whether no query failed and every timed answer was right. */
   public boolean run(String url) throws IOException, SQLException {
     try (Connection connection = SqlUrl.parse(url).connect()) {
       Jdbc.applySettings(connection, base.options().settings());
@@ -79,7 +80,16 @@ public final class AgeBenchmark {
     CompletableFuture<Boolean> loads =
         Futures.supplyAsync(() -> runLoads(url, firstIndex, endIndex));
     while (!loads.isDone()) {
-      Answer.fetch(connection, base.queries().get(queryCount++ % base.queries().size()).sql());
+      Query query = base.queries().get(queryCount++ % base.queries().size());
+      try {
+        Answer.fetch(connection, query.sql());
+      } catch (SQLException error) {
+        if (connection.isClosed()) {
+          throw error;
+        }
+        failedQueryCount++;
+        output.printf("%s FAILED: %s%n", query.name(), error.getMessage());
+      }
     }
     Futures.await(loads);
   }
@@ -157,7 +167,7 @@ public final class AgeBenchmark {
         "aged over fresh: %.3f; aged over reloaded: %.3f%n",
         getMeanSeconds("aged") / getMeanSeconds("fresh"),
         getMeanSeconds("aged") / getMeanSeconds("reloaded"));
-    return failures.isEmpty();
+    return failures.isEmpty() && failedQueryCount == 0;
   }
 
   private double getMeanSeconds(String phase) {

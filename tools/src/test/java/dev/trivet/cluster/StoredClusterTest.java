@@ -32,7 +32,7 @@ class StoredClusterTest extends ClusterFixture {
   private static final int LOG_HEADER_BYTES = 8;
 
   @ParameterizedTest
-  @ValueSource(strings = "format-1")
+  @ValueSource(strings = {"format-1", "format-2"})
   void opensWithItsRowsViewsUsersAndLabels(String name) throws IOException, SQLException {
     copyDirectory(STORED_CLUSTERS.resolve(name), directory);
     startCluster(OPTIONS);
