@@ -59,3 +59,53 @@ are usually partial results already, so they are about as small. Percentiles, `m
 
 The first attempt at narrowing changed nothing: it looked for casts to `numeric`, but the operands of
 such a product keep their own types.
+
+## Partitioning a large final aggregate
+
+The gap above was closed without a second kind of table. Three designs were considered; only the last was built.
+
+| Design | Why not, or why |
+|---|---|
+| A whole aggregate for each partition | About 270 kB of fixed arrays for each of 64, on workers with 48 MB, and each would spill on its own. |
+| One slot array, with the input ordered by its hash's top bits | New keys then arrive one region at a time and overfill it before the table grows. It needs an estimate of the distinct keys first. |
+| **One set of states, a slot table for each partition, and buffers that reorder the input** | Groups that are created together get adjacent numbers, so states cluster by partition too. Each slot table grows alone, in the cache. Spilling is unchanged, and the buffers are dropped when memory is short. |
+
+One thread, `count(*)` and two sums over 4M or 8M rows with 34-bit random keys, in nanoseconds a row. The
+old and new code ran alternately three times. The host's speed varied twofold between runs.
+
+| Groups | Before | After | What differs |
+|---|---|---|---|
+| 1,000 | 10.2, 10.3, 6.5 | 11.4, 12.7, 12.3 | A repeat gave 10.6 and 10.2 before, 8.1 and 7.5 after: no change that we can resolve. |
+| 1,000, half of the sums 0 | 18.7, 18.3, 14.2 | 12.3, 13.2, 13.9 | The sum's state |
+| 40,000 | 19.8, 22.7, 12.1 | 20.7, 22.1, 22.1 | Nothing |
+| 100,000 | 26, 60, 16 | 38, 43, 40 | Partitioning, which started at 65,536 groups in this trial |
+| 800,000 | 119, 118, 59 | 48, 54, 54 | Partitioning |
+| 6M possible keys, most seen once | 456, 428, 382 | 104, 145, 103 | Partitioning |
+
+Wrong guess: that partitioning pays as soon as the table leaves the second-level cache. Packing, scattering
+and unpacking cost about 20 ns a row, so it loses at 100,000 groups. At 300,000 it gave 52 and 48 ns against
+70 and 76. It now starts at 131,072.
+
+Siltmark's q12 at scale factor 3 still spent 14 to 16% of its CPU time in two sums. We guessed that the
+131,072 groups from before the partitioning, which are scattered, were the cause. Starting at 32,768 groups
+when nearly all keys were new changed nothing (13.8% against 14.6% on the missing load), and was dropped. The
+loop was too long for its misses to overlap. A first loop that only loads the states brought the sums to 9%.
+
+## A branch on a zero sum
+
+Writing the "has a value" flag only when the sum is 0, introduced above to save a cache line, is a branch on
+the data. In Siltmark's q01 the groups without a promotion have no discount, so it mispredicted, and the two
+sums took 10% of the query's CPU time. The state is now twice the sum with the flag in its low bit: one
+word and no branch. In the next profile the sums took 4.7%.
+
+## Fewer states
+
+TPC-H q01 has eight calls, which were eleven states: each `avg` had its own sum and count. The optimizer now
+expands averages, turns a count of a column without NULLs into `count(*)`, and merges equal calls, which
+leaves six. This was not timed alone; sums and counts had been 34% of that query's profile.
+
+## Still slow
+
+A 38-digit key is a byte string, so it is hashed, verified and exchanged as one: 14 CPU-seconds for 30M rows,
+where DuckDB, with 128-bit integers, needs 1.7. Faster arithmetic and copying took it only from 16. The
+next step is to give such a field two words in `RowLayout`.

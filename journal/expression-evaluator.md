@@ -59,3 +59,26 @@ a byte array and filtering by the marks takes 5.4, 5.2 and 4.0.
 
 Decimal division and rounding allocate a `BigDecimal` per row, and floating-point arithmetic and
 date fields make one virtual call per row. No benchmark query runs them on a large input.
+
+## Kernels that profiles of wider workloads asked for
+
+Timing TPC-H, TPC-DS and `workload/operators` showed which of the slow paths matter. Each row is one change,
+on one thread, in nanoseconds a row; the old and new code ran alternately three times on a shared host.
+
+| Expression | Change | Before | After |
+|---|---|---|---|
+| `extract(year FROM d)` | A cache of 4,096 dates | 24, 44, 41 | 1.2, 1.3, 2.8 |
+| `decimal` to `double precision` | One division, exact below 2^53 | 12, 24, 22 | 1.5, 1.6, 1.5 |
+| `decimal` to `numeric` | No `BigDecimal` | 43, 76, 72 | 12, 13, 7 |
+| A 38-digit product beyond a long | Two longs, decoded a batch at a time | 106, 227, 207 | 23, 25, 25 |
+| `length(lower(t) \|\| t)`, 50 bytes | UTF-8 bytes in place of Strings | 511, 623, 666 | 221, 239, 146 |
+| `LIKE '%special%requests%'`, 50 bytes | A literal's first and last byte are tested at eight offsets at once | 100, 109, 92 | 80, 85, 90 |
+| The text of a `decimal` | Digits written directly | 52, 98, 96 | 31, 34, 32 |
+| The text of a `timestamp` | The same | 162, 279, 264 | 66, 73, 43 |
+| A gather of random strings from 64 MB | Offsets first, then two words for a short string | 91, 151, 152 | 88, 86, 80 |
+
+Wrong guess: that the word-at-a-time search would make `LIKE` several times faster. On text in which the
+first literal is common it gains about 15%, probably because each candidate and each row's end mispredicts.
+
+Not built: sharing common subexpressions. TPC-H q01 repeats one product, and all its multiplications
+together were 2.4% of its profile. Division and sums of `numeric` values still use `BigDecimal`.

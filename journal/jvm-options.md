@@ -64,3 +64,29 @@ while its code is still interpreted. Five workers, scaled to 240, in their first
 
 Five workers overstate it, because they have not run the 239 handshakes that compile Netty's code.
 Warming the path on purpose was rejected: it spends more CPU than it saves in minutes of idling.
+
+## Coordinators, and workers with several lanes
+
+These had default compiler options. In TPC-H's timed runs, which follow one warm-up pass, the compiler still
+took 40 to 60% of the workers' CPU time in the short queries, and code that runs once per query was still
+interpreted: by default a method is compiled after 200 calls, which is five hours at 40 queries an hour.
+
+Two workers of four lanes on six cores ran TPC-H at scale factor 2, on a new cluster for each row: one pass,
+then three runs of each query. The host was shared, and each row is one trial.
+
+| Options | Geometric mean, first pass (s) | Timed runs | q02 |
+|---|---|---|---|
+| Defaults | 0.350 | 0.149 | 0.195 |
+| Workers: C2 only for per-row packages. Coordinator: C1 only | 0.291 | 0.142 | 0.164 |
+| Workers: less inlining | 0.298 | 0.134 | 0.171 |
+| Workers: all the options of a shared host | 0.278 | 0.136 | 0.208 |
+| **Both: less inlining, C1 after 4 calls. Coordinator: a larger initial heap** | 0.243 | 0.108 | 0.083 |
+| The same, with C2 earlier on workers and later on the coordinator | 0.216 | 0.117 | 0.087 |
+
+After six more runs of each query, the defaults reached 0.099 and the shared-host options 0.091, so less
+inlining costs nothing once warm. Workers with one lane keep the default thresholds, because 240 of them
+would each compile thousands of methods that they hardly run.
+
+A worker's initial heap used to equal its maximum. Eight workers with `memory_bytes` of 6 GB then grew to
+9 GB each, since the old generation fills before it is collected. The initial heap is now at most four
+times the young generation, which changes nothing for small workers.

@@ -31,3 +31,20 @@ The first version never copied the sorted rows, and each cursor read them throug
 profile showed a cache miss for each cursor and column. Copying the rows into sorted order, when
 memory allows, took the 10-row frame from 200, 223 and 154 ns to 126, 124 and 167 ns in three
 alternating runs.
+
+## Windows without PARTITION BY
+
+Such a window gathered all rows on one lane.
+
+| Option | Why not, or why |
+|---|---|
+| Sort on every lane, and merge on one | Exchanges keep no order, and one lane would still evaluate every row. |
+| Sample the key, and partition by range | It needs a new kind of exchange, and a pass before it. |
+| **Cut the key's domain into 16,384 ranges, and use them as `PARTITION BY`** | A rewrite of the plan. A second aggregate totals each range, and a join adds the totals of the preceding ranges. |
+
+`rank()` over 9.4M rows, on eight one-lane workers that shared six cores, alternately with the same window in
+one constant partition: 1.33, 1.20 and 1.39 s against 2.73, 4.10 and 2.36 s. It costs more CPU time, 6.2 to
+6.7 s against 3.7 to 5.6, since the input is stored and read twice, so it starts at 200,000 estimated rows.
+
+A key whose rows crowd into one range gains nothing. `dense_rank`, offsets such as `lag`, sliding frames and
+keys without a known range still use one lane.

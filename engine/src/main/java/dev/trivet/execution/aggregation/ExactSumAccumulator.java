@@ -22,12 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExactSumAccumulator extends Accumulator {
   private static final int CARRY_BYTES = 80;
+  private static final int MAX_CACHED_STATE_COUNT = 1 << 15;
 
   private final DataType type;
   private final DataType resultType;
   private final VectorBuilder results;
   private long[] states = new long[0];
   private @Nullable BigInteger[] carries = new BigInteger[0];
+  private long[] loadedStates = new long[0];
   private long[] output = new long[0];
   private boolean[] outputNulls = new boolean[0];
 
@@ -52,6 +54,9 @@ final class ExactSumAccumulator extends Accumulator {
     long[] values = input.getLongs(batch, 0);
     boolean[] skipped = input.findSkippedRows(batch);
     int rowCount = batch.rowCount();
+    if (states.length > MAX_CACHED_STATE_COUNT) {
+      loadStates(groups, rowCount);
+    }
     for (int row = 0; row < rowCount; row++) {
       row =
           skipped == null
@@ -60,6 +65,18 @@ final class ExactSumAccumulator extends Accumulator {
       if (row < rowCount) {
         addValue(groups[row], values[row]);
       }
+    }
+  }
+
+  /** Brings states into the cache with a loop short enough for many misses to overlap. */
+  private void loadStates(int[] groups, int rowCount) {
+    if (loadedStates.length < rowCount) {
+      loadedStates = new long[rowCount];
+    }
+    long[] sums = states;
+    long[] loaded = loadedStates;
+    for (int row = 0; row < rowCount; row++) {
+      loaded[row] = sums[groups[row]];
     }
   }
 
