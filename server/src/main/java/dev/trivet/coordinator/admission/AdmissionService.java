@@ -176,7 +176,8 @@ public final class AdmissionService implements AutoCloseable {
 
   private @Nullable Grants awaitGrants(CompletableFuture<Grants> reply) {
     try {
-      return Futures.await(reply, timing.heartbeatInterval());
+      // Shorter than the lease, but long enough that a slow leader's grants are not all dropped.
+      return Futures.await(reply, timing.failureTimeout().dividedBy(3));
     } catch (TrivetException _) {
       return null; // The next report repeats the request.
     }
