@@ -13,6 +13,7 @@ import dev.trivet.optimizer.cost.NodeWeights;
 import dev.trivet.optimizer.cost.RateNoise;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.Estimator;
+import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.RowCountCorrection;
 import dev.trivet.optimizer.rewrite.ColumnPruner;
 import dev.trivet.optimizer.rewrite.Rewriter;
@@ -55,7 +56,6 @@ public final class Optimizer {
   private static final double REVISION_SECONDS = 0.05;
 
   private static final int MAX_REVISION_COUNT = 4;
-  private static final double MAX_TRUSTED_FAN_OUT = 2;
 
   private final PlanNode root;
   private final List<Column> resultColumns;
@@ -283,7 +283,8 @@ public final class Optimizer {
     // leave the slowest disks twice the work, while the opposite error costs about a tenth.
     boolean hasFanOut =
         result.prediction().rowCounts().values().stream()
-            .anyMatch(rowCount -> rowCount > MAX_TRUSTED_FAN_OUT * largestTableRowCount);
+            .anyMatch(
+                rowCount -> rowCount > JoinEstimator.MAX_TRUSTED_FAN_OUT * largestTableRowCount);
     LaneLayout layout = assignLanes(hasFanOut ? TYPICAL_DEMAND : demand);
     return new QueryPlan(
         plan.fragments(),

@@ -109,6 +109,13 @@ class DistributionTest {
   }
 
   @Test
+  void keepsAJoinWithAPredictedFanOutColocated() {
+    OptimizedPlan plan = KEYED.withSetting("row_count_factors", "sales baskets = 100").planQuery(1);
+    assertThat(findHashRoutings(plan))
+        .noneMatch(routing -> routing.keys().getFirst().name().equals("basket_id"));
+  }
+
+  @Test
   void keepsHotProbeKeysLocal() {
     OptimizedPlan plan =
         RANDOM.plan(

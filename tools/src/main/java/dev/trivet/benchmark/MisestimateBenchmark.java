@@ -26,7 +26,8 @@ public record MisestimateBenchmark(
   /** Prints the report, and returns whether every answer was right. */
   public boolean run(String url, PrintWriter output) throws IOException, SQLException {
     output.println(
-        "query   join and factor                informed_s misled_s  worst_s  ratio fixed_plan_s");
+        "query   join and factor                informed_s misled_s  worst_s  ratio"
+            + (comparesFixedPlan ? " fixed_plan_s" : ""));
     List<Double> ratios = new ArrayList<>();
     boolean isCorrect = true;
     try (Connection connection = base.connect(url)) {
@@ -82,14 +83,14 @@ public record MisestimateBenchmark(
     double ratio = misled.getMedianSeconds() / informed.getMedianSeconds();
     output.printf(
         Locale.ROOT,
-        "%-7s %-30s %10.2f %8.2f %8.2f %6.2f %12.2f%n",
+        "%-7s %-30s %10.2f %8.2f %8.2f %6.2f%s%n",
         runs.getQuery().name(),
         error,
         informed.getMedianSeconds(),
         misled.getMedianSeconds(),
         misled.getWorstSeconds(),
         ratio,
-        comparesFixedPlan ? fixed.getMedianSeconds() : Double.NaN);
+        comparesFixedPlan ? String.format(Locale.ROOT, " %12.2f", fixed.getMedianSeconds()) : "");
     return ratio;
   }
 

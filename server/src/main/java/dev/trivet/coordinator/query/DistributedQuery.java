@@ -114,7 +114,8 @@ final class DistributedQuery {
   }
 
   private QueryResult runWithRestarts() {
-    for (int failureCount = 1; ; failureCount++) {
+    int failureCount = 0;
+    while (true) {
       ResultSpool spool = new ResultSpool(optimized.plan(), runner.space, runner.memoryPool);
       try {
         runFragments(spool);
@@ -135,6 +136,7 @@ final class DistributedQuery {
           restartWith(revised);
           continue;
         }
+        failureCount++;
         // The intact copy of a corrupt section may be on a worker that this query avoids.
         if (TrivetException.from(e).getSqlState() == SqlState.DATA_CORRUPTED
             && selector.forgetFailures()) {

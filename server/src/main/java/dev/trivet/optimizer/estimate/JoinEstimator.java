@@ -19,6 +19,9 @@ import java.util.stream.IntStream;
  * input, key class and condition, so it does not depend on the join order.
  */
 public final class JoinEstimator {
+  /** An estimate of more output rows for each input row is among the least reliable. */
+  public static final double MAX_TRUSTED_FAN_OUT = 2;
+
   private static final double PESSIMISTIC_FACTOR = 8;
   private static final Set<String> ORDER_COMPARISONS = Set.of("<", "<=", ">", ">=");
   private static final double MIN_ANTI_JOIN_FRACTION = 0.1;

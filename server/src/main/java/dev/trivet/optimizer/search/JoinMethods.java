@@ -4,6 +4,7 @@ import dev.trivet.optimizer.PlannerSettings.JoinDistribution;
 import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.RowSize;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,6 +21,7 @@ final class JoinMethods {
   private final Frontier probes;
   private final Frontier builds;
   private final Consumer<Candidate> results;
+  private boolean hasColocatedInputs;
 
   JoinMethods(
       SearchContext context,
@@ -87,6 +89,7 @@ final class JoinMethods {
       }
       for (Candidate build : builds.getCandidates()) {
         if (isColocated(probe.distribution(), keys, build.distribution())) {
+          hasColocatedInputs |= !probe.distribution().isSingle();
           boolean perBucket =
               probe.distribution().bucketLocal() && build.distribution().bucketLocal();
           offer(
@@ -144,7 +147,12 @@ final class JoinMethods {
         model.chooseReceivers(
             probe.getEncodedBytes() + build.getTableBytes(),
             probe.rowCount() + build.rowCount() + task.outputSize().rowCount());
-    offerRepartitioned(task.keys(), lanes);
+    // Moving co-located rows only evens out the work of a fan-out, which is a doubtful estimate.
+    if (!hasColocatedInputs
+        || task.outputSize().rowCount()
+            <= JoinEstimator.MAX_TRUSTED_FAN_OUT * Math.max(probe.rowCount(), build.rowCount())) {
+      offerRepartitioned(task.keys(), lanes);
+    }
     for (JoinTask.Key key : task.keys()) {
       // A later join or aggregate may need only this key, and then needs no exchange.
       if (task.keys().size() > 1
