@@ -53,3 +53,30 @@ With 240 workers on four machines whose tunnel dropped 1.3% of packets, TCP's ba
 slow every real recovery. A dead node sends no replies, whereas congestion makes many replies late
 before it loses one for a whole timeout. So three recent late replies make the probe and heartbeat
 timeouts four times as long. A worker also dials its coordinator once more before it drops a query.
+
+## Stalls
+
+The heartbeat timeout alone takes 7 of the 15 measured seconds that a failure may cost a query.
+Shortening it would risk declaring a busy worker dead, which also moves loads to substitutes. A
+*stall* is a cheaper verdict: only queries avoid the worker, and only if they can.
+
+The first rule was three times the slowest reply of any worker in the last minutes. It gained nothing
+on a saturated cluster: in four trials the stall came at most 0.3 s before the earliest coordinator's
+heartbeat timeout. In a trace of the replies, the slowest ones (up to 2 s) came in groups, and the
+slowest lone one that we saw took 1.25 s.
+So delays that several workers share are now forgotten within seconds, and only lone ones are
+remembered for minutes.
+
+`siltmark-240` at scale factor 30, on 6 machines with 8 vCPUs over a tunneled network:
+
+| Rule | Traffic | Frozen or cut-off trials | Stall before the first declared failure | Extra wait of all worker faults: median, worst |
+|---|---|---|---|---|
+| Slowest reply of any worker | seed 0 | 6 | by at most 0.3 s, in the 4 inspected | 7.6 s, 25.0 s |
+| Lone and shared delays apart, at least 1.5 s | seed 0 | 4 | by 1.8 to 3.2 s | not comparable: its baselines had no warm-up |
+| The same, at least 2 s | seed 1 | 13 | a stall in each; lead not recorded | 2.4 s, 9.7 s |
+
+The rows differ in traffic and build, so they do not isolate the rule's gain in waits. The 25 s were
+two q11, struck 15 and 12 s after their arrival; faster detection cannot return those seconds. That
+would need a restart point inside a segment, which an exchange does not have: a lost worker's
+partitions hold rows from every sender's scan so far. The next idea is to keep the survivors' hash
+tables and partial aggregates, and to have all senders scan again only for the lost partitions.

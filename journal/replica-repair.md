@@ -41,3 +41,24 @@ files were left 15 s after the last one, and 23 at the next look, five minutes l
 
 A single-row `INSERT` takes 26 to 45 ms in a three-worker cluster in one JVM (load average 38), and
 200 to 360 ms on a cold `siltmark-240`. Loads should be large.
+
+## Compaction that fell behind
+
+Once disks were shared by weight, maintenance got a tenth of a busy one. On `small-5`, under the
+fault check's clients and on an overloaded machine, compaction then fell behind the small loads. Each
+table reached 330 to 480 loads, so scans slowed down and left still less of the disk; a query ran into
+its 60 s timeout, and an emptied worker took about 2 minutes to catch up.
+
+Maintenance now has weight 4, against 7 for queries and 2 for loads. Repair also no longer pauses after
+a load under 4 MB, whose copy time is mostly its wait behind queries. The four combinations ran side
+by side on one machine with 8 vCPUs, each emptying a worker's disk ten times:
+
+| Weight | Pause after small loads | Median recovery | Worst |
+|---|---|---|---|
+| 1 | yes | 16.5 s | 22 s |
+| 1 | no | 14 s | 19 s |
+| 4 | yes | 17 s | 23 s |
+| 4 | no | 14.5 s | 16 s |
+
+Dropping the pause gains about 2.5 s. These runs were short of CPU, loaded less, and did not reproduce
+the backlog, so they show no gain of the weight; it rests on the one run above.

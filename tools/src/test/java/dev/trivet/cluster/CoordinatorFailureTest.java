@@ -185,8 +185,14 @@ class CoordinatorFailureTest extends ClusterFixture {
     assertThat(listFiles(firstFollowerId, ".*/log_(inprogress_)?0\\b.*")).isEmpty();
   }
 
-  @Test
-  void coordinatorWithCorruptLogCopiesTheCatalogAgain() throws IOException {
+  /** After 512 entries, the flipped byte lies before a snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 560})
+  void coordinatorWithCorruptLogCopiesTheCatalogAgain(int entryCount) throws IOException {
+    Catalog catalog = cluster.getCoordinator(leaderId).getCatalog();
+    for (int index = 0; index < entryCount; index++) {
+      catalog.commitChanges(List.of());
+    }
     createTable(firstFollowerId, "t");
     assertThat(getTableNames(firstFollowerId)).containsExactly("t");
     cluster.killNode(firstFollowerId);

@@ -1,4 +1,5 @@
 package dev.trivet.catalog.raft;
+import org.apache.ratis.statemachine.SnapshotInfo;
 
 import dev.trivet.catalog.raft.CatalogEntry.Outcome;
 import dev.trivet.catalog.raft.RestartGuard.GetLogPosition;
@@ -80,6 +81,7 @@ final class RaftMember implements AutoCloseable {
       server.start();
       division = server.getDivision(GROUP_ID);
       checkMembers(memberIds);
+      checkLogEnd();
       StoredFormat.checkVersions(
           division.getRaftLog(), division.getRaftLog().getSnapshotIndex() + 1);
     } catch (IOException | RuntimeException e) {
@@ -179,6 +181,18 @@ final class RaftMember implements AutoCloseable {
           SqlState.CONFIG_FILE_ERROR,
           "coordinators = %s; expected %s, with which the catalog was created"
               .formatted(memberIds, storedIds));
+    }
+  }
+
+  /** Ratis opens a log that was cut short before its snapshot, but can never append to it. */
+  private void checkLogEnd() {
+    TermIndex logEnd = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+    if (logEnd != null && snapshot != null && logEnd.getIndex() < snapshot.getIndex()) {
+      throw new TrivetException(
+          SqlState.DATA_CORRUPTED,
+          "the log ends at index %d; expected at least the snapshot's index %d"
+              .formatted(logEnd.getIndex(), snapshot.getIndex()));
     }
   }
 
