@@ -58,3 +58,19 @@ that column was silently NULL. It is now read from there, and any other missing 
 
 One guess remains: `1.234` in a fractional column of a file without semicolons is read as a fraction.
 Refusing it would refuse most clean files.
+
+## Loading a whole schema
+
+A profile of scale factor 3 into 24 cold workers is flat. Of the workers' CPU, including their start,
+30% is the JIT compiler and 25% encoding; the largest single method is the radix sort, at 3.3%. The
+loader has a fifth of all CPU. No kernel is worth much, so the remaining cost is idle time: a load
+keeps the client busy first and the workers afterwards.
+
+| Alternating runs on 18 shared cores, load average 60 to 200 | Seconds | Workers' CPU seconds |
+|---|---|---|
+| One table at a time | 31.7, 26.7, 23.0 | 345, 214, 210 |
+| Three at a time, largest first, with the same threads in all | 25.4, 19.6, 21.6 | 219, 212, 220 |
+
+The first run overlapped a memory shortage of the host. Two smaller changes were not measured alone:
+a seal reads adjacent spilled batches with one request, and bin selection takes logarithms from a
+table (they were 2.4% of the workers' CPU).

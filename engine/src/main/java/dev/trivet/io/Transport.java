@@ -88,6 +88,11 @@ public final class Transport implements AutoCloseable {
     network.getAddresses().put(nodeId, address);
   }
 
+  /** Returns false for a client, such as a loader, which only dials. */
+  public boolean hasAddress(String nodeId) {
+    return network.getAddresses().containsKey(nodeId);
+  }
+
   /** Returns the incarnation of a connected node, or 0. */
   public long getPeerIncarnation(String nodeId) {
     Peer peer = network.findPeer(nodeId);

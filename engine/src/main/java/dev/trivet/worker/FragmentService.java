@@ -75,7 +75,12 @@ public final class FragmentService implements AutoCloseable {
     space = new TemporarySpace(disks);
     queries = new WorkerQueries(transport, clock, space, memoryPool);
     transport.addDisconnectListener(
-        (nodeId, _) -> disconnectNanos.put(nodeId, clock.getNanoTime()));
+        (nodeId, _) -> {
+          // Each loader has a new id, so entries for clients would grow without bound.
+          if (transport.hasAddress(nodeId)) {
+            disconnectNanos.put(nodeId, clock.getNanoTime());
+          }
+        });
     transport.registerWithPayload(RunFragment.class, call -> new Reply<>(runFragment(call)));
     transport.registerWithPayload(ReadBlock.class, this::readBlock);
     transport.registerWithPayload(MirrorBlock.class, this::mirrorBlock);
