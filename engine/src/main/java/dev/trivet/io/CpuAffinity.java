@@ -39,7 +39,7 @@ final class CpuAffinity {
   }
 
   /** Parses a list such as {@code 0-3,8}. */
-  static List<Integer> parseCores(String list) {
+  private static List<Integer> parseCores(String list) {
     return Arrays.stream(list.strip().split(","))
         .map(range -> Arrays.stream(range.split("-")).mapToInt(Integer::parseInt).toArray())
         .flatMap(bounds -> IntStream.rangeClosed(bounds[0], bounds[bounds.length - 1]).boxed())

@@ -133,7 +133,7 @@ final class DistributedQuery {
         if (revised != null) {
           LOG.info("query {} is planned again after: {}", queryId, e.getMessage());
           replanCount++;
-          restartWith(revised);
+          restartWithRevision(revised);
           continue;
         }
         failureCount++;
@@ -287,7 +287,7 @@ final class DistributedQuery {
 
   private void continueWith(OptimizedPlan plan) {
     if (scheduler.getCommittedFragmentIds().isEmpty()) {
-      restartWith(plan);
+      restartWithRevision(plan);
       return;
     }
     optimized = plan;
@@ -295,6 +295,13 @@ final class DistributedQuery {
     scheduler.continueWith(plan.plan());
     int lastKeptId = Collections.max(scheduler.getCommittedFragmentIds());
     runs.keySet().removeIf(fragmentId -> fragmentId > lastKeptId);
+  }
+
+  /** A revision has its first plan's workers, of which one may have been lost since. */
+  private void restartWithRevision(OptimizedPlan plan) {
+    boolean hasAllWorkers =
+        getIncarnations(workers).keySet().containsAll(plan.plan().layout().laneNodeIds());
+    restartWith(hasAllWorkers ? plan : runner.optimize(request, workers));
   }
 
   private void restartWith(OptimizedPlan plan) {

@@ -7,5 +7,8 @@
  * again. If mirrored outputs survive, the plan is kept and the lost worker's lanes move; otherwise
  * the query is planned afresh for the remaining workers. A fragment is always rerun whole, so it
  * does not matter that its rows may take other routes the second time.
+ *
+ * <p>While a fragment runs, {@code AttemptMonitor} polls its row counts. If they make another plan
+ * faster, that plan replaces the running one, and may read its committed outputs.
  */
 package dev.trivet.coordinator.query;

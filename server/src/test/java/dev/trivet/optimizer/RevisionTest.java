@@ -1,0 +1,81 @@
+package dev.trivet.optimizer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.optimizer.estimate.Observation;
+import dev.trivet.optimizer.estimate.Observation.Part;
+import dev.trivet.optimizer.estimate.ProgressExtrapolator;
+import dev.trivet.plan.Fragment;
+import dev.trivet.plan.FragmentProgress;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.Plans;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Gives a running plan counters, and checks whether it is replaced. */
+class RevisionTest {
+  private static final String SQL =
+      "SELECT sum(quantity * unit_cost) FROM sales LEFT JOIN lots USING (lot_id)";
+  private static final long LOT_COUNT = 16_000_000;
+
+  private final OptimizedPlan misled =
+      TestPlanner.SILTMARK.withSetting("row_count_factors", "lots = 0.001").plan(SQL);
+  private final Fragment fragment = misled.plan().fragments().getLast();
+
+  @Test
+  void stopsReplicatingABuildSideAfterATenthOfItsScan() {
+    assertThat(findJoin(misled).isReplicated()).isTrue();
+    List<Observation> observations = observeLots(LOT_COUNT / 10, LOT_COUNT / 10);
+    assertThat(findBuild(observations).rowCount()).isEqualTo((double) LOT_COUNT);
+    OptimizedPlan revised =
+        misled.replanner().revise(new RunState(0, observations, 0.1, 0.01, Set.of()));
+    assertThat(findJoin(revised).isReplicated()).isFalse();
+  }
+
+  @Test
+  void keepsAPlanThatIsAlmostFinished() {
+    RunState state = new RunState(0, observeLots(LOT_COUNT, LOT_COUNT), 1000, 1, Set.of());
+    assertThat(misled.replanner().revise(state)).isNull();
+  }
+
+  @Test
+  void keepsAPlanWhoseEstimatesHold() {
+    RunState state = new RunState(0, observeLots(LOT_COUNT, LOT_COUNT / 1000), 0, 0, Set.of());
+    assertThat(misled.replanner().revise(state)).isNull();
+  }
+
+  @Test
+  void takesTheFirstPagesOfAScanAsALowerBoundOnly() {
+    assertThat(findBuild(observeLots(LOT_COUNT / 100, 0)).isLowerBound()).isTrue();
+    assertThat(findBuild(observeLots(LOT_COUNT / 2, 0)).isLowerBound()).isFalse();
+  }
+
+  /** Only the scan of lots, the last of the plan's two, has started. */
+  private List<Observation> observeLots(long readRowCount, long passedRowCount) {
+    List<PlanNode> nodes = Plans.findNodes(fragment.root(), PlanNode.class);
+    PlanNode build = findJoin(misled).right();
+    List<PlanNode> buildNodes = Plans.findNodes(build, PlanNode.class);
+    long[] rowCounts =
+        nodes.stream().mapToLong(node -> buildNodes.contains(node) ? passedRowCount : 0).toArray();
+    long[] plannedCounts = {0, LOT_COUNT};
+    FragmentProgress progress =
+        new FragmentProgress(
+            rowCounts,
+            new long[nodes.size()],
+            plannedCounts,
+            plannedCounts,
+            new long[] {0, readRowCount});
+    return ProgressExtrapolator.extrapolate(
+        fragment, misled.plan().layout(), progress, _ -> LOT_COUNT);
+  }
+
+  private static Observation findBuild(List<Observation> observations) {
+    return observations.stream().filter(next -> next.part() == Part.BUILD).findAny().orElseThrow();
+  }
+
+  private static Join findJoin(OptimizedPlan plan) {
+    return TestPlanner.findNodes(plan, Join.class).getFirst();
+  }
+}
