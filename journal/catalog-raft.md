@@ -99,6 +99,10 @@ a hook showed two bugs.
   later ones, but keeps sending heartbeats, and the commit index never passes the leader's own synced
   index. Such a member now closes, and opens again when a 1 MB probe file can be written.
 
+Keeping the entries before a bad one had a flaw of its own, which the fault check found within 48
+schedules: if the cut lies before the latest snapshot, Ratis opens the log but can never append to
+it. Such a member now starts empty, as before.
+
 Injected full and failed disks now fail the state machine's `flush`, which Ratis calls before each
 sync. The fault check tears the log at each power loss, and flips bytes in all of Ratis's files.
 

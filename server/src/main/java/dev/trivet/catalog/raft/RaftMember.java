@@ -1,5 +1,4 @@
 package dev.trivet.catalog.raft;
-import org.apache.ratis.statemachine.SnapshotInfo;
 
 import dev.trivet.catalog.raft.CatalogEntry.Outcome;
 import dev.trivet.catalog.raft.RestartGuard.GetLogPosition;
@@ -37,6 +36,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 

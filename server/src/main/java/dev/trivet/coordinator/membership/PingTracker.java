@@ -8,9 +8,10 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Decides from unanswered pings that a worker has stalled. Its ping must be far older than those of
- * the other workers in the last seconds, since an overloaded host or link delays many, and than any
- * in the last minutes that was as much of an outlier and was still answered.
+ * Decides from unanswered pings that a worker has stalled. Its ping must be far older than two
+ * kinds of recent delay: common ones, which an overloaded host or link causes for many workers and
+ * which are forgotten in seconds, and outliers of a single worker, which are remembered for
+ * minutes.
  */
 final class PingTracker {
   static final int TICKS_PER_FAILURE_TIMEOUT = 24;
