@@ -63,7 +63,7 @@ Refusing it would refuse most clean files.
 
 A profile of scale factor 3 into 24 cold workers is flat. Of the workers' CPU, including their start,
 30% is the JIT compiler and 25% encoding; the largest single method is the radix sort, at 3.3%. The
-loader has a fifth of all CPU. No kernel is worth much, so the remaining cost is idle time: a load
+loader has a sixth of all CPU. No kernel is worth much, so the remaining cost is idle time: a load
 keeps the client busy first and the workers afterwards.
 
 | Alternating runs on 18 shared cores, load average 60 to 200 | Seconds | Workers' CPU seconds |
