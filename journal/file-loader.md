@@ -74,3 +74,8 @@ keeps the client busy first and the workers afterwards.
 The first run overlapped a memory shortage of the host. Two smaller changes were not measured alone:
 a seal reads adjacent spilled batches with one request, and bin selection takes logarithms from a
 table (they were 2.4% of the workers' CPU).
+
+The gain did not show at full scale. With all these changes, scale factor 30 took 95 s on 240 workers
+in the keyed layout (one run, `479ba68`), against 75 s published earlier. The two were not timed
+alternately, and the encoders and JVM options changed in between, so the cause is unknown. One
+suspect is that `sales`, most of the rows, now gets only a third of the loader's threads.
