@@ -23,6 +23,9 @@ public final class MemoryPool {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
+  /** Another operator's brief peak may hold the headroom, so a working set polls this often. */
+  private static final int WORKING_SET_POLL_COUNT = 400;
+
   private final AtomicLong awaitedBytes = new AtomicLong();
   private final MemoryPool root;
   private final long spillableLimitBytes;
@@ -137,11 +140,14 @@ public final class MemoryPool {
 
     @Override
     public void resize(long newBytes) {
-      if (!tryResizeBriefly(newBytes)) {
-        throw new TrivetException(
-            SqlState.OUT_OF_MEMORY,
-            "out of memory: an operator needs %d bytes, and %d of memory_bytes = %d are in use"
-                .formatted(newBytes, root.getUsedBytes(), limitBytes));
+      for (int pollCount = 0; !tryResizeBriefly(newBytes); pollCount++) {
+        if (newBytes > limitBytes || pollCount == WORKING_SET_POLL_COUNT) {
+          throw new TrivetException(
+              SqlState.OUT_OF_MEMORY,
+              "out of memory: an operator needs %d bytes, and %d of memory_bytes = %d are in use"
+                  .formatted(newBytes, root.getUsedBytes(), limitBytes));
+        }
+        Clock.getSystemClock().sleep(POLL_INTERVAL);
       }
     }
 

@@ -8,7 +8,8 @@ public interface MemoryReservation extends AutoCloseable {
   /**
    * Sets the size of a working set that cannot spill, using the pool's headroom if necessary.
    *
-   * @throws dev.trivet.columnar.TrivetException with OUT_OF_MEMORY if the pool is exhausted
+   * @throws dev.trivet.columnar.TrivetException with OUT_OF_MEMORY if the pool stays exhausted for
+   *     2 s
    */
   void resize(long bytes);
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.io.Futures;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -18,6 +19,21 @@ class MemoryPoolTest {
     assertThat(later.tryResize(1)).isFalse();
     later.resize(200);
     assertThatThrownBy(() -> later.resize(201)).hasMessageContaining("memory_bytes = 1000");
+    assertThat(pool.getUsedBytes()).isEqualTo(1000);
+  }
+
+  @Test
+  void aWorkingSetWaitsForABriefPeakToEnd() {
+    MemoryReservation peak = pool.createReservation();
+    assertThat(peak.tryResizeBriefly(1000)).isTrue();
+    AtomicInteger refusalCount = new AtomicInteger();
+    pool.setReclaimer(
+        _ -> {
+          if (refusalCount.incrementAndGet() == 3) {
+            peak.resize(800);
+          }
+        });
+    pool.createReservation().resize(200);
     assertThat(pool.getUsedBytes()).isEqualTo(1000);
   }
 
