@@ -1,6 +1,6 @@
 # Tracking rates, and shares for slow workers
 
-"Lent machines" below are five with 8 vCPUs, 48 workers each, over a tunneled network, at scale factor
+"Separate machines" below are five with 8 vCPUs, 48 workers each, over a tunneled network, at scale factor
 30 on `siltmark-240`. `small-5` runs are at scale factor 1 on a busy 32-core host.
 
 ## Problem
@@ -25,7 +25,7 @@ coordinator has the slow workers, and only them, repeat the calibration together
 
 Broadcasts and replicated builds cost every worker the same whatever its share. So when some workers
 have at most half the median link or CPU rate, the optimizer also plans without them and takes the faster
-prediction. With one host confined to 2 of 8 cores, q05 on the lent machines went from 4.25 s to 7.78 s,
+prediction. With one host confined to 2 of 8 cores, q05 on the separate machines went from 4.25 s to 7.78 s,
 then 5.65 s, then 5.31 s, against 5.00 s that the remaining capacity allows.
 
 ## Shares between the extremes
@@ -43,6 +43,25 @@ For the same reason a predicted fan-out does not decide the shares. With the est
 products made 100 times too high, q04 on `small-5` took 4.18 s against 2.12 s, all of it from equal shares.
 With this rule alone it took 3.06 s.
 
+## The one-disk row
+
+Measured shares bring q01's busiest disk to 1.04 times the mean, yet q01 gained only 1.37 times over `uniform` (2.53 s
+against 3.46 s), with 1.77 s of disk time. A plan that a wrong estimate produced took 2.16 s, which gave the cause away.
+q01 broadcasts suppliers, and only then scans products for a second broadcast. By then the products' few bytes
+queue behind the same attempt's read-ahead of sales, and the disks idle during the late broadcast.
+
+In a trial, the scans under a broadcast got an account with the next better rank. q01 then took 2.14 s against 3.38 s
+(1.58 times), in a separate session on the same machines; q06 and q08 took 1.28 s and 1.97 s, against 1.15 s and 1.87 s
+before. The change is not in the product yet.
+
+q06 cannot show the failure any more: it reads 355 MB, is bound by CPU, and so gets equal shares on purpose.
+
+## Confined CPUs under a disk-bound query
+
+q01 stayed at 1.56 times its allowed time. The cause was not established. A guess: a worker that also waits for its
+disks is not always saturated, so only some of the confined workers are found, and their probe, without the others
+competing, clears them again. Probing the whole host of a slow worker would test that.
+
 ## Not done
 
 A one-disk worker that scans less could own more hash partitions. The work vector does not say which
@@ -51,7 +70,7 @@ At most 11% of a CPU-bound query is at stake.
 
 ## Why CPU balance is hard to show
 
-On the lent machines at one early commit, over 17 single runs of 8 queries:
+On the separate machines at one early commit, over 17 single runs of 8 queries:
 
 - The five hosts' mean CPU time for the same work ranged from 0.84 to 1.28 of the overall mean.
 - One-disk workers used 0.41 to 0.87 of the mean.

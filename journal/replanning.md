@@ -1,7 +1,7 @@
 # Revising a running plan
 
 Measured with `trivet benchmark adaptation misestimate`, which multiplies one join's estimate by 0.01 or
-100. Unless stated, figures are single runs on `small-5` at scale factor 1. "Lent machines" are five with 8
+100. Unless stated, figures are single runs on `small-5` at scale factor 1. "Separate machines" are five with 8
 vCPUs over a tunneled network, on `siltmark-240` at scale factor 30.
 
 ## Problem
@@ -42,14 +42,14 @@ The informed plan took 3.5 s. In the last version the worst of 67 changed plans 
   likely cause: the new plan joined the same two tables in another order, and believed the wrong estimate
   again. An excess now goes to the inputs of the last join's keys.
 - **A shortfall cannot be blamed the same way**, since a wrong guess creates an underestimate. It goes to the
-  largest predicted fan-out, down to what a foreign key would give. On the lent machines q04 with sales,
+  largest predicted fan-out, down to what a foreign key would give. On the separate machines q04 with sales,
   products × 100 went from 2.38 to 1.67 times the informed plan.
 - **A 20% threshold** kept a plan that was predicted at 4.24 s against 3.42 s and took 11.6 s. The model
   underprices a plan that spills unexpectedly, so the threshold is 10%.
-- **Elapsed time as the measure of progress** declared every plan finished on the lent machines, which are
+- **Elapsed time as the measure of progress** declared every plan finished on the separate machines, which are
   up to three times slower than predicted. Progress is now the smaller of elapsed time and scanned fraction.
 - **Re-planning cannot see what the model cannot.** Two plans of q09 that the model called about equal took
-  2.8 s and 7.9 s on the lent machines: one of them filters the sales scan by co-located build keys. Pricing that filter
+  2.8 s and 7.9 s on the separate machines: one of them filters the sales scan by co-located build keys. Pricing that filter
   (`ColocatedFilter`) took its two cases from 2.73 and 2.80 times to 0.91 and 1.00.
 - An aborted attempt left its read-ahead, up to 6 MB a worker, queued on the disks. Closing a scan now cancels
   it. This was found by reading the code, and was not measured alone.
