@@ -103,6 +103,20 @@ class LoadCommitTest extends LoadFixture {
     assertLoads(0);
   }
 
+  @Test
+  void workerThatLostItsStagedRowsGetsACopyAfterItsRestart() {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    runLoad(
+        COORDINATOR,
+        Step.SEAL,
+        () -> {
+          cluster.killNode("worker-1");
+          restartNode("worker-1");
+        });
+    cluster.killNode("worker-0");
+    assertLoads(0);
+  }
+
   /** The new process has the old one's port, and none of the sections that it reported. */
   @Test
   void workerThatRestartsEmptyBeforeTheCommitDoesNotCountAsReplica() {

@@ -60,6 +60,9 @@ public final class LoadReplicas {
 
   private final Map<String, TrivetException> failures = new LinkedHashMap<>();
 
+  /** Each worker's incarnation when the load began, or before the latest call that it failed. */
+  private final Map<String, Long> failedIncarnations;
+
   /** Creates a load that is written to {@code nodeIds.get(bucket)}. */
   public LoadReplicas(
       Transport transport,
@@ -69,6 +72,7 @@ public final class LoadReplicas {
       List<List<String>> nodeIds) {
     this.transport = transport;
     this.membership = membership;
+    failedIncarnations = new HashMap<>(getIncarnations(membership));
     replicas = new ArrayList<>(nodeIds);
     replicaMap = ReplicaMaps.createMap(replicas);
     target = new LoadTarget(loadId, table.id(), table.name(), table.layout(), replicaMap);
@@ -181,7 +185,10 @@ public final class LoadReplicas {
     for (int round = 0; ; round++) {
       Map<String, Long> incarnations = getIncarnations(membership);
       Set<String> excluded = getUnusableNodes(placement, incarnations);
-      excluded.addAll(failures.keySet());
+      // A worker that failed and has restarted since is a usable target again.
+      failures.keySet().stream()
+          .filter(nodeId -> Objects.equals(incarnations.get(nodeId), failedIncarnations.get(nodeId)))
+          .forEach(excluded::add);
       Map<String, CopySections> requests = new HashMap<>();
       for (int bucket : holders.keySet()) {
         for (String nodeId : chooseCopyTargets(bucket, placement, incarnations, excluded)) {
@@ -249,6 +256,7 @@ public final class LoadReplicas {
     WorkerReplies<SealedSections> replies =
         WorkerReplies.callWorkers(transport, membership, requests);
     failures.putAll(replies.errors());
+    replies.errors().keySet().forEach(nodeId -> failedIncarnations.put(nodeId, incarnations.getOrDefault(nodeId, 0L)));
     replies
         .responses()
         .forEach(
