@@ -39,6 +39,11 @@ buckets in place of 8, and equal shares in a disk-bound one cost 1.8 times. With
 weight below 1 gives some worker 9, so the weights in between gain nothing. A slow disk now gets its
 rate's share unless the other resources would hide it entirely.
 
+Equal predictions were still too small a margin. On one machine, keyed q11 was predicted to be CPU-bound,
+so its one-disk workers got full shares, and their disks were busy for 6.9 s of its 9.7 to 9.9 s. A run that
+chose shares by disk rate had 4.0 s and took 7.8 s. A disk now counts as hidden only at half the other
+resources' time.
+
 For the same reason a predicted fan-out does not decide the shares. With the estimate of sales and
 products made 100 times too high, q04 on `small-5` took 4.18 s against 2.12 s, all of it from equal shares.
 With this rule alone it took 3.06 s.

@@ -187,7 +187,8 @@ public final class LoadReplicas {
       Set<String> excluded = getUnusableNodes(placement, incarnations);
       // A worker that failed and has restarted since is a usable target again.
       failures.keySet().stream()
-          .filter(nodeId -> Objects.equals(incarnations.get(nodeId), failedIncarnations.get(nodeId)))
+          .filter(
+              nodeId -> Objects.equals(incarnations.get(nodeId), failedIncarnations.get(nodeId)))
           .forEach(excluded::add);
       Map<String, CopySections> requests = new HashMap<>();
       for (int bucket : holders.keySet()) {
@@ -256,7 +257,10 @@ public final class LoadReplicas {
     WorkerReplies<SealedSections> replies =
         WorkerReplies.callWorkers(transport, membership, requests);
     failures.putAll(replies.errors());
-    replies.errors().keySet().forEach(nodeId -> failedIncarnations.put(nodeId, incarnations.getOrDefault(nodeId, 0L)));
+    replies
+        .errors()
+        .keySet()
+        .forEach(nodeId -> failedIncarnations.put(nodeId, incarnations.getOrDefault(nodeId, 0L)));
     replies
         .responses()
         .forEach(

@@ -19,6 +19,9 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
 
   static final double MAX_SLOW_RATE_FRACTION = 0.5;
 
+  /** Filters and thresholds can halve the predicted CPU and network time, but not the disk time. */
+  private static final double MAX_HIDDEN_DISK_FRACTION = 0.5;
+
   private static final double STEPS_PER_DOUBLING = 4;
 
   public static NodeWeights createUniform(ClusterResources resources) {
@@ -49,7 +52,10 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
       // Disk demand is known and the rest is estimated, so a slow disk that would not stay hidden
       // gets no more than its rate: see journal/node-shares.md.
       scanWeights.add(
-          quantize(diskSeconds > hashSeconds ? Math.min(scanWeight, disk[index]) : scanWeight));
+          quantize(
+              diskSeconds > MAX_HIDDEN_DISK_FRACTION * hashSeconds
+                  ? Math.min(scanWeight, disk[index])
+                  : scanWeight));
     }
     return new NodeWeights(scanWeights, hashWeights);
   }
