@@ -63,6 +63,11 @@ large exchanges on 128 of the 1,000 lanes. And a window of four messages on each
 
 On 240 workers the same two builds gave 2.20 and 2.36 s, so the other commits do not explain the gain.
 
+Under load, at equal data and CPU for each worker, the 95th percentile was 11.3 s on 1,000 workers and
+7.5 s on 240. The workers' CPU time for each answer was only 10% higher, so the rest is waiting: for the
+tunnels, which carry every repartitioned byte twice, or for the slowest of 17 machines in place of 4. The
+runs do not separate the two.
+
 ## Larger blocks on 240 workers
 
 Messages are the largest overhead of q11 there. These trials used a quarter of the cluster on one
