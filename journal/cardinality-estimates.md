@@ -36,3 +36,20 @@ query with a corrected estimate. The limit includes the time that a restart woul
 candidates exceed their estimate 15 times after 15 s of work. The restart's gain has not been measured;
 `ReplanningTest` shows only that it happens once and gives the right answer. Its first version restarted
 three times, because each new plan aggregated early and replicated the same rows under another name.
+
+## Comparisons between two tables
+
+`scan_time < checkout_time` passes 99% of q11's rows and was estimated at a half. That was harmless until
+hash tables shrank by 2 bytes a row. q11 as written then fitted in memory on `single-disk-40`, was priced at
+7.6 s, just below its late lookups, sent 17.9 GB and took 25.8 s. Samples cannot show such a correlation,
+because two tables' samples hardly join. The estimate of a comparison between two inputs is now the square
+root of the independent one, since too low a guess costs more than too high a one. q07's comparison of
+dates, which was nearly right, is now too high by two thirds. String bytes got twice their CPU price in the
+same change, so the two were not measured apart.
+
+## Computed keys
+
+A computed column was assumed to have as many values as its inputs, so a join on `x / 1000000` looked
+selective and could come first. An expression over one table's columns is now evaluated on that table's
+sample, and its distinct count is used if the sample repeats each value four times on average. An
+expression over several tables, or over an aggregate's output, still gets the upper bound.

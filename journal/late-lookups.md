@@ -23,7 +23,7 @@ exchange. No join order avoids that: the tables that supply them also filter.
 
 The last step sends less but was not faster. Both variants spill 1.6 to 1.8 GB, and wait for the one-disk
 workers, which get as many repartitioned rows as the others. Weighting the hash lanes by disk rate when a
-plan spills is untried. Ties on the first sort key were a surprise: 81,000 rows reach the lookups.
+plan spills came later ([disk-weighted-partitions.md](disk-weighted-partitions.md)). Ties on the first sort key were a surprise: 81,000 rows reach the lookups.
 
 ## Aggregating early
 
@@ -38,3 +38,14 @@ TPC-DS at scale factor 1 on `unthrottled-8`:
 | q04 | Early aggregation, and its uses' filters pushed into a shared CTE (not measured apart) | 384 MB | 89 MB | 25.8 s | 13.9 s |
 | q22 | ROLLUP groups by all keys before it repeats rows | 314 MB | 2.9 MB | 7.1 s | 1.4 s |
 | q67 | The same | 154 MB | 98 MB | 4.5 s | 3.9 s |
+
+## What each gains alone
+
+`trivet benchmark shapes --variants no_late_lookups,no_eager_aggregation` on `dense-40`, keyed, scale factor
+30, at `87b60e7`, on 4 machines with 8 vCPUs over a tunneled network. Median (worst) of three alternating runs.
+
+q11 takes 5.95 s (6.17) with late lookups and 10.41 s (10.49) without. Both forms have the
+[top-N threshold](top-threshold.md).
+
+Eager aggregation gains nothing there: the search did not choose it for any of the nine queries tried, whose
+grouping columns are cheaper to look up than to group by key. Its gains are the TPC-DS ones above.

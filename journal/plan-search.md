@@ -68,3 +68,35 @@ disks instead of 52. With 12 MB of memory the shape does matter: the default too
   shipped unreduced rows with 64-bit sums: it was predicted at 50 s, took 11.1 s, and lost to
   `segmented_by_memory` at 9.3 s. The search now also prices the plan without the partial step; that
   was not measured again.
+
+## The speed of a core
+
+The CPU constants came from one machine, and a worker's measured CPU rate counts cores and not their
+speed. On 4 machines with 8 slower vCPUs, `dense-40` in the random layout was predicted with a median error
+of 28%, nearly always too low: q02 at 5.4 s for 8.8 s.
+
+| Option | Why not, or why |
+|---|---|
+| Time a fixed kernel during calibration | Misses the cost of sockets, cache misses and a changed operator. |
+| Scale by measured over predicted elapsed time | Would blame the CPU for queueing and for slow disks. |
+| **Scale by measured over predicted CPU time, the median of nine queries** | Built. |
+
+With the factor, and with other constants changed too, the median error over 150 cases is 19%. `dense-40` in the
+random layout did not improve (32%), on a run in which the tunnel between the machines, which no rate describes,
+limited the exchanges. The factor's gain was not measured alone.
+
+One factor cannot correct single operators. Spilling costs more CPU than its constants say, so after a few
+spilling queries the factor is too high for the others: with 12 MB, q07 was predicted at 19.3 s and took
+13.6 s. The factor also makes a plan depend on the queries before it, where two shapes are close.
+
+## Planning time
+
+On synthetic statistics and a busy host, warm, q07 took a median of 49 to 87 ms at 240 workers and 55 to 59 ms at
+1,000. With 4 MB of memory, where the plan spills and is searched twice, it took 112 to 137 ms and 70 to 133 ms.
+
+## The remaining regret
+
+`right_deep` wins all five of the 150 cases that are not close, each time against a bushy default.
+The guess is that a further phase takes much longer on 240 workers, or over a tunnel, than the 10 ms at which it is
+priced on any cluster. That may also be what keeps q01 from the full gain of measured shares. Pricing it by worker
+count is the next thing to try.
