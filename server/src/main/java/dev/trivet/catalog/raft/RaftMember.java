@@ -81,7 +81,7 @@ final class RaftMember implements AutoCloseable {
       server.start();
       division = server.getDivision(GROUP_ID);
       checkMembers(memberIds);
-      checkLogEnd();
+      checkLogRange();
       StoredFormat.checkVersions(
           division.getRaftLog(), division.getRaftLog().getSnapshotIndex() + 1);
     } catch (IOException | RuntimeException e) {
@@ -184,15 +184,20 @@ final class RaftMember implements AutoCloseable {
     }
   }
 
-  /** Ratis opens a log that was cut short before its snapshot, but can never append to it. */
-  private void checkLogEnd() {
+  /**
+   * Ratis opens a log that does not adjoin its snapshot, because the log was cut short or the
+   * snapshot is unreadable, but can never append to it or apply it.
+   */
+  private void checkLogRange() {
+    long startIndex = division.getRaftLog().getStartIndex();
     TermIndex logEnd = division.getRaftLog().getLastEntryTermIndex();
     SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
-    if (logEnd != null && snapshot != null && logEnd.getIndex() < snapshot.getIndex()) {
+    long snapshotIndex = snapshot == null ? -1 : snapshot.getIndex();
+    if (logEnd != null && (logEnd.getIndex() < snapshotIndex || startIndex > snapshotIndex + 1)) {
       throw new TrivetException(
           SqlState.DATA_CORRUPTED,
-          "the log ends at index %d; expected at least the snapshot's index %d"
-              .formatted(logEnd.getIndex(), snapshot.getIndex()));
+          "the log has entries %d to %d; expected them to adjoin the snapshot at index %d"
+              .formatted(startIndex, logEnd.getIndex(), snapshotIndex));
     }
   }
 
