@@ -25,6 +25,26 @@ Counting saves about 4% of the disk time, and lost on one of six pairs. It stays
 follows a change of traffic without a time constant. The gain is small because the cache holds a small
 part of the data, and the first chunks that any query reads are mostly of popular columns anyway.
 
+## Cache against hash-table memory
+
+By default a query takes memory from the cache at once. The rival limits each query to a quarter of the
+pool with `trivet.query_memory_bytes = 12MB`, so that the cache survives large joins. `dense-40` at scale
+factor 50 on four 8-vCPU machines, 24 arrivals at 12 an hour, alternating, in measured seconds:
+
+| Traffic seed | Memory | Median | 95th percentile | Two-disk workers' disk seconds per answer |
+|---|---|---|---|---|
+| 2 | Queries first | 3.61 | 23.0 | 1.88 |
+| 2 | At most 12 MB | 3.69 | 60.2 | 5.07 |
+| 3 | Queries first | 2.17 | 10.4 | 1.57 |
+| 3 | At most 12 MB | 2.27 | 15.6 | 2.49 |
+
+(One q11 of the third line failed: see [query-scheduling.md](query-scheduling.md#headroom-under-concurrency).
+There was no time for a third pair.) Hash tables win. A cached byte saves one read in some later
+queries, while a byte that a join lacks is written and read back with many times its size in probe rows.
+
+On `siltmark-240` the scanned columns fit beside the queries: with the cache on, the disks are busy for
+0.09 s per answer, against 1.33 s.
+
 ## Shared scans: no gain
 
 Commit `12ad8c8` lets a scan take any chunk that is in another scan's read-ahead, unless that read is
@@ -43,7 +63,7 @@ arrivals. The rival is the run before or after it on the same cluster. Measured 
 | 60, 90 | 1.91, 6.97, 77% | 2.57, 15.07, 63% |
 | 60, 90 | 2.56, 21.15, 61% | 2.47, 22.86, 59% |
 
-(In the first, third and fourth lines the rival ran without CPU priorities, and in the last two with
+(In the first, third and fourth lines the unshared run was without CPU priorities, and in the last two with
 up to six queries admitted; neither changed these figures much. The fifth line's shared run used 85%
 of the CPU against 58%, for a reason that was not found.)
 
