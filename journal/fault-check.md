@@ -105,3 +105,31 @@ of its own.
 uses 6 MB and three times the rows, and runs only with `--all`. A model-labelled review judged that
 weaker, since the failure was real. `MemoryPool` now waits for another operator's peak to pass, which
 may be the cause, but the 2 MB case was not run again; it is a stated limit.
+
+## A second check with its own client (model-labelled)
+
+A separately written JDBC client and checker ran against 3 coordinators and 5 workers with default
+settings, each on its own machine with 2 vCPUs. Nine connections sent labelled loads with retries,
+two-table transactions, self-joins, and joins of 24M rows with and without `ORDER BY ... LIMIT`, all
+under `statement_timeout`. One data set was kept through four builds.
+
+| Commit | Faults | Kinds |
+|---|---|---|
+| 401edb9 | 10 | Power loss on a worker, the leader and all nodes; a freeze; one-way and two-way partitions; empty disks |
+| 479ba68 | 14 | Each coordinator frozen, partitioned and cut one way; two other partitions; old disks; power loss on all, with two empty disks |
+| e404332 | 9 | As in the first row, and power loss on each coordinator |
+| 105363f | 1 | Power loss on all, with two empty disks |
+
+The last two builds were a444be2's jars with the changed classes compiled in. The history has 29,504
+statements (about half are `SET` or `BEGIN`), 3,558 acknowledged loads, 296 loads with an unknown
+outcome (mostly deliberate disconnects), 166 that must stay invisible, and 3,568 answers. No row was
+wrong, no load was lost, repeated or seen in part, and only statements whose own coordinator had lost
+power outlived their timeout. The checker reported each error planted in a copy of the history.
+`benchmark faults --url` ran beside most of it: 4,484 loads, 4,591 answers, no violation.
+
+- **Open:** after 3 of 8 cuts of a coordinator had healed, 11 new statements on it failed within 3 s
+  with `58000` or `53000`, naming healthy workers. Its quorum returns before the workers reconnect.
+- **A mistake in the check:** two old disks were restored without a sync, so the next power loss
+  emptied their files. Both nodes refused to start, and SQL was down for four minutes until those
+  files were restored.
+- **Not checked:** copy counts and leaks, and a worker that stays away for over 60 s.
