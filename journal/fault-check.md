@@ -101,10 +101,10 @@ checked by starting the failed cluster's own directories, and by the runs in the
 of its own.
 
 `queryWithDefaultSettingsResumesFromADiskBoundary` first used workers of 2 MB, and failed once with
-`53200` after the kill: an operator needed 459 kB, and the pool's headroom was 400 kB. The test now
-uses 6 MB and three times the rows, and runs only with `--all`. A model-labelled review judged that
-weaker, since the failure was real. `MemoryPool` now waits for another operator's peak to pass, which
-may be the cause, but the 2 MB case was not run again; it is a stated limit.
+`53200` after the kill: an operator needed 459 kB, and the pool's headroom was 400 kB. The test was
+given 6 MB and three times the rows. A model-labelled review judged that weaker, since the failure was
+real, so the test has its 2 MB again. `MemoryPool` now waits for another operator's peak to pass, and the
+test has not failed since. That cause is inferred, so the failure remains a stated limit.
 
 ## A second check with its own client (model-labelled)
 

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,15 +87,13 @@ class QueryRecoveryTest extends ClusterFixture {
 
   /**
    * The groups exceed the workers' memory, so their output goes to disk. The planner has measured a
-   * slow link, so it expects the segment to be worth a mirror. The pool's headroom must hold the
-   * working sets of the two lanes that the victim's successor runs.
+   * slow link, so it expects the segment to be worth a mirror.
    */
   @Test
-  @Tag("external")
   void queryWithDefaultSettingsResumesFromADiskBoundary() throws SQLException {
     startCluster(
         InProcessOptions.ofWorkers(4)
-            .withMemoryBytes(6_000_000)
+            .withMemoryBytes(2_000_000)
             .withThrottles(new Throttles(0, 0, 10_000, false)));
     String sql =
         """
@@ -106,9 +103,9 @@ class QueryRecoveryTest extends ClusterFixture {
         """;
     try (SqlClient client = new SqlClient(cluster.connect())) {
       client.execute(
-          "CREATE TABLE facts AS SELECT i AS id, i * 11 % 1200000 AS part FROM generate_series(0, 1199999) i");
+          "CREATE TABLE facts AS SELECT i AS id, i * 11 % 400000 AS part FROM generate_series(0, 399999) i");
       Link link = cluster.getNode(VICTIM).getTransport().getLink();
-      link.setRate(3_000_000);
+      link.setRate(1_000_000);
       link.setThrottled(true);
       CompletableFuture<List<String>> plan = Futures.supplyAsync(() -> client.selectRows(sql));
       spinUntil(() -> isSecondQueryPastABoundary() || plan.isDone());
