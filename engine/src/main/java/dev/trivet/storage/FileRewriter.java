@@ -1,8 +1,10 @@
 package dev.trivet.storage;
 
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
 import dev.trivet.storage.StorageMessages.SectionSource;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
@@ -23,6 +25,7 @@ final class FileRewriter {
   private final SectionCopier copier;
   private final String nodeId;
   private final BlockingQueue<Long> loadIds = new LinkedBlockingQueue<>();
+  private OptionalLong rewrittenLoadId = OptionalLong.empty(); // Guarded by this.
 
   FileRewriter(SectionStore store, SectionCopier copier, String nodeId) {
     this.store = store;
@@ -30,8 +33,19 @@ final class FileRewriter {
     this.nodeId = nodeId;
   }
 
-  /** Schedules a check of the files of a load that has lost sections. */
-  void addLoad(long loadId) {
+  /**
+   * Deletes sections, and schedules a check of their load's files. It first waits for a running
+   * rewrite of the load, whose commit would bring the sections back.
+   */
+  synchronized void deleteSections(long loadId, BucketSet buckets) {
+    try {
+      while (rewrittenLoadId.equals(OptionalLong.of(loadId))) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      throw Futures.restoreInterrupt(e);
+    }
+    store.deleteSections(loadId, buckets::contains);
     loadIds.add(loadId);
   }
 
@@ -39,16 +53,25 @@ final class FileRewriter {
     try {
       while (true) {
         long loadId = loadIds.take();
-        store.listIntactSections(loadId).stream()
-            .collect(Collectors.groupingBy(Section::file))
-            .forEach(this::rewriteIfSparse);
+        setRewrittenLoad(OptionalLong.of(loadId));
+        try {
+          store.listIntactSections(loadId).stream()
+              .collect(Collectors.groupingBy(Section::file))
+              .forEach(this::rewriteIfSparse);
+        } finally {
+          setRewrittenLoad(OptionalLong.empty());
+        }
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
   }
 
-  /** A section that is deleted meanwhile comes back, and the coordinator deletes it again. */
+  private synchronized void setRewrittenLoad(OptionalLong loadId) {
+    rewrittenLoadId = loadId;
+    notifyAll();
+  }
+
   private void rewriteIfSparse(StripedFile file, List<Section> sections) {
     long liveBytes = sections.stream().mapToLong(section -> section.index().getFileBytes()).sum();
     try {

@@ -78,10 +78,7 @@ public final class Storage implements AutoCloseable {
         DiscardStagedRows.class, request -> request.loadIds().forEach(staging::closeLoad));
     transport.registerAction(
         DeleteSections.class,
-        request -> {
-          store.deleteSections(request.loadId(), request.buckets()::contains);
-          rewriter.addLoad(request.loadId());
-        });
+        request -> rewriter.deleteSections(request.loadId(), request.buckets()));
     transport.register(
         ListInventory.class, _ -> new Inventory(store.listLoads(), staging.listLoadIds()));
     Scrubber scrubber = new Scrubber(store, disks, Clock.getSystemClock());
