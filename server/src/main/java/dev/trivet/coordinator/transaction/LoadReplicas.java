@@ -60,7 +60,7 @@ public final class LoadReplicas {
 
   private final Map<String, TrivetException> failures = new LinkedHashMap<>();
 
-  /** Each worker's incarnation when the load began, or before the latest call that it failed. */
+  /** Each worker's incarnation when the load began, or before the latest copy that it failed. */
   private final Map<String, Long> failedIncarnations;
 
   /** Creates a load that is written to {@code nodeIds.get(bucket)}. */
@@ -207,7 +207,9 @@ public final class LoadReplicas {
         replicaMap = ReplicaMaps.createMap(replicas);
         return;
       }
-      callWorkers(requests, incarnations);
+      for (String nodeId : callWorkers(requests, incarnations)) {
+        failedIncarnations.put(nodeId, incarnations.getOrDefault(nodeId, 0L));
+      }
     }
   }
 
@@ -251,16 +253,15 @@ public final class LoadReplicas {
     callWorkers(requests, getIncarnations(membership));
   }
 
-  /** The incarnations predate the calls, so a restart in between can only cause another check. */
-  private void callWorkers(
+  /**
+   * Returns the workers that failed. The incarnations predate the calls, so a restart in between
+   * can only cause another check.
+   */
+  private Set<String> callWorkers(
       Map<String, ? extends Request<SealedSections>> requests, Map<String, Long> incarnations) {
     WorkerReplies<SealedSections> replies =
         WorkerReplies.callWorkers(transport, membership, requests);
     failures.putAll(replies.errors());
-    replies
-        .errors()
-        .keySet()
-        .forEach(nodeId -> failedIncarnations.put(nodeId, incarnations.getOrDefault(nodeId, 0L)));
     replies
         .responses()
         .forEach(
@@ -270,6 +271,7 @@ public final class LoadReplicas {
                 recordSection(nodeId, incarnations.getOrDefault(nodeId, 0L), section);
               }
             });
+    return replies.errors().keySet();
   }
 
   private void recordSection(String nodeId, long incarnation, SectionSummary section) {
