@@ -43,6 +43,20 @@ CREATE TABLE merged (name text NOT NULL, i integer) DISTRIBUTED BY (name);
 SELECT 'INSERT INTO merged SELECT * FROM merged_source WHERE i = ' || i FROM merged_source \gexec
 CREATE USER analyst PASSWORD 'analyst-password' READ ONLY;
 
+-- Since format-2-views.
+CREATE TABLE prices AS
+SELECT i::integer AS id, 0.0 AS uplift, i * 1.25 AS product, i / 3.0 AS quotient,
+       round(i * 0.335, 2) AS rounded, (i * 0.5)::decimal(9, 2) AS declared
+FROM generate_series(1, 3) AS series(i);
+CREATE TABLE price_totals AS SELECT sum(declared) AS total, avg(declared) AS mean FROM prices;
+CREATE VIEW base (id) AS SELECT id + 10 FROM prices;
+CREATE VIEW starred (key, total) AS SELECT *, 42 FROM base;
+CREATE VIEW partly_named (key) AS SELECT * FROM prices;
+CREATE USER operator PASSWORD 'operator-password' SUPERUSER;
+SET trivet.load_label = 'first-load';
+INSERT INTO price_totals SELECT * FROM price_totals;
+RESET trivet.load_label;
+
 -- The catalog takes a snapshot after 512 entries. Later statements are only in its log.
 SELECT 'CREATE OR REPLACE VIEW filler AS SELECT 1' FROM generate_series(1, 512) \gexec
 DROP VIEW filler;
@@ -60,6 +74,12 @@ BEGIN;
 INSERT INTO dropped VALUES (1);
 ROLLBACK;
 DROP TABLE dropped;
+
+-- Since format-2-views.
+CREATE VIEW layered AS
+SELECT s.*, p.declared * 2 AS "Doubled Price" FROM starred s JOIN partly_named p ON s.key = p.key + 10;
+CREATE VIEW merged_star AS SELECT * FROM prices JOIN (SELECT id - 10 AS id, 'x' AS tag FROM base) b USING (id);
+CREATE USER writer PASSWORD 'writer-password';
 
 -- Since format 2. The cluster stops before the split is complete.
 CALL trivet.split_buckets();

@@ -12,9 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +36,7 @@ class StoredClusterTest extends ClusterFixture {
   private static final int LOG_HEADER_BYTES = 8;
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-1", "format-2"})
+  @ValueSource(strings = {"format-1", "format-2", "format-2-views"})
   void opensWithItsRowsViewsUsersAndLabels(String name) throws IOException, SQLException {
     copyDirectory(STORED_CLUSTERS.resolve(name), directory);
     startCluster(OPTIONS);
@@ -48,12 +52,38 @@ class StoredClusterTest extends ClusterFixture {
       assertThat(countRows(connection, "typed JOIN new_ids USING (id)")).isEqualTo(24);
       assertThat(countRows(connection, "merged JOIN new_names USING (name)")).isEqualTo(8);
     }
-    String analystUrl =
-        cluster.getJdbcUrl().replaceAll("\\?.*", "?user=analyst&password=analyst-password");
-    try (Connection connection = DriverManager.getConnection(analystUrl)) {
+    try (Connection connection = connectAs("analyst")) {
       assertThat(countRows(connection, "typed")).isEqualTo(24);
       assertThatThrownBy(() -> Jdbc.execute(connection, "TRUNCATE typed"))
           .hasMessageContaining("read-only");
+    }
+  }
+
+  @Test
+  void opensWithItsStarViewsAndComputedDecimals() throws IOException, SQLException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-2-views"), directory);
+    startCluster(OPTIONS);
+    String priceRow = "2|0.0|2.50|0.66666666666666666667|0.67|1.00";
+    try (Connection connection = connectAs("writer")) {
+      Jdbc.execute(connection, "SET trivet.load_label = 'first-load'");
+      Jdbc.execute(connection, "INSERT INTO price_totals VALUES (0, 0)");
+      assertThat(queryRows(connection, "TABLE price_totals"))
+          .containsExactly("3.00|1.00000000000000000000", "3.00|1.00000000000000000000");
+      assertThat(queryRows(connection, "SELECT * FROM prices WHERE id = 2"))
+          .containsExactly(priceRow);
+      assertThat(queryRows(connection, "SELECT * FROM partly_named WHERE key = 2"))
+          .containsExactly(priceRow);
+      assertThat(queryRows(connection, "SELECT * FROM merged_star WHERE id = 2"))
+          .containsExactly(priceRow + "|x");
+      assertThat(queryRows(connection, "SELECT key, total FROM starred ORDER BY 1"))
+          .containsExactly("11|42", "12|42", "13|42");
+      assertThat(queryRows(connection, "SELECT * FROM layered ORDER BY \"Doubled Price\""))
+          .containsExactly("11|42|1.00", "12|42|2.00", "13|42|3.00");
+      assertThatThrownBy(() -> Jdbc.execute(connection, "DROP VIEW starred"))
+          .hasMessageContaining("layered");
+    }
+    try (Connection connection = connectAs("operator")) {
+      Jdbc.execute(connection, "DROP USER writer");
     }
   }
 
@@ -99,6 +129,27 @@ class StoredClusterTest extends ClusterFixture {
                     + " interval_value) FROM typed WHERE date_value = '1999-12-03'"))
         .containsExactly(
             "-246913578024691357802469.1356|größe 2|2020-02-29 01:00:00.000001|2 mons 4 days 00:00:06");
+  }
+
+  private Connection connectAs(String userName) throws SQLException {
+    String parameters = "?user=%1$s&password=%1$s-password".formatted(userName);
+    return DriverManager.getConnection(cluster.getJdbcUrl().replaceAll("\\?.*", parameters));
+  }
+
+  /** Returns each row's values as text, separated by {@code |}. */
+  private static List<String> queryRows(Connection connection, String sql) throws SQLException {
+    List<String> rows = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      while (result.next()) {
+        StringJoiner row = new StringJoiner("|");
+        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+          row.add(result.getString(column));
+        }
+        rows.add(row.toString());
+      }
+    }
+    return rows;
   }
 
   private static int countRows(Connection connection, String source) throws SQLException {
