@@ -2,9 +2,9 @@ package dev.trivet.execution;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.DiskFile;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
+import dev.trivet.storage.Checksums;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A sequence of opaque blocks. A chosen fraction stays in memory while memory lasts, and the rest
  * is striped over the node's disks. One thread appends; afterwards any thread may read.
+ *
+ * <p>Each file block's position, length and checksum stay in memory, so a read detects zeroed and
+ * misdirected writes as well as changed bits.
  */
 public final class BlockStore implements AutoCloseable {
   /** Unserved writes per disk; they keep it busy while the writer computes the next block. */
@@ -25,7 +28,23 @@ public final class BlockStore implements AutoCloseable {
 
   private record ResidentBlock(byte[] data) implements Block {}
 
-  private record FileBlock(DiskFile file, long position, int length) implements Block {}
+  private record FileBlock(TemporarySpace.File file, long position, int length, int checksum)
+      implements Block {
+    CompletableFuture<byte[]> readAsync(IoAccount account) {
+      byte[] data = new byte[length];
+      // The call fills the array at once; its future only awaits the disk time.
+      CompletableFuture<byte[]> read = file.contents().readAsync(position, data, length, account);
+      if (Checksums.compute(data, 0, length) != checksum) {
+        // Not DATA_CORRUPTED: no table is affected, and a query restarts after a disk's IO_ERROR.
+        throw new TrivetException(
+            SqlState.IO_ERROR,
+            "wrong checksum in the %d bytes at offset %d of temporary file %s"
+                .formatted(
+                    length, position, file.disk().getRoot().resolve(file.contents().getName())));
+      }
+      return read;
+    }
+  }
 
   private final TemporarySpace space;
   private final MemoryReservation memory;
@@ -69,11 +88,12 @@ public final class BlockStore implements AutoCloseable {
     return fileBytes;
   }
 
+  /** Throws IO_ERROR if the disk does not return the bytes that were appended. */
   public synchronized CompletableFuture<byte[]> readAsync(int index, IoAccount account) {
     checkOpen();
     return switch (blocks.get(index)) {
       case ResidentBlock block -> CompletableFuture.completedFuture(block.data());
-      case FileBlock block -> block.file().readAsync(block.position(), block.length(), account);
+      case FileBlock block -> block.readAsync(account);
     };
   }
 
@@ -106,7 +126,8 @@ public final class BlockStore implements AutoCloseable {
     }
     space.reserveBytes(block.length);
     fileBytes += block.length;
-    blocks.add(new FileBlock(file.contents(), file.contents().getSize(), block.length));
+    int checksum = Checksums.compute(block, 0, block.length);
+    blocks.add(new FileBlock(file, file.contents().getSize(), block.length, checksum));
     pendingWrites.add(file.contents().appendAsync(block, 0, block.length, account));
   }
 

@@ -4,14 +4,22 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.trivet.benchmark.faults.FileCorruption;
+import dev.trivet.benchmark.faults.NodeFiles;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Link;
 import dev.trivet.io.NetworkFault;
 import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.worker.Worker;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -142,6 +150,59 @@ class QueryRecoveryTest extends ClusterFixture {
     }
   }
 
+  /** The files are spills of joins, fragment outputs, and outputs with their mirrors. */
+  @Test
+  void queryRepeatsTheWorkInCorruptTemporaryFiles() throws SQLException {
+    try (SqlClient client = startLoadedCluster()) {
+      for (String settings :
+          List.of(
+              "SET trivet.strategy = right_deep; SET trivet.query_memory_bytes = 100000",
+              "SET trivet.strategy = materialize_all; RESET trivet.query_memory_bytes",
+              "SET trivet.mirror_outputs = on")) {
+        client.execute(settings);
+        Random random = new Random(0);
+        Set<Path> corruptFiles = new HashSet<>();
+        CompletableFuture<List<String>> rows = Futures.supplyAsync(() -> client.selectRows(QUERY));
+        spinUntil(
+            () -> {
+              listTemporaryFiles(VICTIM).stream()
+                  .filter(file -> !corruptFiles.contains(file))
+                  .filter(file -> FileCorruption.INVERT_BYTE.corruptFile(file, random))
+                  .forEach(corruptFiles::add);
+              return rows.isDone();
+            });
+        assertThat(corruptFiles).as(settings).isNotEmpty();
+        assertThat(rows.join()).as(settings).isEqualTo(computeExpectedRows());
+        waitUntilReleased();
+      }
+    }
+  }
+
+  /** The client already has rows, so the query cannot be repeated. */
+  @Test
+  void corruptResultSpoolFailsTheStatement() throws SQLException {
+    startCluster(1, 1);
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.setFetchSize(10_000);
+      ResultSet rows =
+          statement.executeQuery("SELECT md5(i::TEXT) FROM generate_series(1, 200000) i");
+      assertThat(listTemporaryFiles("coordinator-0"))
+          .singleElement()
+          .matches(file -> FileCorruption.ZERO_SECTOR.corruptFile(file, new Random(0)));
+      assertThatThrownBy(
+              () -> {
+                while (rows.next()) {
+                  assertThat(rows.getString(1)).hasSize(32).doesNotContain("\0");
+                }
+              })
+          .isInstanceOfSatisfying(
+              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("58030"))
+          .hasMessageContainingAll("wrong checksum", "temporary file");
+    }
+  }
+
   @Test
   void lossOfBothReplicasNamesTheTableAndNodesUntilOneReturns() throws SQLException {
     try (SqlClient client = startLoadedCluster()) {
@@ -233,6 +294,10 @@ class QueryRecoveryTest extends ClusterFixture {
     return cluster.getCoordinator("coordinator-0").getSessions().getQueryLog().getRecords().stream()
         .skip(1)
         .anyMatch(query -> query.getProgress().getStatistics().isPresent());
+  }
+
+  private List<Path> listTemporaryFiles(String nodeId) {
+    return new NodeFiles(cluster.getConfig(nodeId).dataDirectories()).listFiles("temporary");
   }
 
   private long getSentBytes() {

@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -48,19 +47,10 @@ public record NodeFiles(List<Path> directories) {
   }
 
   /** Inverts one byte of each stored file. */
-  void flipBytes(RandomGenerator random) throws IOException {
-    for (Path file : listFiles("loads")) {
-      try (FileChannel channel =
-          FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-        ByteBuffer buffer = ByteBuffer.allocate(1);
-        long position = (long) (random.nextDouble() * channel.size());
-        if (file.toString().endsWith(".data") && channel.read(buffer, position) == 1) {
-          channel.write(buffer.put(0, (byte) ~buffer.get(0)).flip(), position);
-        }
-      } catch (NoSuchFileException _) {
-        // The running node has deleted it since the listing.
-      }
-    }
+  void flipBytes(RandomGenerator random) {
+    listFiles("loads").stream()
+        .filter(file -> file.toString().endsWith(".data"))
+        .forEach(file -> FileCorruption.INVERT_BYTE.corruptFile(file, random));
   }
 
   /** Inverts one byte of one of a stopped coordinator's log, snapshot and metadata files. */
@@ -82,7 +72,7 @@ public record NodeFiles(List<Path> directories) {
     }
   }
 
-  List<Path> listFiles(String subdirectory) {
+  public List<Path> listFiles(String subdirectory) {
     List<Path> files = new ArrayList<>();
     for (Path directory : directories) {
       if (Files.isDirectory(directory.resolve(subdirectory))) {
