@@ -161,12 +161,21 @@ public final class Disk {
 
   /** Makes the creations, renames and deletions in {@code directory} durable. */
   public void syncDirectory(String directory) {
+    syncPath(directory, () -> unsyncedWrites.onDirectorySync(resolve(directory)));
+  }
+
+  /** Makes the contents of a file durable, for a writer that bypasses this class. */
+  public void syncFile(String name) {
+    syncPath(name, () -> {});
+  }
+
+  private void syncPath(String name, Runnable onSynced) {
     runSync(
-        directory,
+        name,
         () -> {
-          try (FileChannel channel = FileChannel.open(resolve(directory))) {
+          try (FileChannel channel = FileChannel.open(resolve(name))) {
             channel.force(true);
-            unsyncedWrites.onDirectorySync(resolve(directory));
+            onSynced.run();
             return channel;
           }
         });

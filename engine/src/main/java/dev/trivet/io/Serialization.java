@@ -22,12 +22,20 @@ import tools.jackson.dataformat.smile.SmileWriteFeature;
 public final class Serialization {
   private static final int MAX_NESTING_DEPTH = 4000;
 
+  /** The writer limits only the depth, so any other limit would refuse bytes that it wrote. */
+  private static final StreamReadConstraints READ_CONSTRAINTS =
+      StreamReadConstraints.builder()
+          .maxNestingDepth(MAX_NESTING_DEPTH)
+          .maxNameLength(Integer.MAX_VALUE)
+          .maxStringLength(Integer.MAX_VALUE)
+          .maxNumberLength(Integer.MAX_VALUE)
+          .build();
+
   private static final SmileMapper MAPPER =
       SmileMapper.builder(
               SmileFactory.builder()
                   .disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT)
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+                  .streamReadConstraints(READ_CONSTRAINTS)
                   .streamWriteConstraints(
                       StreamWriteConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
                   .build())

@@ -58,7 +58,8 @@ class CoordinatorFailureTest extends ClusterFixture {
     cluster.partitionNodes(Set.of(leaderId));
     InProcessCluster.waitUntil(
         "another coordinator leads", () -> !cluster.waitForLeader().equals(leaderId));
-    for (int i = 0; i < 600; i++) {
+    // The second snapshot purges the log up to the first.
+    for (int i = 0; i < 1100; i++) {
       cluster.getCoordinator(firstFollowerId).getCatalog().commitChanges(List.of());
     }
     createTable(firstFollowerId, "u");
@@ -167,9 +168,9 @@ class CoordinatorFailureTest extends ClusterFixture {
   void emptyCoordinatorCatchesUpFromSnapshotOfPurgedLog() throws IOException {
     createTable(leaderId, "t");
     Catalog catalog = cluster.getCoordinator(leaderId).getCatalog();
-    // Large entries fill log segments, which are purged only as a whole.
+    // Large entries fill log segments, which are purged only as a whole, by the second snapshot.
     List<Change> padding = List.of(new Change.AbortLoads(Collections.nCopies(3000, 1L << 40)));
-    for (int batch = 0; batch < 70; batch++) {
+    for (int batch = 0; batch < 135; batch++) {
       Futures.awaitAll(
           Stream.generate(() -> Futures.supplyAsync(() -> catalog.commitChanges(padding)))
               .limit(8)

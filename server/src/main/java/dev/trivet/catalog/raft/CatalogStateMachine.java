@@ -1,14 +1,12 @@
 package dev.trivet.catalog.raft;
 
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.raft.SnapshotStore.Snapshot;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Serialization;
-import java.io.File;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -18,17 +16,12 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
-import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,24 +29,39 @@ import org.slf4j.LoggerFactory;
 /** Applies committed entries, and saves and restores the image so that the log can be purged. */
 final class CatalogStateMachine extends BaseStateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogStateMachine.class);
+  private static final int SNAPSHOT_RETRY_ENTRIES = 64;
 
-  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final Disk disk;
+  private final LogDirectory logDirectory;
+  private final SnapshotStore storage;
   private final Runnable onApplied;
   private volatile CatalogImage image = CatalogImage.EMPTY;
-  private volatile boolean hasLogFailed;
+  private volatile boolean hasStorageFailed;
+  private long snapshotRetryIndex;
 
-  CatalogStateMachine(Disk disk, Runnable onApplied) {
+  /** Starts from the newest readable snapshot. */
+  CatalogStateMachine(Disk disk, LogDirectory logDirectory, Runnable onApplied) {
     this.disk = disk;
+    this.logDirectory = logDirectory;
     this.onApplied = onApplied;
+    storage = new SnapshotStore(disk);
+    storage.readNewestSnapshot().ifPresent(this::restoreImage);
   }
 
   CatalogState getState() {
     return image.state();
   }
 
-  boolean hasLogFailed() {
-    return hasLogFailed;
+  boolean hasStorageFailed() {
+    return hasStorageFailed;
+  }
+
+  /** Fails this member if its latest snapshot is corrupt. It restarts from the previous one. */
+  void verifySnapshot() {
+    if (!hasStorageFailed && storage.isLatestCorrupt()) {
+      LOG.error("the latest catalog snapshot in {} is corrupt", disk.getRoot());
+      hasStorageFailed = true;
+    }
   }
 
   /** Returns false if {@code version} has not been applied within {@code timeout}. */
@@ -69,9 +77,7 @@ final class CatalogStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
       throws IOException {
     super.initialize(server, groupId, raftStorage);
-    storage.init(raftStorage);
-    getLifeCycle()
-        .startAndTransition(() -> restoreImage(storage.getLatestSnapshot()), IOException.class);
+    getLifeCycle().startAndTransition(() -> storage.init(raftStorage), IOException.class);
   }
 
   /** Ratis pauses once for each chunk of a snapshot that the leader sends. */
@@ -85,11 +91,18 @@ final class CatalogStateMachine extends BaseStateMachine {
   @Override
   public void reinitialize() throws IOException {
     getLifeCycle()
-        .startAndTransition(() -> restoreImage(storage.loadLatestSnapshot()), IOException.class);
+        .startAndTransition(
+            () ->
+                restoreImage(
+                    storage
+                        .readNewestSnapshot()
+                        .orElseThrow(
+                            () -> new IOException("the received catalog snapshot is corrupt"))),
+            IOException.class);
   }
 
   @Override
-  public StateMachineStorage getStateMachineStorage() {
+  public SnapshotStore getStateMachineStorage() {
     return storage;
   }
 
@@ -112,45 +125,52 @@ final class CatalogStateMachine extends BaseStateMachine {
     onApplied.run();
   }
 
-  /** Ratis writes its files itself. It calls this before each sync, so injected faults fail it. */
+  /** Ratis writes its files itself. It calls this with each sync, and fails if this does. */
   @Override
   public CompletableFuture<Void> flush(long logIndex) {
     try {
       disk.checkWritable(RaftMember.DIRECTORY_NAME);
+      logDirectory.syncChanges();
       return CompletableFuture.completedFuture(null);
-    } catch (TrivetException e) {
+    } catch (IOException | TrivetException e) {
       return CompletableFuture.failedFuture(new IOException(e.getMessage(), e));
     }
   }
 
   @Override
   public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
-    if (!hasLogFailed) {
+    if (!hasStorageFailed) {
       LOG.error("the catalog log in {} has failed: {}", disk.getRoot(), cause.toString());
     }
-    hasLogFailed = true;
+    hasStorageFailed = true;
   }
 
-  /** Runs on the thread that applies entries, so the image matches the log position. */
+  /**
+   * Writes a snapshot if one is due. Ratis calls this on the thread that applies entries, and
+   * purges the log up to the returned index. That is the <em>previous</em> snapshot's, so that the
+   * catalog does not depend on the new file.
+   */
   @Override
   public long takeSnapshot() throws IOException {
-    TermIndex position = getLastAppliedTermIndex();
-    File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
-    try (OutputStream output = new AtomicFileOutputStream(file)) {
-      output.write(StoredFormat.encode(image));
+    TermIndex lastEntry = getLastAppliedTermIndex();
+    long previousIndex = storage.getLatestIndex();
+    if (lastEntry.getIndex()
+        < Math.max(previousIndex + RaftSettings.SNAPSHOT_INTERVAL_ENTRIES, snapshotRetryIndex)) {
+      return RaftLog.INVALID_LOG_INDEX;
     }
-    FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
-    storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, position));
-    return position.getIndex();
+    try {
+      storage.writeSnapshot(new Snapshot(lastEntry, image));
+      return previousIndex;
+    } catch (RuntimeException e) {
+      snapshotRetryIndex = lastEntry.getIndex() + SNAPSHOT_RETRY_ENTRIES;
+      throw new IOException("cannot write the catalog snapshot at " + lastEntry, e);
+    }
   }
 
-  private void restoreImage(@Nullable SingleFileSnapshotInfo snapshot) throws IOException {
-    if (snapshot != null) {
-      byte[] bytes = Files.readAllBytes(snapshot.getFile().getPath());
-      image = StoredFormat.decode(bytes, CatalogImage.class);
-      setLastAppliedTermIndex(snapshot.getTermIndex());
-      wakeWaiters();
-    }
+  private void restoreImage(Snapshot snapshot) {
+    image = snapshot.image();
+    setLastAppliedTermIndex(snapshot.lastEntry());
+    wakeWaiters();
   }
 
   private synchronized void wakeWaiters() {

@@ -11,6 +11,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * Keeps this node's {@link RaftMember} running. After one failed write, Ratis fails all later ones
  * but goes on leading, so that no coordinator could commit. Such a member is closed, and opened
  * again once its disk accepts writes. To the group that is a restart.
+ *
+ * <p>A member whose files are corrupt keeps them, and stays out of the group, until a peer has the
+ * catalog. Only then does it start empty.
  */
 final class MemberSupervisor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
@@ -25,12 +31,16 @@ final class MemberSupervisor implements AutoCloseable {
   private static final String PROBE_FILE_NAME = RaftMember.DIRECTORY_NAME + ".probe";
   private static final int PROBE_BYTES = 1 << 20;
 
+  /** Why the files do not open, and what {@link RestartGuard#hasPeerWithCatalog} needs of them. */
+  private record Corruption(String message, long committedIndex, @Nullable TermIndex lastEntry) {}
+
   private final Transport transport;
   private final Disk disk;
   private final List<String> memberIds;
   private final Duration electionTimeout;
   private final PeriodicTask checks;
-  private volatile RaftMember member;
+  private volatile @Nullable RaftMember member;
+  private volatile @Nullable Corruption corruption;
 
   MemberSupervisor(
       Transport transport, Disk disk, List<String> memberIds, Duration electionTimeout) {
@@ -38,58 +48,118 @@ final class MemberSupervisor implements AutoCloseable {
     this.disk = disk;
     this.memberIds = memberIds;
     this.electionTimeout = electionTimeout;
-    member = startMember();
-    transport.addDisconnectListener((nodeId, _) -> getMember().acceptDisconnect(nodeId));
+    startMember();
+    transport.addDisconnectListener(
+        (nodeId, _) -> findMember().ifPresent(current -> current.acceptDisconnect(nodeId)));
     checks =
         new PeriodicTask("catalog-supervisor", electionTimeout.dividedBy(2), this::checkMember);
     checks.start();
   }
 
-  /** Returns the current member, which is closed while the disk refuses writes. */
-  RaftMember getMember() {
-    return member;
+  /** Returns the last member that has started. It is closed while the disk refuses writes. */
+  Optional<RaftMember> findMember() {
+    return Optional.ofNullable(member);
+  }
+
+  /** Returns why this node knows of no leader. */
+  String explainMissingLeader() {
+    Corruption current = corruption;
+    if (current != null) {
+      return "its catalog is corrupt, and it has found no coordinator with a complete copy: "
+          + current.message;
+    }
+    if (findMember().filter(RaftMember::hasFailed).isPresent()) {
+      return "it cannot write its catalog log; check its disk";
+    }
+    return isAbstaining()
+        ? "it has restarted, and abstains until all other coordinators have answered"
+        : "no leader is elected";
+  }
+
+  boolean isAbstaining() {
+    return findMember().map(RaftMember::isAbstaining).orElse(true);
   }
 
   @Override
   public void close() throws IOException {
     checks.close();
-    member.close();
+    closeMember();
+  }
+
+  private void closeMember() throws IOException {
+    RaftMember current = member;
+    if (current != null) {
+      current.close();
+    }
   }
 
   private void checkMember() {
-    if (!member.hasFailed()) {
+    if (!findMember().map(RaftMember::hasFailed).orElse(true)) {
       return;
     }
     try {
-      member.close();
+      closeMember();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    Corruption current = corruption;
+    if (current != null && !hasPeerWithCatalog(current)) {
+      return;
+    }
     disk.replaceFile(PROBE_FILE_NAME, new byte[PROBE_BYTES], new IoAccount());
     disk.delete(PROBE_FILE_NAME);
+    if (current != null) {
+      moveCorruptFiles();
+    }
     LOG.warn("opening the catalog in {} again after a failure", disk.getRoot());
-    member = startMember();
+    startMember();
   }
 
-  /** A member of a group starts again from nothing if its files are corrupt. */
-  private RaftMember startMember() {
-    for (boolean mayReset = memberIds.size() > 1; ; mayReset = false) {
-      try {
-        return new RaftMember(transport, disk, memberIds, electionTimeout);
-      } catch (IOException | RuntimeException e) {
-        if (!mayReset || !isCorruption(e)) {
-          throw new TrivetException(
-              SqlState.IO_ERROR, "cannot open the catalog in " + disk.getRoot() + ": " + e, e);
-        }
-        LOG.error(
-            "the catalog is corrupt; moving it to {} and copying it from the leader",
-            CORRUPT_DIRECTORY_NAME,
-            e);
-        disk.deleteDirectory(CORRUPT_DIRECTORY_NAME);
-        disk.rename(RaftMember.DIRECTORY_NAME, CORRUPT_DIRECTORY_NAME);
-        disk.syncDirectory("");
+  private void startMember() {
+    try {
+      member = new RaftMember(transport, disk, memberIds, electionTimeout);
+    } catch (IOException | RuntimeException e) {
+      if (memberIds.size() == 1 || !isCorruption(e)) {
+        throw new TrivetException(
+            SqlState.IO_ERROR, "cannot open the catalog in " + disk.getRoot() + ": " + e, e);
       }
+      LOG.error(
+          "the catalog in {} is corrupt; waiting for a coordinator that has a complete copy",
+          disk.getRoot(),
+          e);
+      long committedIndex = new SnapshotStore(disk).findCommittedIndex();
+      corruption =
+          new Corruption(
+              String.valueOf(e.getMessage()), committedIndex, findLastEntry(committedIndex));
     }
+  }
+
+  /** Returns null if the log is unreadable, or was cut short before {@code committedIndex}. */
+  private @Nullable TermIndex findLastEntry(long committedIndex) {
+    try {
+      List<TermIndex> entries = new LogDirectory(disk).listEntries();
+      return entries.isEmpty() || entries.getLast().getIndex() < committedIndex
+          ? null
+          : entries.getLast();
+    } catch (IOException | RuntimeException _) {
+      return null;
+    }
+  }
+
+  private boolean hasPeerWithCatalog(Corruption current) {
+    List<String> peerIds =
+        memberIds.stream().filter(id -> !id.equals(transport.getNodeId())).toList();
+    RestartGuard guard = new RestartGuard(transport, disk, peerIds, electionTimeout);
+    guard.pollPeers();
+    return guard.hasPeerWithCatalog(current.committedIndex, current.lastEntry);
+  }
+
+  private void moveCorruptFiles() {
+    LOG.warn("moving the catalog to {} and copying it from the leader", CORRUPT_DIRECTORY_NAME);
+    disk.deleteDirectory(CORRUPT_DIRECTORY_NAME);
+    disk.rename(RaftMember.DIRECTORY_NAME, CORRUPT_DIRECTORY_NAME);
+    corruption = null;
+    disk.syncDirectory("");
   }
 
   /** Ratis reports bad bytes by many exception types, so this rules out the other causes. */

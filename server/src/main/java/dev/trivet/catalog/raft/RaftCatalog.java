@@ -93,24 +93,24 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
   @Override
   public CatalogState getLocalState() {
-    return supervisor.getMember().getStateMachine().getState();
+    return findStateMachine().map(CatalogStateMachine::getState).orElse(CatalogState.EMPTY);
   }
 
   public boolean isLeader() {
-    return supervisor.getMember().isLeader();
+    return supervisor.findMember().filter(RaftMember::isLeader).isPresent();
   }
 
   public Optional<String> findLeaderId() {
-    return supervisor.getMember().findLeaderId();
+    return supervisor.findMember().flatMap(RaftMember::findLeaderId);
   }
 
   public boolean isAbstaining() {
-    return supervisor.getMember().isAbstaining();
+    return supervisor.isAbstaining();
   }
 
   /** Returns whether a quorum has confirmed this copy since the start, and a leader is known. */
   public boolean isReady() {
-    return hasCaughtUp && supervisor.getMember().findLeaderId().isPresent();
+    return hasCaughtUp && findLeaderId().isPresent();
   }
 
   /** Returns the lowest version that an open snapshot may read, or {@code Long.MAX_VALUE}. */
@@ -120,12 +120,16 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
   /** Makes this member fail every read and write that it would serve as leader, from now on. */
   public void refuseRequests(String reason) {
-    supervisor.getMember().refuseRequests(reason);
+    supervisor.findMember().ifPresent(member -> member.refuseRequests(reason));
   }
 
   @Override
   public void close() throws IOException {
     supervisor.close();
+  }
+
+  private Optional<CatalogStateMachine> findStateMachine() {
+    return supervisor.findMember().map(RaftMember::getStateMachine);
   }
 
   private byte[] encodeEntry(List<? extends Change> changes) {
@@ -145,11 +149,14 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     long version = callLeader(attempt, new ReadVersion());
     // Asking again would name a newer version, which a copy that lags might never reach in time.
     Duration timeout = Duration.ofNanos(attempt.deadlineNanos - clock.getNanoTime());
-    if (!supervisor.getMember().getStateMachine().awaitVersion(version, timeout)) {
-      throw new TrivetException(
-          SqlState.CANNOT_CONNECT_NOW, "it has not yet received catalog version " + version);
-    }
-    return getLocalState();
+    return findStateMachine()
+        .filter(machine -> machine.awaitVersion(version, timeout))
+        .map(CatalogStateMachine::getState)
+        .orElseThrow(
+            () ->
+                new TrivetException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "it has not yet received catalog version " + version));
   }
 
   private CatalogEntry.Outcome submitEntry(
@@ -171,7 +178,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     try {
       while (!awaitBriefly(reply)) {
         if (hasPassed(attempt.deadlineNanos)
-            || !supervisor.getMember().findLeaderId().equals(Optional.of(attempt.leaderId))) {
+            || !findLeaderId().equals(Optional.of(attempt.leaderId))) {
           throw new TrivetException(
               SqlState.CONNECTION_FAILURE, "leader " + attempt.leaderId + " does not answer");
         }
@@ -197,8 +204,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     long deadlineNanos = clock.getNanoTime() + quorumTimeout.toNanos();
     while (true) {
       try {
-        String leaderId =
-            supervisor.getMember().findLeaderId().orElseThrow(this::createNoLeaderError);
+        String leaderId = findLeaderId().orElseThrow(this::createNoLeaderError);
         return operation.apply(new Attempt(leaderId, deadlineNanos));
       } catch (TrivetException e) {
         if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW
@@ -217,12 +223,6 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   }
 
   private TrivetException createNoLeaderError() {
-    String reason = "no leader is elected";
-    if (supervisor.getMember().hasFailed()) {
-      reason = "it cannot write its catalog log; check its disk";
-    } else if (supervisor.getMember().isAbstaining()) {
-      reason = "it has restarted, and abstains until all other coordinators have answered";
-    }
-    return new TrivetException(SqlState.CANNOT_CONNECT_NOW, reason);
+    return new TrivetException(SqlState.CANNOT_CONNECT_NOW, supervisor.explainMissingLeader());
   }
 }

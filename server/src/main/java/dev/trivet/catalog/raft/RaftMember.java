@@ -36,7 +36,6 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class RaftMember implements AutoCloseable {
   static final String DIRECTORY_NAME = "catalog";
   private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  static final String GROUP_DIRECTORY_NAME = DIRECTORY_NAME + "/" + GROUP_ID.getUuid();
 
   /** To the leader. CANNOT_CONNECT_NOW means that the entry was not appended. */
   record SubmitEntry(byte[] entry) implements Request<Outcome> {}
@@ -74,16 +74,20 @@ final class RaftMember implements AutoCloseable {
     peerIds = memberIds.stream().filter(id -> !id.equals(transport.getNodeId())).toList();
     requestTimeout = electionTimeout.multipliedBy(2);
     guard = new RestartGuard(transport, disk, peerIds, electionTimeout);
-    rpc = new RaftRpc(transport, guard, followers, requestTimeout);
-    stateMachine = new CatalogStateMachine(disk, followers::triggerHeartbeats);
+    LogDirectory logDirectory = new LogDirectory(disk);
+    stateMachine = new CatalogStateMachine(disk, logDirectory, followers::triggerHeartbeats);
+    List<TermIndex> entries = logDirectory.listEntries();
+    checkLogRange(entries, stateMachine.getStateMachineStorage());
+    if (!entries.isEmpty()) {
+      logDirectory.repairTermFile(entries.getLast().getTerm());
+    }
+    rpc = new RaftRpc(transport, guard, followers, logDirectory, stateMachine, requestTimeout);
     server = buildServer(disk, memberIds, electionTimeout);
     try {
       server.start();
       division = server.getDivision(GROUP_ID);
       checkMembers(memberIds);
-      checkLogRange();
-      StoredFormat.checkVersions(
-          division.getRaftLog(), division.getRaftLog().getSnapshotIndex() + 1);
+      logDirectory.syncParentDirectories();
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -106,9 +110,9 @@ final class RaftMember implements AutoCloseable {
     return division.getInfo().isLeaderReady() && !hasFailed();
   }
 
-  /** Returns whether the log has failed, or Ratis has shut this member down. Both are final. */
+  /** Returns whether the storage has failed, or Ratis has shut this member down. Both are final. */
   boolean hasFailed() {
-    return stateMachine.hasLogFailed() || !division.getInfo().isAlive();
+    return stateMachine.hasStorageFailed() || !division.getInfo().isAlive();
   }
 
   void acceptDisconnect(String nodeId) {
@@ -188,16 +192,17 @@ final class RaftMember implements AutoCloseable {
    * Ratis opens a log that does not adjoin its snapshot, because the log was cut short or the
    * snapshot is unreadable, but can never append to it or apply it.
    */
-  private void checkLogRange() {
-    long startIndex = division.getRaftLog().getStartIndex();
-    TermIndex logEnd = division.getRaftLog().getLastEntryTermIndex();
-    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
-    long snapshotIndex = snapshot == null ? -1 : snapshot.getIndex();
-    if (logEnd != null && (logEnd.getIndex() < snapshotIndex || startIndex > snapshotIndex + 1)) {
+  private static void checkLogRange(List<TermIndex> entries, SnapshotStore snapshots) {
+    long snapshotIndex = snapshots.getLatestIndex();
+    long committedIndex = snapshots.findCommittedIndex();
+    long firstIndex = entries.isEmpty() ? snapshotIndex + 1 : entries.getFirst().getIndex();
+    long lastIndex = entries.isEmpty() ? snapshotIndex : entries.getLast().getIndex();
+    if (firstIndex > snapshotIndex + 1 || lastIndex < committedIndex) {
       throw new TrivetException(
           SqlState.DATA_CORRUPTED,
-          "the log has entries %d to %d; expected them to adjoin the snapshot at index %d"
-              .formatted(startIndex, logEnd.getIndex(), snapshotIndex));
+          ("the log has %d entries from index %d; expected them to adjoin the newest readable"
+                  + " snapshot at index %d, and to reach index %d")
+              .formatted(entries.size(), firstIndex, snapshotIndex, committedIndex));
     }
   }
 

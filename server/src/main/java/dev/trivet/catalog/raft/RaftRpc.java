@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -46,9 +47,19 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   private final RestartGuard guard;
   private final Duration timeout;
   private final FollowerProgress followers;
+  private final LogDirectory logDirectory;
+  private final CatalogStateMachine stateMachine;
   private final Object appendLock = new Object();
 
-  RaftRpc(Transport transport, RestartGuard guard, FollowerProgress followers, Duration timeout) {
+  RaftRpc(
+      Transport transport,
+      RestartGuard guard,
+      FollowerProgress followers,
+      LogDirectory logDirectory,
+      CatalogStateMachine stateMachine,
+      Duration timeout) {
+    this.logDirectory = logDirectory;
+    this.stateMachine = stateMachine;
     this.followers = followers;
     this.transport = transport;
     this.guard = guard;
@@ -75,6 +86,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     try {
       guard.checkCandidate(request);
+      logDirectory.syncChanges();
     } catch (TrivetException e) {
       throw toIoException(e);
     }
@@ -102,8 +114,17 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    return InstallSnapshotReplyProto.parseFrom(
-        sendMessage(request.getServerRequest(), Operation.INSTALL_SNAPSHOT, request));
+    try {
+      return InstallSnapshotReplyProto.parseFrom(
+          sendMessage(request.getServerRequest(), Operation.INSTALL_SNAPSHOT, request));
+    } catch (IOException e) {
+      // Ratis would send the same corrupt file until the next snapshot.
+      if (e.getCause() instanceof TrivetException refusal
+          && refusal.getSqlState() == SqlState.DATA_CORRUPTED) {
+        stateMachine.verifySnapshot();
+      }
+      throw e;
+    }
   }
 
   @Override
@@ -160,7 +181,11 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
           SqlState.CANNOT_CONNECT_NOW, transport.getNodeId() + " is stopping");
     }
     try {
-      return dispatchMessage(server, message).toByteArray();
+      byte[] reply = dispatchMessage(server, message).toByteArray();
+      logDirectory.syncChanges();
+      return reply;
+    } catch (CorruptedFileException e) {
+      throw new TrivetException(SqlState.DATA_CORRUPTED, e.toString(), e);
     } catch (IOException e) {
       throw new TrivetException(SqlState.CANNOT_CONNECT_NOW, e.toString(), e);
     }
@@ -185,7 +210,14 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
         InstallSnapshotRequestProto request =
             InstallSnapshotRequestProto.parseFrom(message.protobuf);
         guard.checkLeader(request.getLeaderTerm());
-        yield server.installSnapshot(request);
+        // No later entry may be acknowledged before the snapshot is durable.
+        synchronized (appendLock) {
+          InstallSnapshotReplyProto reply = server.installSnapshot(request);
+          if (request.getSnapshotChunk().getDone()) {
+            stateMachine.getStateMachineStorage().syncReceivedSnapshot();
+          }
+          yield reply;
+        }
       }
     };
   }

@@ -16,6 +16,9 @@ final class RaftSettings {
   static final int SNAPSHOT_INTERVAL_ENTRIES = 512;
   static final int MAX_ENTRY_BYTES = 32 << 20;
 
+  /** Ratis needs room for its own framing beyond an entry, and beyond that in the write buffer. */
+  static final SizeInBytes MAX_FRAMED_ENTRY_SIZE = SizeInBytes.valueOf(MAX_ENTRY_BYTES + 1024);
+
   /** A cold or busy follower must be able to store one request within its timeout. */
   private static final int MAX_ENTRIES_PER_APPEND = 32;
 
@@ -50,21 +53,19 @@ final class RaftSettings {
 
   private static void setLogLimits(RaftProperties properties) {
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
-    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, SNAPSHOT_INTERVAL_ENTRIES);
+    // CatalogStateMachine decides when a snapshot is due, and how much of the log is purged.
+    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 1);
     RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
-    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
-    RaftServerConfigKeys.Log.setPurgeGap(properties, SNAPSHOT_INTERVAL_ENTRIES);
+    RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
     RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
     RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
     RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
     // Commit indexes travel in heartbeats; logging them too would double the fsyncs.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
     RaftServerConfigKeys.Log.Appender.setBufferElementLimit(properties, MAX_ENTRIES_PER_APPEND);
-    // Ratis needs room for its own framing beyond an entry, and beyond that in the write buffer.
-    int bufferBytes = MAX_ENTRY_BYTES + 1024;
-    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
-        properties, SizeInBytes.valueOf(bufferBytes));
-    RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(bufferBytes + 8));
+    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, MAX_FRAMED_ENTRY_SIZE);
+    RaftServerConfigKeys.Log.setWriteBufferSize(
+        properties, SizeInBytes.valueOf(MAX_FRAMED_ENTRY_SIZE.getSize() + 8));
   }
 }

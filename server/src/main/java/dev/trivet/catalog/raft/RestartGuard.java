@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,6 +95,22 @@ public final class RestartGuard {
 
   boolean isAbstaining() {
     return !floor.isDone();
+  }
+
+  /**
+   * Returns whether the peers that have answered store every committed entry of this member's
+   * corrupt files. Their {@code lastEntry} may never have been committed, so once all peers have
+   * answered, it is enough that one has reached {@code committedIndex}.
+   *
+   * @param lastEntry null if the end of the log is unreadable
+   */
+  boolean hasPeerWithCatalog(long committedIndex, @Nullable TermIndex lastEntry) {
+    return positions.values().stream()
+        .filter(peer -> peer.lastIndex >= Math.max(0, committedIndex))
+        .anyMatch(
+            peer ->
+                floor.isDone()
+                    || (lastEntry != null && peer.getLastEntry().compareTo(lastEntry) >= 0));
   }
 
   /** Withdraws a declaration that {@code nodeId} is gone. */

@@ -3,27 +3,27 @@ package dev.trivet.catalog.raft;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Serialization;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.raftlog.RaftLog;
 
 /** The bytes of log entries and snapshots: a format version, a checksum, and the Smile record. */
 final class StoredFormat {
   /** Increase it with any change to a record that an entry or a snapshot contains. */
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
-  /** Version 2 only adds {@code SetPlacement}. */
+  /** Later versions only add changes, and components that may be absent. */
   private static final int OLDEST_VERSION = 1;
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private StoredFormat() {}
 
+  /** Throws unless the result decodes, because every member would fail on the same bytes. */
   static byte[] encode(Object value) {
     byte[] body = Serialization.toBytes(value);
+    Object _ = Serialization.fromBytes(body, value.getClass());
     return ByteBuffer.allocate(HEADER_BYTES + body.length)
         .putInt(VERSION)
         .putInt(computeChecksum(body))
@@ -43,13 +43,10 @@ final class StoredFormat {
     return Serialization.fromBytes(body, type);
   }
 
-  /** Throws unless this release reads the entries of {@code log} from {@code firstIndex} on. */
-  static void checkVersions(RaftLog log, long firstIndex) throws IOException {
-    for (long index = firstIndex; index < log.getNextIndex(); index++) {
-      LogEntryProto entry = log.get(index);
-      if (entry != null && entry.hasStateMachineLogEntry()) {
-        checkVersion(entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer().getInt());
-      }
+  /** Throws unless this release reads the format of {@code entry}. */
+  static void checkVersion(LogEntryProto entry) {
+    if (entry.hasStateMachineLogEntry()) {
+      checkVersion(entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer().getInt());
     }
   }
 

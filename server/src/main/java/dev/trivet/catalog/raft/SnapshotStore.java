@@ -1,0 +1,160 @@
+package dev.trivet.catalog.raft;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Disk;
+import dev.trivet.io.IoAccount;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The snapshot files: the latest and its predecessor. A file becomes the latest only after it has
+ * been decoded. One thread at a time reads or writes a snapshot.
+ */
+final class SnapshotStore implements StateMachineStorage {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
+  private static final String DIRECTORY_NAME = RaftMember.GROUP_DIRECTORY_NAME + "/sm";
+
+  /** The image after the log entry {@code lastEntry}. */
+  record Snapshot(TermIndex lastEntry, CatalogImage image) {}
+
+  private final Disk disk;
+  private volatile @Nullable SingleFileSnapshotInfo latest;
+
+  SnapshotStore(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** Makes the newest readable file the latest snapshot, and returns its contents. */
+  Optional<Snapshot> readNewestSnapshot() {
+    for (TermIndex lastEntry : listSnapshots()) {
+      byte[] bytes = readFile(lastEntry);
+      try {
+        CatalogImage image = StoredFormat.decode(bytes, CatalogImage.class);
+        latest = describeFile(lastEntry, bytes);
+        return Optional.of(new Snapshot(lastEntry, image));
+      } catch (TrivetException e) {
+        if (e.getSqlState() != SqlState.DATA_CORRUPTED) {
+          throw e;
+        }
+        LOG.error("ignoring {} in {}: {}", getFileName(lastEntry), disk.getRoot(), e.getMessage());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Stores {@code snapshot} durably. A failure leaves the latest snapshot's file in place. */
+  void writeSnapshot(Snapshot snapshot) {
+    byte[] bytes = StoredFormat.encode(snapshot.image());
+    long previousIndex = getLatestIndex();
+    try {
+      disk.replaceFile(getFileName(snapshot.lastEntry()), bytes, new IoAccount());
+    } finally {
+      deleteAuxiliaryFiles();
+    }
+    latest = describeFile(snapshot.lastEntry(), bytes);
+    // A newer snapshot may have arrived from the leader meanwhile.
+    listSnapshots().stream()
+        .filter(old -> old.getIndex() < getLatestIndex() && old.getIndex() != previousIndex)
+        .forEach(old -> disk.delete(getFileName(old)));
+  }
+
+  /** Ratis replaces the whole directory by the one that it has received, and syncs nothing. */
+  void syncReceivedSnapshot() {
+    listSnapshots().forEach(lastEntry -> disk.syncFile(getFileName(lastEntry)));
+    disk.syncDirectory(DIRECTORY_NAME);
+    disk.syncDirectory(RaftMember.GROUP_DIRECTORY_NAME);
+  }
+
+  /** Returns whether the latest snapshot's file has changed since it was decoded. */
+  boolean isLatestCorrupt() {
+    SingleFileSnapshotInfo snapshot = latest;
+    return snapshot != null
+        && !computeDigest(readFile(snapshot.getTermIndex()))
+            .equals(snapshot.getFile().getFileDigest());
+  }
+
+  long getLatestIndex() {
+    SingleFileSnapshotInfo snapshot = latest;
+    return snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
+  }
+
+  /** Returns the index of the newest file, readable or not. That entry was committed. */
+  long findCommittedIndex() {
+    List<TermIndex> snapshots = listSnapshots();
+    return snapshots.isEmpty() ? RaftLog.INVALID_LOG_INDEX : snapshots.getFirst().getIndex();
+  }
+
+  @Override
+  public @Nullable SingleFileSnapshotInfo getLatestSnapshot() {
+    return latest;
+  }
+
+  /** Deletes the partly received snapshots that a crash or a failed transfer has left. */
+  @Override
+  public void init(RaftStorage storage) {
+    disk.deleteDirectory(RaftMember.GROUP_DIRECTORY_NAME + "/tmp");
+  }
+
+  // writeSnapshot creates the directory and deletes the old files.
+
+  @Override
+  public void format() {}
+
+  @Override
+  public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) {}
+
+  /** Deletes what a failed write has left, and Ratis's digest files, which nothing reads. */
+  private void deleteAuxiliaryFiles() {
+    disk.list(DIRECTORY_NAME).stream()
+        .filter(name -> name.endsWith(".tmp") || name.endsWith(MD5FileUtil.MD5_SUFFIX))
+        .forEach(name -> disk.delete(DIRECTORY_NAME + "/" + name));
+  }
+
+  /** Returns the last entry of each snapshot, newest first. */
+  private List<TermIndex> listSnapshots() {
+    return disk.list(DIRECTORY_NAME).stream()
+        .map(SimpleStateMachineStorage.SNAPSHOT_REGEX::matcher)
+        .filter(Matcher::matches)
+        .map(
+            name -> TermIndex.valueOf(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
+        .sorted(Comparator.reverseOrder())
+        .toList();
+  }
+
+  private byte[] readFile(TermIndex lastEntry) {
+    return disk.readFile(getFileName(lastEntry), new IoAccount());
+  }
+
+  /** A follower compares the digest before it replaces its own snapshots and log. */
+  private SingleFileSnapshotInfo describeFile(TermIndex lastEntry, byte[] bytes) {
+    return new SingleFileSnapshotInfo(
+        new FileInfo(disk.getRoot().resolve(getFileName(lastEntry)), computeDigest(bytes)),
+        lastEntry);
+  }
+
+  private static MD5Hash computeDigest(byte[] bytes) {
+    return MD5Hash.newInstance(MD5FileUtil.newMD5().digest(bytes));
+  }
+
+  private static String getFileName(TermIndex lastEntry) {
+    return DIRECTORY_NAME
+        + "/"
+        + SimpleStateMachineStorage.getSnapshotFileName(lastEntry.getTerm(), lastEntry.getIndex());
+  }
+}
