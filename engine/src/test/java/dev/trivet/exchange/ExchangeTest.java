@@ -100,10 +100,10 @@ class ExchangeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "1, 1000000", "5, 0", "5, 1000000", "11, 0", "18, 1000000"})
+  @CsvSource({"1, 0", "1, 1000000", "5, 0", "5, 1000000", "19, 0", "19, 1000000"})
   void aBroadcastLargerThanAllBuffersReachesEachWorkerOnce(int workerCount, long estimatedBytes) {
     cluster = new ExchangeCluster(workerCount, 2, TINY_BUFFER_BYTES);
-    IntFunction<List<Batch>> input = lane -> TestRows.generateBatches(lane, lane % 3 * 100, 4);
+    IntFunction<List<Batch>> input = lane -> TestRows.generateBatches(lane, lane % 3 * 200, 4);
     List<List<String>> lanes =
         cluster.runChain(List.of(createSpec(1, new Routing.Broadcast(estimatedBytes), 4)), input);
     for (int worker = 0; worker < workerCount; worker++) {

@@ -51,7 +51,7 @@ class SeededLoadFaultTest extends LoadFixture {
 
   static IntStream listSeeds() {
     int firstSeed = Integer.getInteger("firstSeed", 0);
-    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("seedCount", 1));
+    return IntStream.range(firstSeed, firstSeed + Integer.getInteger("seedCount", 2));
   }
 
   @ParameterizedTest
