@@ -8,14 +8,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.io.Clock;
+import dev.trivet.io.Disk;
 import dev.trivet.storage.StorageMessages.CopySections;
 import dev.trivet.storage.StorageMessages.DeleteSections;
 import dev.trivet.storage.StorageMessages.SectionSource;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class DiskFailureTest {
@@ -123,6 +128,35 @@ class DiskFailureTest {
   }
 
   @Test
+  @Timeout(60)
+  void aSectionThatIsDeletedDuringARewriteStaysDeleted() throws IOException {
+    loadRows(1000);
+    File original = cluster.listFiles("a").getFirst().toFile();
+    List<Disk> disks = cluster.getNode("a").disks();
+    disks.forEach(disk -> disk.getBucket().setRate(original.length()));
+    cluster.call("a", new DeleteSections(load.loadId(), BucketSet.of(IntStream.of(0))));
+    // The rewrite has read its sections before it writes a byte, and then waits for the disk.
+    while (original.exists() && disks.stream().noneMatch(DiskFailureTest::hasUncommittedBytes)) {
+      Clock.getSystemClock().sleep(Duration.ofMillis(1));
+    }
+    cluster.call("a", new DeleteSections(load.loadId(), BucketSet.of(IntStream.of(1))));
+    while (original.exists()) {
+      Clock.getSystemClock().sleep(Duration.ofMillis(1));
+    }
+    assertThat(listIntactBuckets("a")).containsExactly(2, 3);
+  }
+
+  @Test
+  void corruptStagedRowsAreNotSealed() throws IOException {
+    LoadTarget target = cluster.createTarget(LAYOUT);
+    WriteSummary summary = cluster.writeRows(target, EventTable.createRows(0, 60_000));
+    Path stagedFile = cluster.listFiles("a").getFirst();
+    flipByte(stagedFile, 100);
+    assertThatThrownBy(() -> cluster.sealLoad("a", target, summary))
+        .hasMessageContainingAll("staged rows", "wrong checksum");
+  }
+
+  @Test
   void refusesToStartOnANewerFormatVersion() throws IOException {
     loadRows(10);
     Path path = cluster.listFiles("a").getFirst();
@@ -168,6 +202,12 @@ class DiskFailureTest {
     return bytes;
   }
 
+  private static boolean hasUncommittedBytes(Disk disk) {
+    return disk.list(StripedFile.DIRECTORY).stream()
+        .map(name -> disk.getRoot().resolve(StripedFile.DIRECTORY, name).toFile())
+        .anyMatch(file -> file.getName().endsWith(".tmp") && file.length() > 0);
+  }
+
   private void loadRows(int rowCount) {
     Batch rows = EventTable.createRows(0, rowCount);
     load = cluster.loadRows(LAYOUT, rows);
@@ -186,6 +226,10 @@ class DiskFailureTest {
             .filter(candidate -> candidate.toString().endsWith("-0of2.data"))
             .findFirst()
             .orElseThrow();
+    flipByte(path, position);
+  }
+
+  private static void flipByte(Path path, int position) throws IOException {
     byte[] bytes = Files.readAllBytes(path);
     bytes[position] ^= 1;
     Files.write(path, bytes);

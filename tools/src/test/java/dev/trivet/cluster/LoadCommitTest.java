@@ -11,6 +11,7 @@ import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.io.DiskFault;
 import dev.trivet.io.NetworkFault;
 import dev.trivet.storage.ColumnStatistics;
 import dev.trivet.storage.DistinctCount;
@@ -103,6 +104,7 @@ class LoadCommitTest extends LoadFixture {
     assertLoads(0);
   }
 
+  /** Its seal fails, which says nothing about its disks, and there is no substitute. */
   @Test
   void workerThatLostItsStagedRowsGetsACopyAfterItsRestart() {
     startClusterWithTable(InProcessOptions.ofWorkers(2));
@@ -114,6 +116,22 @@ class LoadCommitTest extends LoadFixture {
           restartNode("worker-1");
         });
     cluster.killNode("worker-0");
+    assertLoads(0);
+  }
+
+  @Test
+  void restartedWorkerThatFailsItsCopyGetsASubstitute() {
+    startClusterWithTable(InProcessOptions.ofWorkers(3));
+    runLoad(
+        COORDINATOR,
+        Step.SEAL,
+        () -> {
+          cluster.killNode("worker-1");
+          restartNode("worker-1");
+          cluster.getNode("worker-1").getDisks().forEach(disk -> disk.setFault(DiskFault.FULL));
+        });
+    cluster.killNode("worker-0");
+    cluster.killNode("worker-1");
     assertLoads(0);
   }
 

@@ -12,7 +12,10 @@ import dev.trivet.io.NetworkFault;
 import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.worker.Worker;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -175,6 +178,29 @@ class QueryRecoveryTest extends ClusterFixture {
         assertThat(rows.join()).as(settings).isEqualTo(computeExpectedRows());
         waitUntilReleased();
       }
+    }
+  }
+
+  /** One corrupt temporary file makes the query avoid the victim, whose sections are intact. */
+  @Test
+  void avoidedWorkerSuppliesTheIntactCopyOfACorruptSection() throws SQLException, IOException {
+    try (SqlClient client = startLoadedCluster()) {
+      client.execute(
+          "SET trivet.strategy = materialize_all; SET trivet.mirror_outputs = off;"
+              + "SET trivet.buffer_cache = off");
+      List<Path> dataFiles = listFiles("worker-0", ".*\\.data");
+      CompletableFuture<List<String>> rows = Futures.supplyAsync(() -> client.selectRows(QUERY));
+      Random random = new Random(0);
+      spinUntil(
+          () ->
+              rows.isDone()
+                  || listTemporaryFiles(VICTIM).stream()
+                      .anyMatch(file -> FileCorruption.INVERT_BYTE.corruptFile(file, random)));
+      for (Path file : dataFiles) {
+        Files.write(file, new byte[(int) Files.size(file)], StandardOpenOption.WRITE);
+      }
+      assertThat(rows).as("the query when the sections become corrupt").isNotDone();
+      assertThat(rows.join()).isEqualTo(computeExpectedRows());
     }
   }
 
