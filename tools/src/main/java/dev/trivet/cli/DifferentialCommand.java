@@ -3,30 +3,53 @@ package dev.trivet.cli;
 import dev.trivet.benchmark.FileCache;
 import dev.trivet.benchmark.differential.DifferentialTester;
 import dev.trivet.benchmark.differential.Reference;
+import dev.trivet.benchmark.differential.ScriptTester;
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.loader.SqlUrl;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** {@code trivet benchmark differential}. */
 @Command(
     name = "differential",
-    description =
-        "Compare generated queries with a reference database, on a cluster in this process.",
+    description = "Compare generated queries with a reference database.",
     footer = {
       "",
-      "Example:",
-      "  trivet benchmark differential --queries 50000 --reference postgresql"
+      "Examples:",
+      "  trivet benchmark differential --queries 50000 --reference postgresql",
+      "  trivet benchmark differential --queries 50000 --generator expressions"
     },
     showDefaultValues = true)
 final class DifferentialCommand implements Callable<Integer> {
   private static final int MAX_PARALLELISM = 32;
+
+  enum Generator {
+    JOINS,
+    EXPRESSIONS
+  }
+
+  @Option(
+      names = "--generator",
+      paramLabel = "NAME",
+      description =
+          "joins, or expressions: functions, types and views, always compared with PostgreSQL.")
+  Generator generator = Generator.JOINS;
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      description = "A running cluster to test, in place of one in this process.",
+      showDefaultValue = Visibility.NEVER)
+  @Nullable String url;
 
   @Option(names = "--queries", paramLabel = "N", description = "The number of queries.")
   int queryCount = 1000;
@@ -69,20 +92,30 @@ final class DifferentialCommand implements Callable<Integer> {
     checkRange("--lanes", laneCount, 1, MAX_PARALLELISM);
     checkRange("--clients", clientCount, 1, MAX_PARALLELISM);
     checkRange("--assumed-bytes-per-second", assumedBytesPerSecond, 1, Integer.MAX_VALUE);
+    if (url != null) {
+      return runTester(SqlUrl.parse(url));
+    }
     Path directory = Files.createTempDirectory("trivet-differential");
     InProcessOptions shape =
         DifferentialTester.describeCluster(workerCount, laneCount, assumedBytesPerSecond);
     try (InProcessCluster cluster = InProcessCluster.start(directory, shape)) {
-      DifferentialTester.Options options =
-          new DifferentialTester.Options(reference, seed, queryCount, clientCount, outputDirectory);
-      DifferentialTester.Report report = new DifferentialTester(cluster, options, System.out).run();
-      System.out.printf(
-          "%d queries compared, %d returned rows, %d failed%n",
-          report.comparedCount(), report.nonEmptyCount(), report.failureCount());
-      return report.failureCount() == 0 ? 0 : 1;
+      return runTester(SqlUrl.parse(cluster.getUrl()));
     } finally {
       FileCache.deleteRecursively(directory);
     }
+  }
+
+  private int runTester(SqlUrl cluster) throws IOException {
+    DifferentialTester.Options options =
+        new DifferentialTester.Options(reference, seed, queryCount, clientCount, outputDirectory);
+    if (generator == Generator.EXPRESSIONS) {
+      return new ScriptTester(cluster, options, System.out).run().failureCount() == 0 ? 0 : 1;
+    }
+    DifferentialTester.Report report = new DifferentialTester(cluster, options, System.out).run();
+    System.out.printf(
+        "%d queries compared, %d returned rows, %d failed%n",
+        report.comparedCount(), report.nonEmptyCount(), report.failureCount());
+    return report.failureCount() == 0 ? 0 : 1;
   }
 
   private static void checkRange(String option, int value, int minimum, int maximum) {

@@ -1,9 +1,9 @@
 package dev.trivet.benchmark.differential;
 
 import dev.trivet.benchmark.differential.Outcome.Verdict;
-import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.io.Futures;
+import dev.trivet.loader.SqlUrl;
 import dev.trivet.node.NodeConfig.Throttles;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -30,7 +30,7 @@ public final class DifferentialTester {
 
   private static final int MAX_FAILURE_COUNT = 20;
 
-  private final InProcessCluster cluster;
+  private final SqlUrl cluster;
   private final Options options;
   private final Templates templates;
   private final PrintStream output;
@@ -49,7 +49,7 @@ public final class DifferentialTester {
   /** {@code comparedCount} excludes the queries that either database refused. */
   public record Report(int comparedCount, int nonEmptyCount, int failureCount) {}
 
-  public DifferentialTester(InProcessCluster cluster, Options options, PrintStream output) {
+  public DifferentialTester(SqlUrl cluster, Options options, PrintStream output) {
     this.cluster = cluster;
     this.options = options;
     this.output = output;

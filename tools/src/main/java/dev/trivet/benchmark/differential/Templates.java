@@ -27,7 +27,7 @@ final class Templates {
   Templates(boolean isPostgresql) {
     this.isPostgresql = isPostgresql;
     String section = "";
-    for (String line : readLines()) {
+    for (String line : readLines("templates.txt")) {
       if (line.startsWith("[")) {
         section = line;
       } else if (!line.isBlank()
@@ -69,8 +69,8 @@ final class Templates {
         PLACEHOLDER.matcher(template.replace("%", "%%")).replaceAll("%s"), children, reductions);
   }
 
-  private static List<String> readLines() {
-    try (InputStream input = Templates.class.getResourceAsStream("templates.txt")) {
+  static List<String> readLines(String resourceName) {
+    try (InputStream input = Templates.class.getResourceAsStream(resourceName)) {
       return new String(Objects.requireNonNull(input).readAllBytes(), UTF_8).lines().toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.benchmark.differential.Outcome.Verdict;
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
+import dev.trivet.loader.SqlUrl;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -63,7 +64,8 @@ class DifferentialTesterTest {
       DifferentialTester.Options options =
           new DifferentialTester.Options(
               reference, 0, queryCount, 2, Path.of("target", "differential"));
-      DifferentialTester.Report report = new DifferentialTester(cluster, options, System.out).run();
+      DifferentialTester.Report report =
+          new DifferentialTester(SqlUrl.parse(cluster.getUrl()), options, System.out).run();
       assertThat(report.failureCount()).as("failures, written to target/differential").isZero();
       assertThat(report.nonEmptyCount()).isGreaterThanOrEqualTo(queryCount / 2);
     }
