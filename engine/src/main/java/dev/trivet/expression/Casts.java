@@ -23,7 +23,17 @@ import java.util.Set;
  * {@link Cast} converts a TIMESTAMPTZ in UTC, so other session zones get calls that name the zone.
  */
 public final class Casts {
+  private static final ScopedValue<ZoneId> LITERAL_ZONE = ScopedValue.newInstance();
+
   private Casts() {}
+
+  /**
+   * Runs {@code step} such that it parses literals in {@code zone}, whatever the session's zone is.
+   */
+  public static <T> T parseLiteralsIn(
+      ZoneId zone, ScopedValue.CallableOp<T, RuntimeException> step) {
+    return ScopedValue.where(LITERAL_ZONE, zone).call(step);
+  }
 
   /** Resolves {@code CAST(argument AS type)}. */
   public static Expression castExplicitly(Expression argument, DataType type, ZoneId zone) {
@@ -98,7 +108,7 @@ public final class Casts {
       DataType parsedType =
           type.kind() == Kind.DECIMAL ? CommonTypes.getDecimalType(literal) : type;
       String text = String.valueOf(literal.bytesValue());
-      return convert(new TextFormat(parsedType, zone).parse(text), type, zone);
+      return convert(new TextFormat(parsedType, LITERAL_ZONE.orElse(zone)).parse(text), type, zone);
     }
     if (source.kind() != Kind.UNKNOWN && !zone.normalized().equals(ZoneOffset.UTC)) {
       if (source.kind() == Kind.TIMESTAMPTZ) {

@@ -4,7 +4,6 @@ import static dev.trivet.columnar.DataType.BIGINT;
 import static dev.trivet.columnar.DataType.BOOLEAN;
 import static dev.trivet.columnar.DataType.DATE;
 import static dev.trivet.columnar.DataType.DOUBLE;
-import static dev.trivet.columnar.DataType.INTEGER;
 import static dev.trivet.columnar.DataType.REAL;
 import static dev.trivet.columnar.DataType.TEXT;
 import static dev.trivet.columnar.Interval.MICROSECONDS_PER_DAY;
@@ -13,7 +12,6 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
-import dev.trivet.plan.Expression.Cast;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expression.InList;
 import dev.trivet.plan.Expression.Or;
@@ -26,7 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,11 +41,7 @@ final class ComparisonResolver {
       throw OverloadResolver.createUndefined(
           Comparison.find(name) == null ? "=" : name, List.of(left, right));
     }
-    Expression leftDate = findDate(a);
-    Expression rightDate = findDate(b);
-    if (leftDate != null && rightDate != null) {
-      return new Call(name, List.of(leftDate, rightDate), BOOLEAN);
-    }
+
     Expression converted = null;
     if (b instanceof Constant constant && !(a instanceof Constant)) {
       converted = compareWithConstant(name, a, constant);
@@ -124,25 +117,6 @@ final class ComparisonResolver {
     return operand.type().isKeyCompatible(type) && !needsTrim
         ? operand
         : Casts.convert(operand, type, zone);
-  }
-
-  /** Returns a DATE with the same value as {@code expression}, if it is a date plus whole days. */
-  private static @Nullable Expression findDate(Expression expression) {
-    if (expression.type().kind() == Kind.DATE) {
-      return expression;
-    }
-    if (expression instanceof Cast cast && cast.type().kind() == Kind.TIMESTAMP) {
-      return cast.argument().type().kind() == Kind.DATE ? cast.argument() : null;
-    }
-    if (expression instanceof Call call) {
-      OptionalLong shift = ArithmeticResolver.findTimestampShift(call);
-      if (shift.isPresent() && shift.getAsLong() % MICROSECONDS_PER_DAY == 0) {
-        Expression date = findDate(call.arguments().getFirst());
-        Constant days = Constant.ofLong(INTEGER, shift.getAsLong() / MICROSECONDS_PER_DAY);
-        return date == null ? null : new Call("+", List.of(date, days), DATE);
-      }
-    }
-    return null;
   }
 
   /** Compares in the type of {@code operand}, or returns null if the constant does not allow it. */

@@ -31,7 +31,8 @@ public final class ConstantFolder {
    * for run time, where no row may reach it.
    */
   public static Expression fold(Expression expression) {
-    return foldNode(Expressions.mapChildren(expression, ConstantFolder::fold));
+    return foldNode(
+        OperandRewrites.rewriteNode(Expressions.mapChildren(expression, ConstantFolder::fold)));
   }
 
   /** Returns the value of an expression that reads no column, or throws its error. */

@@ -145,7 +145,9 @@ class ExpressionCompilerTest {
   void comparisonsLeaveColumnsUncast() {
     assertThat(ExpressionPrinter.print(call("<", A, number("2.5")))).isEqualTo("a <= 2");
     assertThat(ExpressionPrinter.print(call("<", number("3"), PRICE))).isEqualTo("price > 3.00");
-    assertThat(ExpressionPrinter.print(call("<=", DAY, call("+", DAY, interval("30 day")))))
+    assertThat(
+            ExpressionPrinter.print(
+                ConstantFolder.fold(call("<=", DAY, call("+", DAY, interval("30 day"))))))
         .isEqualTo("day <= (day + 30)");
   }
 

@@ -1,9 +1,11 @@
 package dev.trivet.session;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.plan.Column;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.Binder;
@@ -26,7 +28,20 @@ record SchemaCommands(StatementContext context) {
   Result createView(Statement.CreateView create) {
     Transaction transaction = context.beginWrite("CREATE VIEW");
     BoundQuery query = context.createBinder().bindQuery(create.query());
-    transaction.createView(TableDefinitions.define(create, query), create.orReplace());
+    View view =
+        TableDefinitions.define(create, query, context.getSnapshot())
+            .withTimeZone(context.getTimeZone());
+    if (create.orReplace()) {
+      context
+          .getSnapshot()
+          .findView(view.name())
+          .ifPresent(
+              previous ->
+                  new ViewReplacement(context, previous)
+                      .prepareReplacement(
+                          transaction, view.columnNames(), Column.getTypes(query.resultColumns())));
+    }
+    transaction.createView(view, create.orReplace());
     return Result.ofTag("CREATE VIEW");
   }
 
@@ -62,7 +77,7 @@ record SchemaCommands(StatementContext context) {
 
   /** Returns whether IF NOT EXISTS applies, and if so tells the client. */
   boolean skipsExisting(QualifiedName relation, boolean ifNotExists) {
-    String name = TableDefinitions.getName(relation);
+    String name = getName(relation);
     boolean skips = ifNotExists && hasRelation(name);
     if (skips) {
       sendNotice("relation \"" + name + "\" already exists, skipping");
@@ -72,7 +87,7 @@ record SchemaCommands(StatementContext context) {
 
   private List<String> selectExisting(
       List<QualifiedName> relations, boolean ifExists, String kind) {
-    List<String> names = relations.stream().map(TableDefinitions::getName).distinct().toList();
+    List<String> names = relations.stream().map(this::getName).distinct().toList();
     for (String name : names) {
       if (!hasRelation(name)) {
         String message = "%s \"%s\" does not exist".formatted(kind, name);
@@ -83,6 +98,10 @@ record SchemaCommands(StatementContext context) {
       }
     }
     return names.stream().filter(this::hasRelation).toList();
+  }
+
+  private String getName(QualifiedName relation) {
+    return TableDefinitions.getName(relation, context.getSnapshot());
   }
 
   private long getTableId(String name) {

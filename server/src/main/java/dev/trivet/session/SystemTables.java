@@ -16,9 +16,6 @@ import dev.trivet.node.NodeMessages.GetStatus;
 import dev.trivet.node.NodeState;
 import dev.trivet.pgcatalog.CatalogRow;
 import dev.trivet.pgcatalog.CatalogSource;
-import dev.trivet.plan.Column;
-import dev.trivet.sql.ast.Statement;
-import dev.trivet.sql.parser.SqlParser;
 import dev.trivet.storage.ColumnStatistics;
 import dev.trivet.storage.StoredLoad;
 import dev.trivet.storage.TableLayout;
@@ -55,8 +52,7 @@ record SystemTables(StatementContext context) implements CatalogSource {
 
   @Override
   public List<DataType> getViewTypes(View view) {
-    Statement.Select select = (Statement.Select) SqlParser.parse(view.sql()).getFirst().statement();
-    return Column.getTypes(context.createBinder().bindQuery(select.query()).resultColumns());
+    return context.createBinder().getViewTypes(view);
   }
 
   @Override

@@ -79,6 +79,9 @@ class StoredClusterTest extends ClusterFixture {
           .containsExactly("11|42", "12|42", "13|42");
       assertThat(queryRows(connection, "SELECT * FROM layered ORDER BY \"Doubled Price\""))
           .containsExactly("11|42|1.00", "12|42|2.00", "13|42|3.00");
+      Jdbc.execute(connection, "CREATE OR REPLACE VIEW base (id) AS SELECT id + 10, 7 FROM prices");
+      assertThat(queryRows(connection, "TABLE starred ORDER BY 1"))
+          .containsExactly("11|42", "12|42", "13|42");
       assertThatThrownBy(() -> Jdbc.execute(connection, "DROP VIEW starred"))
           .hasMessageContaining("layered");
     }

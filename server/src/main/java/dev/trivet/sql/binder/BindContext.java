@@ -1,13 +1,21 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.View;
+import dev.trivet.expression.Casts;
+import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.planner.PlanContext;
 import dev.trivet.sql.planner.PlanProperties;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What all parts of one statement's binding share. */
 final class BindContext {
@@ -17,6 +25,9 @@ final class BindContext {
   private final Typing typing;
   private final PlanContext plans;
   private final Set<String> relationNames = new HashSet<>();
+  private final ExpressionMatcher matcher;
+  private final List<Column> references = new ArrayList<>();
+  private @Nullable View currentView;
   private int nestingDepth;
   private boolean readsCatalog;
 
@@ -26,6 +37,7 @@ final class BindContext {
       Parameters parameters,
       boolean guardsSubqueries) {
     plans = new PlanContext(guardsSubqueries);
+    matcher = new ExpressionMatcher(plans);
     this.snapshot = snapshot;
     this.session = session;
     this.parameters = parameters;
@@ -55,6 +67,45 @@ final class BindContext {
   /** Returns the modifiable set of tables and views that the statement has named so far. */
   Set<String> getRelationNames() {
     return relationNames;
+  }
+
+  ExpressionMatcher getMatcher() {
+    return matcher;
+  }
+
+  /** Records that the text names {@code column} or calls its aggregate, and returns it. */
+  Column addReference(Column column) {
+    references.add(column);
+    return column;
+  }
+
+  int getReferenceCount() {
+    return references.size();
+  }
+
+  /**
+   * Returns the references from {@code startIndex} on, also those in subqueries and folded
+   * operands.
+   */
+  List<Column> getReferencesFrom(int startIndex) {
+    return List.copyOf(references.subList(startIndex, references.size()));
+  }
+
+  /** Returns the innermost view whose text is being bound. */
+  Optional<View> findCurrentView() {
+    return Optional.ofNullable(currentView);
+  }
+
+  <T> T bindInView(View view, Supplier<T> step) {
+    View enclosing = currentView;
+    currentView = view;
+    try {
+      String zoneId = view.timeZone();
+      return Casts.parseLiteralsIn(
+          zoneId == null ? session.getTimeZone() : ZoneId.of(zoneId), step::get);
+    } finally {
+      currentView = enclosing;
+    }
   }
 
   boolean isCatalogRead() {

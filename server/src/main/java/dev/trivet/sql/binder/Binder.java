@@ -2,7 +2,9 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
+import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
+import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.PlanNode;
@@ -10,7 +12,10 @@ import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
+import dev.trivet.sql.planner.ErrorDeferral;
+import dev.trivet.sql.planner.PlanContext;
 import dev.trivet.sql.planner.PlanProperties;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -28,7 +33,7 @@ public final class Binder {
 
   public BoundQuery bindQuery(Query query) {
     Relation relation = new QueryBinder(context).bindQuery(query, Scope.EMPTY);
-    PlanNode root = relation.plan();
+    PlanNode root = finishPlan(relation);
     if (!relation.order().isEmpty()
         && !(root instanceof PlanNode.Sort sort && sort.keys().equals(relation.order()))) {
       root = new PlanNode.Sort(root, relation.order(), 0, PlanNode.Sort.NO_LIMIT);
@@ -42,7 +47,11 @@ public final class Binder {
     return new BoundInsert(
         table,
         createBoundQuery(
-            rows.plan(), rows, () -> createGuardedBinder().bindInsert(insert).query()));
+            finishPlan(rows), rows, () -> createGuardedBinder().bindInsert(insert).query()));
+  }
+
+  public List<DataType> getViewTypes(View view) {
+    return Column.getTypes(new RelationBinder(context).bindView(view).columns());
   }
 
   /** Returns the stored table that a statement changes. */
@@ -63,6 +72,13 @@ public final class Binder {
         syntax.position());
   }
 
+  private PlanNode finishPlan(Relation relation) {
+    PlanProperties.checkDepth(relation.plan());
+    return context.getPlans().isGuarded()
+        ? ErrorDeferral.deferErrors(context.getPlans(), relation.plan())
+        : relation.plan();
+  }
+
   private Binder createGuardedBinder() {
     return new Binder(
         new BindContext(
@@ -72,12 +88,16 @@ public final class Binder {
   private BoundQuery createBoundQuery(
       PlanNode root, Relation relation, Supplier<BoundQuery> guardedQuery) {
     PlanProperties.checkDepth(root);
+    PlanContext plans = context.getPlans();
+    boolean hasGuardedPlan =
+        !plans.isGuarded()
+            && (plans.hasUnguardedSubquery() || ErrorDeferral.isApplicable(relation.plan()));
     return new BoundQuery(
         root,
         relation.columns(),
         relation.names(),
         context.getPlans().getAllocator(),
         Set.copyOf(context.getRelationNames()),
-        context.getPlans().hasUnguardedSubquery() ? guardedQuery : null);
+        hasGuardedPlan ? guardedQuery : null);
   }
 }

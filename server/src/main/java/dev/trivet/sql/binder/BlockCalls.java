@@ -7,10 +7,12 @@ import dev.trivet.plan.WindowCall;
 import dev.trivet.sql.ast.WindowDefinition;
 import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,26 @@ record BlockCalls(
         operands.add(filter);
       }
       return operands;
+    }
+
+    /**
+     * Applies {@code mapper} once to each operand instance, so a sort key that is an argument
+     * remains one.
+     */
+    BoundCall mapOperands(UnaryOperator<Expression> mapper) {
+      IdentityHashMap<Expression, Expression> results = new IdentityHashMap<>();
+      UnaryOperator<Expression> mapOnce = operand -> results.computeIfAbsent(operand, mapper);
+      return new BoundCall(
+          function,
+          arguments.stream().map(mapOnce).toList(),
+          distinct,
+          filter == null ? null : mapOnce.apply(filter),
+          order.stream()
+              .map(
+                  key ->
+                      new OrderKey(
+                          mapOnce.apply(key.expression()), key.descending(), key.nullsFirst()))
+              .toList());
     }
   }
 

@@ -23,6 +23,7 @@ import dev.trivet.sql.planner.Conditions;
 import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Binds function calls, and registers aggregate and window calls with their query block. */
@@ -59,9 +60,13 @@ final class CallBinder {
   private final BindContext context;
   private final ExpressionBinder expressions;
 
+  /** The index in the context of the first reference that the call contains. */
+  private final int firstReferenceIndex;
+
   CallBinder(BindContext context, ExpressionBinder expressions) {
     this.context = context;
     this.expressions = expressions;
+    this.firstReferenceIndex = context.getReferenceCount();
   }
 
   static SqlException createAggregateError(String clause, int position) {
@@ -114,8 +119,42 @@ final class CallBinder {
     if (name.equals("grouping")) {
       return bindGrouping(arguments, call.position());
     }
+    Expression result = resolveScalarCall(name, arguments, call.position());
+    // A function that expands to an expression, such as NULLIF, can repeat an argument.
+    return countVolatileCalls(List.of(result)) > countVolatileCalls(arguments)
+        ? resolveScalarCall(
+            name, arguments.stream().map(expressions::isolateIfVolatile).toList(), call.position())
+        : result;
+  }
+
+  private static int countVolatileCalls(List<Expression> operands) {
+    int count = 0;
+    for (Expression operand : operands) {
+      List<Expression> children = Expressions.getChildren(operand);
+      count +=
+          children.isEmpty() && ExpressionProperties.isVolatile(operand)
+              ? 1
+              : countVolatileCalls(children);
+    }
+    return count;
+  }
+
+  /**
+   * Returns the column of a call. {@code isolated} differs from {@code call} if an operand is
+   * volatile.
+   */
+  private <T extends Record> Column registerCall(
+      Map<T, Column> outputs, T call, T isolated, String name, DataType type) {
+    Column output = outputs.computeIfAbsent(isolated, _ -> context.getPlans().allocate(name, type));
+    if (!isolated.equals(call)) {
+      context.getMatcher().addVolatileCall(output, call);
+    }
+    return context.addReference(output);
+  }
+
+  private Expression resolveScalarCall(String name, List<Expression> arguments, int position) {
     return new SessionFunctions(context, expressions)
-        .bind(name, arguments, call.position())
+        .bind(name, arguments, position)
         .or(() -> new CatalogFunctions(context).bindCall(name, arguments))
         .orElseGet(() -> Expressions.checkSize(context.getTyping().resolveCall(name, arguments)));
   }
@@ -136,9 +175,11 @@ final class CallBinder {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "GROUPING must have fewer than 32 arguments", position);
     }
-    return findOwningCalls(arguments, position)
-        .groupings()
-        .computeIfAbsent(arguments, _ -> context.getPlans().allocate("grouping", DataType.INTEGER));
+    return context.addReference(
+        findOwningCalls(position)
+            .groupings()
+            .computeIfAbsent(
+                arguments, _ -> context.getPlans().allocate("grouping", DataType.INTEGER)));
   }
 
   private Expression bindAggregate(FunctionCall call) {
@@ -162,9 +203,12 @@ final class CallBinder {
     }
     Signature signature = AggregateFunctions.resolve(name, getTypes(arguments));
     BoundCall bound = createCall(call, signature, arguments, order);
-    return findOwningCalls(bound.getOperands(), call.position())
-        .aggregates()
-        .computeIfAbsent(bound, _ -> context.getPlans().allocate(name, signature.resultType()));
+    return registerCall(
+        findOwningCalls(call.position()).aggregates(),
+        bound,
+        bound.mapOperands(expressions::isolateIfVolatile),
+        name,
+        signature.resultType());
   }
 
   private Expression bindWindowCall(FunctionCall call, WindowDefinition window) {
@@ -193,13 +237,15 @@ final class CallBinder {
     BoundWindowCall bound =
         new WindowBinder(context, expressions, calls)
             .bind(createCall(call, signature, arguments, List.of()), window);
-    if (findColumns(bound.getOperands()).stream().anyMatch(calls.windows()::containsValue)) {
+    if (context.getReferencesFrom(firstReferenceIndex).stream()
+        .anyMatch(calls.windows()::containsValue)) {
       throw new SqlException(
           SqlState.WINDOWING_ERROR, "window function calls cannot be nested", call.position());
     }
-    return calls
-        .windows()
-        .computeIfAbsent(bound, _ -> context.getPlans().allocate(name, signature.resultType()));
+    BoundWindowCall isolated =
+        new BoundWindowCall(
+            bound.call().mapOperands(expressions::isolateIfVolatile), bound.keys(), bound.frame());
+    return registerCall(calls.windows(), bound, isolated, name, signature.resultType());
   }
 
   private BoundCall createCall(
@@ -216,7 +262,7 @@ final class CallBinder {
       // An argument must not raise an error on a row that the filter rejects.
       boolean needsGuard =
           filter != null
-              && ExpressionProperties.canFail(operand)
+              && (ExpressionProperties.canFail(operand) || context.getPlans().isGuarded())
               && !ExpressionProperties.isVolatile(filter);
       operands.add(filter != null && needsGuard ? Conditions.nullUnless(filter, operand) : operand);
     }
@@ -243,12 +289,10 @@ final class CallBinder {
     return signature.function().equals("string_agg");
   }
 
-  /** An aggregate belongs to the innermost block whose columns it reads. */
-  private BlockCalls findOwningCalls(List<Expression> operands, int position) {
-    List<Column> columns = findColumns(operands);
-    Scope scope = expressions.getScope();
-    boolean hasSubquery = operands.stream().anyMatch(context.getPlans()::containsSubquery);
-    BlockCalls calls = (hasSubquery ? scope : scope.findOwner(columns)).calls();
+  /** An aggregate belongs to the innermost block whose columns it names, also in a subquery. */
+  private BlockCalls findOwningCalls(int position) {
+    List<Column> columns = context.getReferencesFrom(firstReferenceIndex);
+    BlockCalls calls = expressions.getScope().findOwner(columns).calls();
     if (calls == null) {
       throw createAggregateError(expressions.getClause(), position);
     }
@@ -262,10 +306,6 @@ final class CallBinder {
           position);
     }
     return calls;
-  }
-
-  private static List<Column> findColumns(List<Expression> operands) {
-    return operands.stream().flatMap(operand -> Expressions.findColumns(operand).stream()).toList();
   }
 
   private static List<DataType> getTypes(List<Expression> arguments) {

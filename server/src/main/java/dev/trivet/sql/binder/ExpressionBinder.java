@@ -13,7 +13,6 @@ import dev.trivet.plan.Expressions;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.SqlExpression;
-import dev.trivet.sql.planner.Plans;
 import dev.trivet.sql.planner.Subquery;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,12 +83,11 @@ final class ExpressionBinder {
 
   /** Binds an operand that the caller will use more than once, but that has only one value. */
   Expression bindRepeated(SqlExpression syntax) {
-    Expression operand = Expressions.checkSize(bind(syntax));
-    return ExpressionProperties.isVolatile(operand)
-        ? context
-            .getPlans()
-            .addSubquery(new Subquery(Subquery.Kind.SCALAR, Plans.SINGLE_ROW, operand))
-        : operand;
+    return isolateIfVolatile(Expressions.checkSize(bind(syntax)));
+  }
+
+  Expression isolateIfVolatile(Expression value) {
+    return ExpressionProperties.isVolatile(value) ? context.getPlans().isolateValue(value) : value;
   }
 
   Expression resolveUntyped(Expression expression) {
@@ -113,7 +111,7 @@ final class ExpressionBinder {
   private Expression bindNode(SqlExpression syntax) {
     return switch (syntax) {
       case SqlExpression.Literal literal -> bindLiteral(literal);
-      case SqlExpression.ColumnName column -> scope.resolveColumn(column);
+      case SqlExpression.ColumnName column -> context.addReference(scope.resolveColumn(column));
       case SqlExpression.Parameter(int number, int position) ->
           scope.functionArguments().isEmpty()
               ? context.getParameters().bindParameter(number, position)

@@ -9,6 +9,7 @@ import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.SortKey;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.FromItem;
 import dev.trivet.sql.ast.FromItem.JoinedTables;
@@ -40,7 +41,9 @@ final class FromBinder {
     for (FromItem item : items.subList(1, items.size())) {
       Source right = createRightBinder(result).bindItem(item, result.namespace());
       PlanNode joined = join(JoinType.INNER, result.plan(), right.plan(), Constant.TRUE);
-      result = new Source(joined, result.namespace().merge(right.namespace()), List.of());
+      result =
+          new Source(
+              joined, result.namespace().merge(right.namespace()), getJoinOrder(result, right));
     }
     return result;
   }
@@ -79,6 +82,7 @@ final class FromBinder {
   }
 
   private Source bindAliased(FromItem.Aliased aliased, Namespace preceding) {
+
     Source source =
         aliased.item() instanceof FromItem.TableFunction function
             ? bindFunction(function, aliased.alias(), preceding)
@@ -121,7 +125,24 @@ final class FromBinder {
             ? Constant.TRUE
             : new ExpressionBinder(context, scope, "JOIN/ON").bindCondition(join.condition());
     return new Source(
-        join(join.type(), left.plan(), right.plan(), condition), namespace, List.of());
+        join(join.type(), left.plan(), right.plan(), condition),
+        namespace,
+        getJoinOrder(left, right));
+  }
+
+  /** PostgreSQL runs a LATERAL join as a nested loop, which keeps the order of its inputs. */
+  private static List<SortKey> getJoinOrder(Source left, Source right) {
+    boolean isSorted = !left.order().isEmpty() || !right.order().isEmpty();
+    if (!isSorted
+        || PlanProperties.findReadColumns(right.plan(), left.plan().outputs()).isEmpty()) {
+      return List.of();
+    }
+    // The rows of one evaluation of the right input stay adjacent.
+    List<SortKey> outerKeys =
+        PlanProperties.findReadColumns(right.plan(), left.plan().outputs()).stream()
+            .map(column -> new SortKey(column, false, false))
+            .toList();
+    return Plans.refineOrder(Plans.refineOrder(left.order(), outerKeys), right.order());
   }
 
   private PlanNode join(JoinType type, PlanNode left, PlanNode right, Expression condition) {
@@ -138,8 +159,18 @@ final class FromBinder {
       JoinType type, PlanNode left, PlanNode right, Expression condition) {
     return switch (type) {
       case INNER -> filter(join(type, left, right, Constant.TRUE), condition);
-      case LEFT -> join(type, left, filter(right, condition), Constant.TRUE);
-      case RIGHT -> join(JoinType.LEFT, right, filter(left, condition), Constant.TRUE);
+      case LEFT ->
+          join(
+              type,
+              left,
+              filter(context.getPlans().shareIfVolatile(right), condition),
+              Constant.TRUE);
+      case RIGHT ->
+          join(
+              JoinType.LEFT,
+              right,
+              filter(context.getPlans().shareIfVolatile(left), condition),
+              Constant.TRUE);
       default -> throw SqlException.unsupported("a subquery in the condition of a FULL JOIN", 0);
     };
   }
@@ -152,7 +183,12 @@ final class FromBinder {
 
   /** Each USING column appears once, before the other columns of both sides. */
   private Source bindUsing(JoinedTables join, Source left, Source right) {
-    List<String> names = join.natural() ? findCommonNames(left, right) : join.usingColumns();
+    List<String> names =
+        join.natural()
+            ? findCommonNames(left, right)
+            : join.usingColumns().stream()
+                .map(name -> Namespace.resolveName(left.namespace().columns(), name))
+                .toList();
     TableDefinitions.checkDistinct(names);
     List<Expression> equalities = new ArrayList<>();
     List<Expression> merged = new ArrayList<>();

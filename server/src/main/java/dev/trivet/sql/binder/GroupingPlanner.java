@@ -8,6 +8,7 @@ import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.SortKey;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.binder.BlockCalls.BoundCall;
 import dev.trivet.sql.binder.BlockCalls.OrderKey;
@@ -18,11 +19,12 @@ import dev.trivet.sql.planner.PlanContext;
 import dev.trivet.sql.planner.Plans;
 import dev.trivet.sql.planner.Subquery;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Adds a block's aggregation to its plan, and rewrites expressions to read the groups. */
 final class GroupingPlanner {
@@ -35,23 +37,28 @@ final class GroupingPlanner {
   private final Namespace namespace;
   private final BlockCalls calls;
   private final Set<Column> inputColumns;
-  private final Map<Expression, Column> keyColumns = new HashMap<>();
+  private final ExpressionMatcher matcher;
+  private final Map<Expression, Column> keyColumns = new LinkedHashMap<>();
   private boolean hasSeveralSets;
 
-  GroupingPlanner(PlanBuilder builder, Namespace namespace, BlockCalls calls) {
+  GroupingPlanner(
+      PlanBuilder builder, Namespace namespace, BlockCalls calls, ExpressionMatcher matcher) {
+    this.matcher = matcher;
     this.builder = builder;
     this.namespace = namespace;
     this.calls = calls;
     this.inputColumns = Set.copyOf(builder.getPlan().outputs());
   }
 
-  void addAggregate(List<List<Expression>> sets) {
+  void addAggregate(List<List<Expression>> sets, List<SortKey> inputOrder) {
     List<Expression> keys = sets.stream().flatMap(List::stream).distinct().toList();
     List<Expression> operands = new ArrayList<>(keys);
     calls.aggregates().keySet().forEach(call -> operands.addAll(call.getOperands()));
     Function<Expression, Column> columns = builder.addColumns(operands);
     List<AggregateCall> aggregates = new ArrayList<>();
-    calls.aggregates().forEach((call, output) -> aggregates.add(createCall(call, output, columns)));
+    calls
+        .aggregates()
+        .forEach((call, output) -> aggregates.add(createCall(call, output, columns, inputOrder)));
 
     GroupingSets grouping =
         new GroupingSets(
@@ -63,11 +70,9 @@ final class GroupingPlanner {
 
     List<Expression> masks = new ArrayList<>();
     for (List<Expression> arguments : calls.groupings().keySet()) {
-      if (!keys.containsAll(arguments)) {
-        throw createError(
-            "arguments to GROUPING must be grouping expressions of the associated query level");
-      }
-      masks.add(grouping.createMask(arguments.stream().map(columns).toList()));
+      masks.add(
+          grouping.createMask(
+              arguments.stream().map(this::getGroupingArgument).map(columns).toList()));
     }
     builder.setPlan(Plans.extend(grouped, List.copyOf(calls.groupings().values()), masks));
     calls.aggregates().keySet().forEach(this::checkDirectArguments);
@@ -79,8 +84,21 @@ final class GroupingPlanner {
     return key != null ? key : rewriteOperand(expression);
   }
 
+  private Expression getGroupingArgument(Expression argument) {
+    return matcher
+        .findMatch(argument, keyColumns.keySet())
+        .orElseThrow(
+            () ->
+                createError(
+                    "arguments to GROUPING must be grouping expressions of the associated query level"));
+  }
+
+  private @Nullable Column findKeyColumn(Expression expression) {
+    return matcher.findMatch(expression, keyColumns.keySet()).map(keyColumns::get).orElse(null);
+  }
+
   private Expression rewriteOperand(Expression expression) {
-    Column key = expression instanceof Constant ? null : keyColumns.get(expression);
+    Column key = expression instanceof Constant ? null : findKeyColumn(expression);
     if (key != null) {
       return key;
     }
@@ -100,10 +118,14 @@ final class GroupingPlanner {
   }
 
   private Column rewriteColumn(Column column, String errorFormat) {
-    if (inputColumns.contains(column) && !keyColumns.containsKey(column)) {
+    Column key =
+        inputColumns.contains(column)
+            ? findKeyColumn(column)
+            : keyColumns.getOrDefault(column, column);
+    if (key == null) {
       throw createError(errorFormat.formatted(namespace.findName(column).orElse(column.name())));
     }
-    return keyColumns.getOrDefault(column, column);
+    return key;
   }
 
   /** The direct arguments of an ordered-set aggregate must have one value in each group. */
@@ -114,14 +136,27 @@ final class GroupingPlanner {
   }
 
   private static AggregateCall createCall(
-      BoundCall call, Column output, Function<Expression, Column> columns) {
+      BoundCall call,
+      Column output,
+      Function<Expression, Column> columns,
+      List<SortKey> inputOrder) {
+    List<SortKey> order = OrderKey.toSortKeys(call.order(), columns);
+    if (call.function().equals("string_agg")) {
+      // PostgreSQL removes duplicates by sorting the arguments.
+      order =
+          Plans.refineOrder(
+              order,
+              call.distinct()
+                  ? List.of(new SortKey(columns.apply(call.arguments().getFirst()), false, false))
+                  : inputOrder);
+    }
     return new AggregateCall(
         output,
         call.function(),
         call.arguments().stream().map(columns).toList(),
         call.distinct(),
         call.filter() == null ? null : columns.apply(call.filter()),
-        OrderKey.toSortKeys(call.order(), columns));
+        order);
   }
 
   private static SqlException createError(String message) {

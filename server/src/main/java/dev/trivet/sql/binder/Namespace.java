@@ -2,6 +2,7 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.plan.Column;
+import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.planner.Plans;
 import java.util.List;
@@ -56,13 +57,24 @@ record Namespace(List<NamedTable> tables, List<NamedColumn> columns) {
 
   Optional<NamedTable> findTable(List<String> qualifiers) {
     int count = qualifiers.size();
+    String name =
+        Identifiers.resolveName(
+            qualifiers.getLast(),
+            whole -> tables.stream().anyMatch(table -> table.name().equals(whole)));
     return tables.stream()
-        .filter(table -> table.name().equals(qualifiers.getLast()))
+        .filter(table -> table.name().equals(name))
         .filter(table -> count == 1 || qualifiers.get(count - 2).equals(table.schema()))
         .findFirst();
   }
 
-  static Optional<Column> findColumn(List<NamedColumn> candidates, String name, int position) {
+  static String resolveName(List<NamedColumn> candidates, String identifier) {
+    return Identifiers.resolveName(
+        identifier, whole -> candidates.stream().anyMatch(column -> column.name().equals(whole)));
+  }
+
+  static Optional<Column> findColumn(
+      List<NamedColumn> candidates, String identifier, int position) {
+    String name = resolveName(candidates, identifier);
     List<NamedColumn> matches =
         candidates.stream().filter(column -> column.name().equals(name)).toList();
     if (matches.size() > 1) {

@@ -1,6 +1,7 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.SqlState;
+import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.QueryBody;
@@ -39,7 +40,9 @@ final class OutputNames {
               .formatted(table, names.size(), aliases.size()),
           position);
     }
-    return Plans.concatenate(aliases, names.subList(aliases.size(), names.size()));
+    return Plans.concatenate(
+        aliases.stream().map(Identifiers::truncateName).toList(),
+        names.subList(aliases.size(), names.size()));
   }
 
   /** Finds the name of a column or function, which takes precedence over that of a cast or CASE. */

@@ -87,7 +87,9 @@ final class QueryBinder {
             SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause", 0);
       }
       if (limit > 0 && limit < Long.MAX_VALUE - offset) {
-        PlanNode ranked = Plans.rank(context.getPlans(), plan, "rank", List.of(), relation.order());
+        // Keys inherited from a sorted subquery follow those of ORDER BY, and do not define ties.
+        List<SortKey> keys = relation.order().subList(0, query.order().size());
+        PlanNode ranked = Plans.rank(context.getPlans(), plan, "rank", List.of(), keys);
         plan = Plans.limitRank(ranked, 0, offset + limit);
         limit = PlanNode.Sort.NO_LIMIT;
       }

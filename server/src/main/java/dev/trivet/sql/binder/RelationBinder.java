@@ -1,11 +1,13 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.binder.VirtualTables.VirtualTable;
@@ -13,6 +15,7 @@ import dev.trivet.sql.parser.SqlParser;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -29,9 +32,13 @@ final class RelationBinder {
     this.context = context;
   }
 
-  Source bind(QualifiedName name, Scope scope) {
+  Source bind(QualifiedName identifier, Scope scope) {
+    QualifiedName name = resolveName(context.getSnapshot(), identifier);
     context.getPlans().countTable();
-    Relation commonTable = name.schema() == null ? scope.commonTables().get(name.name()) : null;
+    Relation commonTable =
+        name.schema() == null
+            ? scope.commonTables().get(Identifiers.truncateName(name.name()))
+            : null;
     if (commonTable != null) {
       return createSource(commonTable.instantiate(context.getPlans()), null, name);
     }
@@ -49,7 +56,16 @@ final class RelationBinder {
     return createSource(relation, USER_SCHEMA, name);
   }
 
-  Table resolveTable(QualifiedName name) {
+  static QualifiedName resolveName(CatalogSnapshot snapshot, QualifiedName identifier) {
+    String name =
+        Identifiers.resolveName(
+            identifier.name(),
+            whole -> snapshot.findTable(whole).isPresent() || snapshot.findView(whole).isPresent());
+    return new QualifiedName(identifier.schema(), name, identifier.position());
+  }
+
+  Table resolveTable(QualifiedName identifier) {
+    QualifiedName name = resolveName(context.getSnapshot(), identifier);
     if (findView(name).isPresent() || findVirtualTable(name).isPresent()) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a stored table", name.position());
@@ -95,13 +111,34 @@ final class RelationBinder {
   }
 
   /** The statement depends on the view, and not directly on what the view reads. */
-  private Relation bindView(View view) {
+  Relation bindView(View view) {
     Set<String> directNames = Set.copyOf(context.getRelationNames());
     Relation relation =
-        new QueryBinder(context).bindQuery(SqlParser.parseQuery(view.sql()), Scope.EMPTY);
+        context.bindInView(
+            view,
+            () ->
+                new QueryBinder(context).bindQuery(SqlParser.parseQuery(view.sql()), Scope.EMPTY));
     context.getRelationNames().retainAll(directNames);
-    return relation.withNames(
-        OutputNames.applyAliases(relation.names(), view.columnNames(), view.name(), 0));
+    List<String> names = new ArrayList<>(view.columnNames());
+    relation.names().stream().skip(names.size()).forEach(names::add);
+    if (names.size() > relation.columns().size()) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "view \"%s\" has %d columns, but its query returns %d"
+              .formatted(view.name(), names.size(), relation.columns().size()),
+          0);
+    }
+    int columnCount =
+        context
+            .findCurrentView()
+            .map(reader -> reader.visibleColumnCounts().get(view.name()))
+            .orElse(names.size());
+    return new Relation(
+        relation.plan(),
+        relation.columns().subList(0, columnCount),
+        names.subList(0, columnCount),
+        relation.order(),
+        Map.of());
   }
 
   private Relation bindVirtualTable(VirtualTable table) {

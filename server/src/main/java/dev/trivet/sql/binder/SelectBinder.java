@@ -14,6 +14,7 @@ import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.binder.BlockCalls.OrderKey;
 import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.Plans;
+import dev.trivet.sql.planner.Subquery;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,7 +46,7 @@ final class SelectBinder {
   }
 
   Relation bind(List<Query.OrderItem> orderItems) {
-    SelectList list = SelectList.bind(block.items(), createBinder("SELECT"));
+    SelectList list = SelectList.bind(context, block.items(), createBinder("SELECT"));
     if (block.where() != null) {
       builder.addFilter(new ExpressionBinder(context, scope, "WHERE").bindCondition(block.where()));
     }
@@ -54,6 +55,7 @@ final class SelectBinder {
             ? Constant.TRUE
             : createBinder("HAVING").bindCondition(block.having());
     checkCalls(having, "HAVING", true);
+    List<List<Expression>> groupingSets = bindGroupingSets(list);
     List<OrderKey> order = list.bindOrder(orderItems, createBinder("ORDER BY"));
     List<Expression> distinctKeys =
         block.distinctOn().stream()
@@ -65,28 +67,26 @@ final class SelectBinder {
             || block.having() != null
             || !calls.aggregates().isEmpty()
             || !calls.groupings().isEmpty();
-    UnaryOperator<Expression> rewriter = isGrouped ? addGrouping(list) : UnaryOperator.identity();
+    UnaryOperator<Expression> rewriter =
+        isGrouped ? addGrouping(groupingSets) : UnaryOperator.identity();
     builder.addFilter(rewriter.apply(having));
-    WindowPlanner.addWindows(builder, calls.windows(), rewriter);
-    Relation result = addOutputs(list, order, distinctKeys, rewriter);
+    WindowPlanner.addWindows(builder, calls.windows(), rewriter, getInputOrder(builder.getPlan()));
+    return addOutputs(list, order, distinctKeys, rewriter);
+  }
 
-    // As in PostgreSQL, a block that only filters and projects keeps the order of a sorted
-    // subquery.
-    boolean keepsOrder =
-        order.isEmpty()
-            && !isGrouped
-            && !block.distinct()
-            && distinctKeys.isEmpty()
-            && calls.windows().isEmpty();
-    return keepsOrder ? result.withPlan(result.plan(), source.order()) : result;
+  /**
+   * As in PostgreSQL, rows keep the order of a sorted subquery, as far as {@code plan} has its
+   * keys.
+   */
+  private List<SortKey> getInputOrder(PlanNode plan) {
+    return source.order().stream().takeWhile(key -> plan.outputs().contains(key.column())).toList();
   }
 
   private ExpressionBinder createBinder(String clause) {
     return new ExpressionBinder(context, scope.withCalls(calls), clause);
   }
 
-  /** Returns the function that rewrites an expression over the input to one over the groups. */
-  private UnaryOperator<Expression> addGrouping(SelectList list) {
+  private List<List<Expression>> bindGroupingSets(SelectList list) {
     ExpressionBinder binder = new ExpressionBinder(context, scope, "GROUP BY");
     Map<SqlExpression, Expression> keys = new HashMap<>();
     List<List<Expression>> sets = new ArrayList<>();
@@ -97,13 +97,23 @@ final class SelectBinder {
               .toList());
     }
     keys.values().forEach(key -> checkCalls(key, "GROUP BY", false));
-    GroupingPlanner planner = new GroupingPlanner(builder, source.namespace(), calls);
-    planner.addAggregate(sets.isEmpty() ? List.of(List.of()) : sets);
+    return sets.isEmpty() ? List.of(List.of()) : sets;
+  }
+
+  /** Returns the function that rewrites an expression over the input to one over the groups. */
+  private UnaryOperator<Expression> addGrouping(List<List<Expression>> sets) {
+    GroupingPlanner planner =
+        new GroupingPlanner(builder, source.namespace(), calls, context.getMatcher());
+    planner.addAggregate(sets, source.order());
     return planner::rewrite;
   }
 
   private void checkCalls(Expression expression, String clause, boolean allowsAggregates) {
     for (Column column : Expressions.findColumns(expression)) {
+      Subquery subquery = context.getPlans().findSubquery(column);
+      if (subquery != null) {
+        checkCalls(subquery.expression(), clause, allowsAggregates);
+      }
       if (calls.windows().containsValue(column)) {
         throw CallBinder.createWindowError(clause, 0);
       }
@@ -120,8 +130,9 @@ final class SelectBinder {
       List<Expression> distinctKeys,
       UnaryOperator<Expression> rewriter) {
     List<Expression> expressions =
-        new ArrayList<>(list.values().stream().map(context.getTyping()::resolveUntyped).toList());
-    List<String> names = new ArrayList<>(list.names());
+        new ArrayList<>(
+            list.getValues().stream().map(context.getTyping()::resolveUntyped).toList());
+    List<String> names = new ArrayList<>(list.getNames());
     for (Expression key : Plans.concatenate(OrderKey.getExpressions(order), distinctKeys)) {
       if (!expressions.contains(key)) {
         if (block.distinct()) {
@@ -144,13 +155,18 @@ final class SelectBinder {
           keepFirstRows(plan, distinctKeys.stream().map(findColumn).distinct().toList(), sortKeys);
     }
     Map<Column, Expression> untypedValues = new HashMap<>();
-    for (int index = 0; index < list.values().size(); index++) {
-      if (Typing.isUntyped(list.values().get(index)) && rewritten.get(index) instanceof Constant) {
-        untypedValues.put(columns.get(index), list.values().get(index));
+    for (int index = 0; index < list.getValues().size(); index++) {
+      if (Typing.isUntyped(list.getValues().get(index))
+          && rewritten.get(index) instanceof Constant) {
+        untypedValues.put(columns.get(index), list.getValues().get(index));
       }
     }
     return new Relation(
-        plan, columns.subList(0, list.values().size()), list.names(), sortKeys, untypedValues);
+        plan,
+        columns.subList(0, list.getValues().size()),
+        list.getNames(),
+        Plans.refineOrder(sortKeys, getInputOrder(plan)),
+        untypedValues);
   }
 
   private PlanNode keepFirstRows(PlanNode plan, List<Column> keys, List<SortKey> order) {
@@ -159,7 +175,8 @@ final class SelectBinder {
       throw createReferenceError(
           "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
     }
-    List<SortKey> remaining = order.subList(leading.size(), order.size());
+    List<SortKey> remaining =
+        Plans.refineOrder(order.subList(leading.size(), order.size()), getInputOrder(plan));
     return Plans.limitRank(
         Plans.rank(context.getPlans(), plan, "row_number", keys, remaining), 0, 1);
   }

@@ -1,8 +1,10 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.SqlState;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
+import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.ast.Query;
@@ -11,6 +13,7 @@ import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.LiteralKind;
 import dev.trivet.sql.binder.BlockCalls.OrderKey;
 import dev.trivet.sql.planner.PlanBuilder;
+import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,8 +21,29 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A bound select list, whose items other clauses can refer to by name or by position. */
-record SelectList(List<String> names, List<Expression> values) {
-  static SelectList bind(List<SelectItem> items, ExpressionBinder binder) {
+final class SelectList {
+  private final BindContext context;
+  private final List<String> names;
+  private final List<Expression> values;
+
+  /** The keys so far that are not items of the list. */
+  private final List<Expression> hiddenKeys = new ArrayList<>();
+
+  private SelectList(BindContext context, List<String> names, List<? extends Expression> values) {
+    this.context = context;
+    this.names = names;
+    this.values = new ArrayList<>(values);
+  }
+
+  List<String> getNames() {
+    return names;
+  }
+
+  List<Expression> getValues() {
+    return values;
+  }
+
+  static SelectList bind(BindContext context, List<SelectItem> items, ExpressionBinder binder) {
     List<String> names = new ArrayList<>();
     List<Expression> values = new ArrayList<>();
     for (SelectItem item : items) {
@@ -29,12 +53,14 @@ record SelectList(List<String> names, List<Expression> values) {
           values.add(column.column());
         }
       } else {
-        names.add(OutputNames.getName(item));
+        names.add(
+            Namespace.resolveName(
+                binder.getScope().namespace().columns(), OutputNames.getName(item)));
         values.add(binder.bind(item.expression()));
       }
       SqlLimits.checkColumnCount(values.size());
     }
-    return new SelectList(names, values);
+    return new SelectList(context, names, values);
   }
 
   /** Binds the ORDER BY clause of a set operation or a VALUES list. */
@@ -42,11 +68,12 @@ record SelectList(List<String> names, List<Expression> values) {
       BindContext context, Relation rows, List<Query.OrderItem> items, Scope outer) {
     Scope scope = outer.nest(Namespace.of(rows.names(), rows.columns()));
     List<OrderKey> keys =
-        new SelectList(rows.names(), List.copyOf(rows.columns()))
+        new SelectList(context, rows.names(), rows.columns())
             .bindOrder(items, new ExpressionBinder(context, scope, "ORDER BY"));
     PlanBuilder builder = new PlanBuilder(context.getPlans(), rows.plan());
     Function<Expression, Column> columns = builder.addColumns(OrderKey.getExpressions(keys));
-    return rows.withPlan(builder.getPlan(), OrderKey.toSortKeys(keys, columns));
+    return rows.withPlan(
+        builder.getPlan(), Plans.refineOrder(OrderKey.toSortKeys(keys, columns), rows.order()));
   }
 
   List<OrderKey> bindOrder(List<Query.OrderItem> items, ExpressionBinder binder) {
@@ -60,8 +87,28 @@ record SelectList(List<String> names, List<Expression> values) {
 
   /** Binds a key of ORDER BY or DISTINCT ON, where an output name hides an input column. */
   Expression bindKey(SqlExpression key, ExpressionBinder binder) {
-    return binder.resolveUntyped(
-        findItem(key, binder.getClause()).orElseGet(() -> binder.bind(key)));
+    return resolveKey(key, binder, false);
+  }
+
+  private Expression resolveKey(SqlExpression key, ExpressionBinder binder, boolean isGroupingKey) {
+    Optional<Integer> index = findItemIndex(key, binder.getClause());
+    if (index.isEmpty()) {
+      Expression bound = binder.resolveUntyped(binder.bind(key));
+      Optional<Expression> match =
+          context.getMatcher().findMatch(bound, Plans.concatenate(values, hiddenKeys));
+      if (match.isEmpty()) {
+        hiddenKeys.add(bound);
+      }
+      return match.orElse(bound);
+    }
+    // Equal items have different values if they are volatile, or if a grouping set has only one.
+    Expression value = values.get(index.get());
+    if (values.indexOf(value) < index.get()
+        && (isGroupingKey || ExpressionProperties.isVolatile(value))) {
+      value = context.getPlans().isolateValue(binder.resolveUntyped(value));
+      values.set(index.get(), value);
+    }
+    return binder.resolveUntyped(value);
   }
 
   /** Binds a key of GROUP BY, where an input column hides an output name. */
@@ -72,23 +119,26 @@ record SelectList(List<String> names, List<Expression> values) {
             && Namespace.findColumn(
                     binder.getScope().namespace().columns(), column.name(), key.position())
                 .isPresent();
-    return isInputColumn ? binder.bind(key) : bindKey(key, binder);
+    return isInputColumn ? binder.bind(key) : resolveKey(key, binder, true);
   }
 
-  private Optional<Expression> findItem(SqlExpression key, String clause) {
+  private Optional<Integer> findItemIndex(SqlExpression key, String clause) {
     if (key instanceof SqlExpression.Literal literal) {
-      return Optional.of(getItem(literal, clause));
+      return Optional.of(getItemIndex(literal, clause));
     }
     if (!(key instanceof SqlExpression.ColumnName column && column.qualifiers().isEmpty())) {
       return Optional.empty();
     }
-    List<Expression> matches =
+    String name = Identifiers.resolveName(column.name(), names::contains);
+    List<Integer> matches =
         IntStream.range(0, names.size())
-            .filter(index -> names.get(index).equals(column.name()))
-            .mapToObj(values::get)
-            .distinct()
+            .filter(index -> names.get(index).equals(name))
+            .boxed()
             .toList();
-    if (matches.size() > 1) {
+    if (!matches.stream()
+        .allMatch(
+            index ->
+                context.getMatcher().isMatch(values.get(index), values.get(matches.getFirst())))) {
       throw new SqlException(
           SqlState.AMBIGUOUS_COLUMN,
           "%s \"%s\" is ambiguous".formatted(clause, column.name()),
@@ -97,7 +147,7 @@ record SelectList(List<String> names, List<Expression> values) {
     return matches.stream().findFirst();
   }
 
-  private Expression getItem(SqlExpression.Literal literal, String clause) {
+  private int getItemIndex(SqlExpression.Literal literal, String clause) {
     if (literal.kind() != LiteralKind.NUMBER || !literal.text().matches("-?\\d{1,9}")) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "non-integer constant in " + clause, literal.position());
@@ -109,7 +159,7 @@ record SelectList(List<String> names, List<Expression> values) {
           "%s position %d is not in select list".formatted(clause, number),
           literal.position());
     }
-    return values.get(number - 1);
+    return number - 1;
   }
 
   private static List<Namespace.NamedColumn> expandStar(SqlExpression.Star star, Scope scope) {

@@ -17,6 +17,7 @@ import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Binds UNION, INTERSECT and EXCEPT. */
@@ -34,7 +35,15 @@ final class SetOperationBinder {
             .map(body -> queries.bindQuery(Query.of(body), scope))
             .toList();
     List<DataType> types = findColumnTypes(operation, operands);
-    List<PlanNode> plans = operands.stream().map(operand -> castColumns(operand, types)).toList();
+    List<Relation> converted =
+        operands.stream().map(operand -> castColumns(operand, types)).toList();
+    if (operation.operator() == SetOperator.UNION
+        && operation.all()
+        && operands.stream().anyMatch(operand -> !operand.order().isEmpty())) {
+      return OrderedUnion.concatenateRows(context.getPlans(), converted);
+    }
+    List<PlanNode> plans =
+        converted.stream().map(operand -> Plans.select(operand.plan(), operand.columns())).toList();
     List<String> names = operands.getFirst().names();
     if (operation.operator() == SetOperator.UNION) {
       List<Column> columns = context.getPlans().allocateLike(plans.getFirst().outputs());
@@ -70,15 +79,14 @@ final class SetOperationBinder {
         .toList();
   }
 
-  /** Returns a plan whose outputs are exactly the operand's columns, with {@code types}. */
-  private PlanNode castColumns(Relation operand, List<DataType> types) {
+  private Relation castColumns(Relation operand, List<DataType> types) {
     List<Expression> values = new ArrayList<>();
     for (DataType type : types) {
       values.add(context.getTyping().castImplicitly(operand.getValue(values.size()), type));
     }
     PlanBuilder builder = new PlanBuilder(context.getPlans(), operand.plan());
     List<Column> columns = builder.addDistinctColumns(values, operand.names());
-    return Plans.select(builder.getPlan(), columns);
+    return new Relation(builder.getPlan(), columns, operand.names(), operand.order(), Map.of());
   }
 
   /** With ALL, the n-th copy of a row on the left matches the n-th copy on the right. */

@@ -1,10 +1,12 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.Column;
+import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.ast.QualifiedName;
@@ -23,7 +25,11 @@ public final class TableDefinitions {
   private TableDefinitions() {}
 
   /** Returns the catalog's name for a relation that a statement creates or drops. */
-  public static String getName(QualifiedName name) {
+  public static String getName(QualifiedName name, CatalogSnapshot snapshot) {
+    return getUnqualifiedName(RelationBinder.resolveName(snapshot, name));
+  }
+
+  private static String getUnqualifiedName(QualifiedName name) {
     if (!RelationBinder.isInUserSchema(name)) {
       throw new SqlException(
           SqlState.INVALID_SCHEMA_NAME,
@@ -39,7 +45,9 @@ public final class TableDefinitions {
             .map(
                 column ->
                     new ColumnLayout(
-                        column.name(), TypeNames.resolve(column.type()), column.notNull()))
+                        Identifiers.truncateName(column.name()),
+                        TypeNames.resolve(column.type()),
+                        column.notNull()))
             .toList();
     return createDefinition(create.table(), columns, create.placement());
   }
@@ -53,9 +61,10 @@ public final class TableDefinitions {
     return createDefinition(create.table(), columns, create.placement());
   }
 
-  public static View define(Statement.CreateView create, BoundQuery query) {
+  public static View define(
+      Statement.CreateView create, BoundQuery query, CatalogSnapshot snapshot) {
     return new View(
-        getName(create.view()),
+        getName(create.view(), snapshot),
         create.queryText(),
         applyColumnNames(create.view(), create.columnNames(), query),
         query.relationNames().stream().sorted().toList());
@@ -93,7 +102,7 @@ public final class TableDefinitions {
 
   private static TableDefinition createDefinition(
       QualifiedName table, List<ColumnLayout> columns, Statement.Placement placement) {
-    String name = getName(table);
+    String name = Identifiers.truncateName(getUnqualifiedName(table));
     if (columns.isEmpty()) {
       throw SqlException.unsupported("a table without columns", table.position());
     }
@@ -123,7 +132,11 @@ public final class TableDefinitions {
   }
 
   private static List<Integer> findIndexes(
-      List<String> names, List<String> available, String table) {
+      List<String> identifiers, List<String> available, String table) {
+    List<String> names =
+        identifiers.stream()
+            .map(name -> Identifiers.resolveName(name, available::contains))
+            .toList();
     checkDistinct(names);
     for (String name : names) {
       if (!available.contains(name)) {

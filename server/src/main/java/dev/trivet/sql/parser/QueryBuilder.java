@@ -1,6 +1,5 @@
 package dev.trivet.sql.parser;
 
-import static dev.trivet.sql.parser.Tokens.getName;
 import static dev.trivet.sql.parser.Tokens.getNames;
 import static dev.trivet.sql.parser.Tokens.getPosition;
 
@@ -137,7 +136,7 @@ final class QueryBuilder {
 
   private Query.CommonTable buildCommonTable(CommonTableContext table) {
     return new Query.CommonTable(
-        getName(table.identifier()),
+        Tokens.getTruncatedName(table.identifier()),
         getNames(table.nameList()),
         buildQuery(table.query()),
         getPosition(table));
@@ -221,7 +220,7 @@ final class QueryBuilder {
   private SelectBlock buildSelect(SelectBlockContext select) {
     Map<String, WindowDefinition> windows = new LinkedHashMap<>();
     for (NamedWindowContext window : select.namedWindow()) {
-      String name = getName(window.identifier());
+      String name = Tokens.getTruncatedName(window.identifier());
       if (windows.put(name, buildWindow(window.window())) != null) {
         throw new SqlException(
             SqlState.WINDOWING_ERROR,
@@ -289,7 +288,7 @@ final class QueryBuilder {
     return alias == null
         ? item
         : new FromItem.Aliased(
-            item, getName(alias), getNames(table.nameList()), getPosition(alias));
+            item, Tokens.getTruncatedName(alias), getNames(table.nameList()), getPosition(alias));
   }
 
   private static <E extends Enum<E>> E getEnumValue(Class<E> type, Token keyword) {

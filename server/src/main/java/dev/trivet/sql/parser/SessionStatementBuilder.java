@@ -3,6 +3,7 @@ package dev.trivet.sql.parser;
 import static dev.trivet.sql.parser.Tokens.getName;
 import static dev.trivet.sql.parser.Tokens.getOptionalName;
 
+import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
@@ -48,6 +49,18 @@ final class SessionStatementBuilder {
 
   private SessionStatementBuilder() {}
 
+  /**
+   * Logins compare whole names, so a truncated name would not match the one that a client sends.
+   */
+  private static String getNewUserName(PostgresParser.IdentifierContext identifier) {
+    String name = getName(identifier);
+    if (!name.equals(Identifiers.truncateName(name))) {
+      throw SqlException.unsupported(
+          "a user name of more than 63 bytes", Tokens.getPosition(identifier));
+    }
+    return name;
+  }
+
   static Statement build(SessionStatementContext context) {
     return switch (context) {
       case BeginContext begin -> new Statement.Begin(buildModes(begin.transactionModes()));
@@ -55,9 +68,11 @@ final class SessionStatementBuilder {
       case RollbackContext rollback ->
           rollback.identifier() == null
               ? new Statement.Rollback()
-              : new Statement.RollbackToSavepoint(getName(rollback.identifier()));
-      case SavepointContext savepoint -> new Statement.Savepoint(getName(savepoint.identifier()));
-      case ReleaseContext release -> new Statement.ReleaseSavepoint(getName(release.identifier()));
+              : new Statement.RollbackToSavepoint(Tokens.getTruncatedName(rollback.identifier()));
+      case SavepointContext savepoint ->
+          new Statement.Savepoint(Tokens.getTruncatedName(savepoint.identifier()));
+      case ReleaseContext release ->
+          new Statement.ReleaseSavepoint(Tokens.getTruncatedName(release.identifier()));
       case SetTransactionContext set ->
           new Statement.SetTransaction(buildModes(set.transactionModes()), set.session != null);
       case SetContext set -> buildSet(set);
@@ -73,7 +88,7 @@ final class SessionStatementBuilder {
       case PrepareContext prepare -> buildPrepare(prepare);
       case ExecuteContext execute ->
           new Statement.Execute(
-              getName(execute.identifier()), buildArguments(execute.expressions()));
+              Tokens.getTruncatedName(execute.identifier()), buildArguments(execute.expressions()));
       case DeallocateContext deallocate ->
           new Statement.Deallocate(getOptionalName(deallocate.identifier()));
       case CallContext call ->
@@ -82,21 +97,21 @@ final class SessionStatementBuilder {
       case UnlistenContext _ -> new Statement.Unlisten();
       case DeclareContext declare ->
           new Statement.DeclareCursor(
-              getName(declare.identifier()),
+              Tokens.getTruncatedName(declare.identifier()),
               declare.binary != null,
               declare.hold != null,
               StatementBuilder.buildQuery(declare.query()));
       case FetchContext fetch -> {
         long rowCount = fetch.NUMBER() == null ? 1 : Tokens.getInteger(fetch.NUMBER());
         yield new Statement.Fetch(
-            getName(fetch.identifier()),
+            Tokens.getTruncatedName(fetch.identifier()),
             fetch.all == null ? rowCount : Long.MAX_VALUE,
             fetch.move != null);
       }
       case CloseContext close -> new Statement.CloseCursor(getOptionalName(close.identifier()));
       case DefineUserContext user ->
           user.create != null
-              ? new Statement.CreateUser(getName(user.identifier()), buildUserOptions(user))
+              ? new Statement.CreateUser(getNewUserName(user.identifier()), buildUserOptions(user))
               : new Statement.AlterUser(getName(user.identifier()), buildUserOptions(user));
       case DropUserContext drop ->
           new Statement.DropUser(Tokens.getNames(drop.identifier()), drop.ifExists() != null);
@@ -147,7 +162,7 @@ final class SessionStatementBuilder {
       throw Tokens.createSyntaxError(target.getStart());
     }
     return new Statement.Prepare(
-        getName(prepare.identifier()),
+        Tokens.getTruncatedName(prepare.identifier()),
         prepare.typeName().stream().map(TypeBuilder::build).toList(),
         StatementBuilder.build(target));
   }

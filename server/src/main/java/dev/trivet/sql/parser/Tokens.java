@@ -1,6 +1,7 @@
 package dev.trivet.sql.parser;
 
 import dev.trivet.columnar.SqlState;
+import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.parser.PostgresParser.NameListContext;
@@ -68,8 +69,13 @@ final class Tokens {
     return new String(characters);
   }
 
+  /** For a name that the catalog does not store. The binder truncates the others. */
+  static String getTruncatedName(ParserRuleContext identifier) {
+    return Identifiers.truncateName(getName(identifier));
+  }
+
   static @Nullable String getOptionalName(@Nullable ParserRuleContext identifier) {
-    return identifier == null ? null : getName(identifier);
+    return identifier == null ? null : getTruncatedName(identifier);
   }
 
   static List<String> getNames(@Nullable NameListContext list) {

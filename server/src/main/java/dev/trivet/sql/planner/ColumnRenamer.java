@@ -15,12 +15,20 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnRenamer {
   private final UnaryOperator<Column> mapping;
 
-  private ColumnRenamer(UnaryOperator<Column> mapping) {
+  private final boolean keepsSharing;
+
+  private ColumnRenamer(UnaryOperator<Column> mapping, boolean keepsSharing) {
     this.mapping = mapping;
+    this.keepsSharing = keepsSharing;
   }
 
   public static PlanNode rename(PlanNode plan, UnaryOperator<Column> mapping) {
-    return new ColumnRenamer(mapping).renameNode(plan);
+    return new ColumnRenamer(mapping, true).renameNode(plan);
+  }
+
+  /** Also removes the Shared nodes, whose identifiers differ between two bindings of one text. */
+  public static PlanNode renameWithoutSharing(PlanNode plan, UnaryOperator<Column> mapping) {
+    return new ColumnRenamer(mapping, false).renameNode(plan);
   }
 
   private PlanNode renameNode(PlanNode node) {
@@ -76,7 +84,7 @@ public final class ColumnRenamer {
               window.calls().stream().map(this::renameWindowCall).toList());
       case PlanNode.Sort sort ->
           new PlanNode.Sort(input, renameOrder(sort.keys()), sort.offset(), sort.limit());
-      case PlanNode.Shared shared -> new PlanNode.Shared(shared.id(), input);
+      case PlanNode.Shared shared -> keepsSharing ? new PlanNode.Shared(shared.id(), input) : input;
       default -> throw new IllegalArgumentException("not a logical plan: " + node);
     };
   }

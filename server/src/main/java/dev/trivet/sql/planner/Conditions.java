@@ -33,9 +33,7 @@ public final class Conditions {
   }
 
   public static Expression negate(Expression operand) {
-    return operand instanceof Call call && call.function().equals("not")
-        ? call.arguments().getFirst()
-        : new Call("not", List.of(operand), DataType.BOOLEAN);
+    return new Call("not", List.of(operand), DataType.BOOLEAN);
   }
 
   public static Expression combineDisjuncts(List<Expression> disjuncts) {

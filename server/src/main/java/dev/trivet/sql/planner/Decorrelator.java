@@ -1,12 +1,13 @@
 package dev.trivet.sql.planner;
 
+import dev.trivet.expression.Functions;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -46,16 +47,51 @@ final class Decorrelator {
     boolean canRaiseSpuriousError =
         (!guard.equals(Constant.TRUE) || !correlated.isEmpty()) && PlanProperties.canFail(plan);
     boolean guardsErrors = canRaiseSpuriousError && context.requestGuard();
+    if (!correlated.isEmpty() && PlanProperties.isVolatile(plan, correlated)) {
+      return pushDomain(plan, addRowIdentity(correlated), guardsErrors);
+    }
     Optional<Decorrelated> pulled =
         guardsErrors ? Optional.empty() : pull.apply(new PredicatePullUp(context, correlated));
-    return pulled.orElseGet(() -> pushDomain(plan, List.copyOf(correlated), guardsErrors));
+    Decorrelated result =
+        pulled.orElseGet(() -> pushDomain(plan, List.copyOf(correlated), guardsErrors));
+    // An uncorrelated subquery runs once, even if an enclosing one runs for each outer row.
+    return correlated.isEmpty() ? result.withPlan(context.shareIfVolatile(result.plan())) : result;
+  }
+
+  /**
+   * Returns columns that are unique among the outer rows. Numbering only the duplicates gives every
+   * evaluation of the outer plan the same domain.
+   */
+  private List<Column> addRowIdentity(Set<Column> correlated) {
+    List<Column> columns = addGuardColumns(correlated);
+    List<Column> keys = createExactKey(columns).stream().map(outer::addColumn).toList();
+    outer.setPlan(Plans.rank(context, outer.getPlan(), "row_number", keys, List.of()));
+    return Plans.concatenate(columns, List.of(outer.getPlan().outputs().getLast()));
+  }
+
+  private List<Column> addGuardColumns(Collection<Column> columns) {
+    return Stream.concat(
+            columns.stream(),
+            Expressions.findColumns(guard).stream().filter(outer.getPlan().outputs()::contains))
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns {@code columns}, followed by the text of those whose equal values a subquery can
+   * distinguish: 1.0 and 1.00, 0 and -0, or 1 month and 30 days.
+   */
+  private static List<Expression> createExactKey(List<Column> columns) {
+    return Plans.concatenate(
+        columns,
+        columns.stream()
+            .filter(column -> !column.type().isCanonical())
+            .map(column -> Functions.resolve("concat", List.of(column)))
+            .toList());
   }
 
   private Decorrelated pushDomain(PlanNode plan, List<Column> correlated, boolean guardsErrors) {
-    List<Column> needed = new ArrayList<>(correlated);
-    Expressions.findColumns(guard).stream()
-        .filter(outer.getPlan().outputs()::contains)
-        .forEach(needed::add);
+    List<Column> needed = addGuardColumns(correlated);
     PlanNode source = findDomainSource(outer.getPlan(), needed);
     if (!PlanProperties.isRepeatable(source)) {
       source = context.share(outer.getPlan());
@@ -63,12 +99,15 @@ final class Decorrelator {
     }
     PlanBuilder builder = new PlanBuilder(context, source);
     builder.addFilter(guard);
+    List<Expression> outerKey = createExactKey(correlated);
     // Without outer columns, a constant key makes the domain one row if any row passes the guard.
     List<Column> keys =
-        correlated.isEmpty() ? List.of(builder.addColumn(Constant.TRUE)) : correlated;
+        correlated.isEmpty()
+            ? List.of(builder.addColumn(Constant.TRUE))
+            : outerKey.stream().map(builder::addColumn).toList();
     PlanNode domain = Plans.distinct(builder.getPlan(), keys);
     return new DomainPushDown(context, correlated, () -> context.copy(domain).plan(), guardsErrors)
-        .decorrelate(plan);
+        .decorrelate(plan, outerKey);
   }
 
   /**

@@ -48,10 +48,11 @@ final class DomainPushDown {
     this.guardsErrors = guardsErrors;
   }
 
-  Decorrelated decorrelate(PlanNode plan) {
+  /** {@code outerKey} computes the domain row of an outer row. */
+  Decorrelated decorrelate(PlanNode plan, List<Expression> outerKey) {
     Pushed pushed = push(plan);
     return new Decorrelated(
-        pushed.plan(), Conditions.areNotDistinct(outerColumns, pushed.keys()), Map.of());
+        pushed.plan(), Conditions.areNotDistinct(outerKey, pushed.keys()), Map.of());
   }
 
   /** A plan with all the original outputs, and the domain row of each row in {@code keys}. */
@@ -78,6 +79,7 @@ final class DomainPushDown {
 
   private boolean isDependent(PlanNode plan) {
     return PlanProperties.readsAny(plan, Set.copyOf(outerColumns))
+        || (!outerColumns.isEmpty() && PlanProperties.isVolatile(plan, Set.of()))
         || (guardsErrors && PlanProperties.canFail(plan));
   }
 

@@ -47,7 +47,10 @@ public final class PlanBuilder {
     plan =
         Plans.filter(
             plan, conjuncts.stream().filter(term -> !context.containsSubquery(term)).toList());
-    conjuncts.stream().filter(context::containsSubquery).forEach(this::addSubqueryFilter);
+    Map<Column, Expression> values = new HashMap<>();
+    conjuncts.stream()
+        .filter(context::containsSubquery)
+        .forEach(conjunct -> addSubqueryFilter(conjunct, values));
   }
 
   /** Joins {@code right}, which may read the current plan's columns if {@code type} allows it. */
@@ -78,7 +81,11 @@ public final class PlanBuilder {
 
   /** Returns a different column of the plan for each expression. New ones take their name. */
   public List<Column> addDistinctColumns(List<Expression> expressions, List<String> names) {
-    List<Expression> joined = expressions.stream().map(this::joinSubqueries).toList();
+    Map<Column, Expression> values = new HashMap<>();
+    List<Expression> joined =
+        expressions.stream()
+            .map(expression -> replacePlaceholders(expression, Constant.TRUE, values))
+            .toList();
     Set<Expression> unused = new HashSet<>(plan.outputs());
     List<Column> columns = new ArrayList<>();
     List<Column> added = new ArrayList<>();
@@ -101,17 +108,20 @@ public final class PlanBuilder {
     return replacePlaceholders(expression, Constant.TRUE, new HashMap<>());
   }
 
-  private void addSubqueryFilter(Expression conjunct) {
-    Expression opposite = Conditions.negate(conjunct);
-    boolean negated = opposite instanceof Column;
-    Expression test = negated ? opposite : conjunct;
+  private void addSubqueryFilter(Expression conjunct, Map<Column, Expression> values) {
+    Expression test = conjunct;
+    boolean negated = false;
+    while (test instanceof Expression.Call call && call.function().equals("not")) {
+      test = call.arguments().getFirst();
+      negated = !negated;
+    }
     Subquery subquery = context.findSubquery(test);
     Expression remainder;
     if (subquery == null || subquery.kind() == Subquery.Kind.SCALAR) {
-      remainder = joinSubqueries(conjunct);
+      remainder = replacePlaceholders(conjunct, Constant.TRUE, values);
     } else {
       Subquery taken = context.takeSubquery((Column) test);
-      Expression comparison = joinSubqueries(taken.expression());
+      Expression comparison = replacePlaceholders(taken.expression(), Constant.TRUE, values);
       remainder = new ExistenceJoiner(this, Constant.TRUE, taken, comparison).joinAsFilter(negated);
     }
     plan = Plans.filter(plan, Expressions.splitConjuncts(remainder));

@@ -48,6 +48,11 @@ public final class PlanContext {
     return hasUnguardedSubquery;
   }
 
+  /** Returns whether this is the plan that runs after the first one has raised an error. */
+  public boolean isGuarded() {
+    return guardsSubqueries;
+  }
+
   public ColumnAllocator getAllocator() {
     return allocator;
   }
@@ -68,6 +73,11 @@ public final class PlanContext {
   /** Marks {@code plan} so that all its copies return the same rows. */
   public PlanNode share(PlanNode plan) {
     return new PlanNode.Shared(sharedCount++, plan);
+  }
+
+  /** Keeps an enclosing subquery from evaluating a volatile {@code plan} for each outer row. */
+  public PlanNode shareIfVolatile(PlanNode plan) {
+    return PlanProperties.isVolatile(plan, Set.of()) ? share(plan) : plan;
   }
 
   public void countTable() {
@@ -101,6 +111,14 @@ public final class PlanContext {
     Column placeholder = allocate("subquery", subquery.expression().type());
     subqueries.put(placeholder, subquery);
     return placeholder;
+  }
+
+  /**
+   * Returns a placeholder for {@code value}. It is evaluated once however often it is repeated, and
+   * is never merged with an equal expression.
+   */
+  public Column isolateValue(Expression value) {
+    return addSubquery(new Subquery(Subquery.Kind.SCALAR, Plans.SINGLE_ROW, value));
   }
 
   public @Nullable Subquery findSubquery(Expression placeholder) {

@@ -76,6 +76,18 @@ public final class PlanProperties {
             .anyMatch(node -> node instanceof PlanNode.Join join && join.type() == JoinType.SINGLE);
   }
 
+  /**
+   * Returns whether each evaluation of {@code plan} calls a volatile function again. A shared input
+   * is evaluated once, unless it reads one of {@code outerColumns}.
+   */
+  static boolean isVolatile(PlanNode plan, Set<Column> outerColumns) {
+    if (plan instanceof PlanNode.Shared && !readsAny(plan, outerColumns)) {
+      return false;
+    }
+    return streamOwnExpressions(plan).anyMatch(ExpressionProperties::isVolatile)
+        || plan.children().stream().anyMatch(child -> isVolatile(child, outerColumns));
+  }
+
   /** Returns whether two copies of {@code plan} are certain to return the same rows. */
   static boolean isRepeatable(PlanNode plan) {
     if (plan instanceof PlanNode.Shared) {

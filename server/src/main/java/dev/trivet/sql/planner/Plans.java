@@ -134,12 +134,19 @@ public final class Plans {
   }
 
   /** Returns {@code plan} and all its descendants. */
-  static List<PlanNode> listNodes(PlanNode plan) {
+  public static List<PlanNode> listNodes(PlanNode plan) {
     List<PlanNode> nodes = new ArrayList<>(List.of(plan));
     for (int index = 0; index < nodes.size(); index++) {
       nodes.addAll(nodes.get(index).children());
     }
     return nodes;
+  }
+
+  /** Returns {@code order}, with its ties ordered by {@code tieOrder}. */
+  public static List<SortKey> refineOrder(List<SortKey> order, List<SortKey> tieOrder) {
+    List<Column> sorted = order.stream().map(SortKey::column).toList();
+    return concatenate(
+        order, tieOrder.stream().filter(key -> !sorted.contains(key.column())).toList());
   }
 
   public static <T> List<T> concatenate(

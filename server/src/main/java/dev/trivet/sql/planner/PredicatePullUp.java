@@ -54,7 +54,7 @@ final class PredicatePullUp {
   }
 
   /** Returns whether the expressions of {@code project} may be evaluated later, or repeatedly. */
-  static boolean isDeferrable(PlanNode.Project project) {
+  private static boolean isDeferrable(PlanNode.Project project) {
     return project.expressions().stream().noneMatch(ExpressionProperties::isVolatile);
   }
 
@@ -95,7 +95,7 @@ final class PredicatePullUp {
     return Optional.of(left.withPlan(Plans.rejoin(join, left.plan(), join.right(), condition)));
   }
 
-  private static Decorrelated multiply(Decorrelated left, Decorrelated right) {
+  static Decorrelated multiply(Decorrelated left, Decorrelated right) {
     Map<Column, Expression> definitions = new HashMap<>(left.definitions());
     definitions.putAll(right.definitions());
     return new Decorrelated(

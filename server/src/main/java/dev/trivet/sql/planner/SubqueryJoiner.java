@@ -11,6 +11,7 @@ import dev.trivet.plan.PlanNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Joins the subqueries whose columns the outer plan reads: scalar and LATERAL ones. */
 final class SubqueryJoiner {
@@ -25,7 +26,7 @@ final class SubqueryJoiner {
   /** Returns {@code value} on the only row of {@code plan}, or NULL if there is no row. */
   Expression joinScalar(PlanNode plan, Expression value) {
     // The select list moves above the join, where only rows that need it evaluate it.
-    if (plan instanceof PlanNode.Project project && PredicatePullUp.isDeferrable(project)) {
+    if (plan instanceof PlanNode.Project project && !PlanProperties.isVolatile(project, Set.of())) {
       Decorrelated input =
           PredicatePullUp.addDefinitions(Decorrelated.of(project.input()), project);
       return joinScalar(input.plan(), input.rewrite(value));

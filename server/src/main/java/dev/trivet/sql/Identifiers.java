@@ -1,0 +1,32 @@
+package dev.trivet.sql;
+
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Predicate;
+
+/** Applies PostgreSQL's limit on the length of an identifier. */
+public final class Identifiers {
+  private static final int MAX_BYTES = 63;
+
+  private Identifiers() {}
+
+  /** Returns the whole characters of {@code name} that fit in 63 bytes of UTF-8. */
+  public static String truncateName(String name) {
+    // A char takes at most three bytes.
+    if (name.length() <= MAX_BYTES / 3) {
+      return name;
+    }
+    CharBuffer characters = CharBuffer.wrap(name);
+    StandardCharsets.UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(MAX_BYTES), true);
+    return name.substring(0, characters.position());
+  }
+
+  /**
+   * Truncates {@code name} unless it {@code exists} whole: a stored catalog can have longer names.
+   */
+  public static String resolveName(String name, Predicate<String> exists) {
+    String truncated = truncateName(name);
+    return truncated.equals(name) || exists.test(name) ? name : truncated;
+  }
+}

@@ -1,0 +1,226 @@
+package dev.trivet.sql.planner;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.expression.Functions;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.SortKey;
+import dev.trivet.sql.SqlLimits;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Moves the expressions that can fail as far up a plan as they can go, so that they see only the
+ * rows and CASE branches that need them. The plan is slower, so it runs only after an error.
+ *
+ * <p>Each step returns a {@link Decorrelated}, whose predicates and definitions are the deferred
+ * ones.
+ */
+public final class ErrorDeferral {
+  /**
+   * True on every row. The optimizer moves no predicate that contains it, because it is volatile.
+   */
+  private static final Expression PUSHDOWN_BARRIER =
+      Conditions.negate(Conditions.isNull(Functions.resolve("random", List.of())));
+
+  private final PlanContext context;
+  private final Map<Integer, Integer> sharedUseCounts = new HashMap<>();
+
+  private ErrorDeferral(PlanContext context, PlanNode root) {
+    this.context = context;
+    for (PlanNode node : Plans.listNodes(root)) {
+      if (node instanceof PlanNode.Shared shared) {
+        sharedUseCounts.merge(shared.id(), 1, Integer::sum);
+      }
+    }
+  }
+
+  /** Returns whether {@code root} can fail before it computes the columns of its result rows. */
+  public static boolean isApplicable(PlanNode root) {
+    PlanNode rows = root instanceof PlanNode.Project project ? project.input() : root;
+    return !(rows instanceof PlanNode.Leaf) && PlanProperties.canFail(rows);
+  }
+
+  public static PlanNode deferErrors(PlanContext context, PlanNode root) {
+    return new ErrorDeferral(context, root).rewritePlan(root);
+  }
+
+  /** Returns a plan with the rows and outputs of {@code plan}. */
+  private PlanNode rewritePlan(PlanNode plan) {
+    Decorrelated rows = applyPredicates(deferNode(plan));
+    return new PlanNode.Project(
+        rows.plan(), plan.outputs(), plan.outputs().stream().map(rows::rewrite).toList());
+  }
+
+  private Decorrelated deferNode(PlanNode node) {
+    SqlLimits.checkInterrupted();
+    return switch (node) {
+      case PlanNode.Project project -> deferProject(project);
+      case PlanNode.Filter filter -> deferPredicate(deferNode(filter.input()), filter.predicate());
+      case PlanNode.Join join -> deferJoin(join);
+      case PlanNode.Sort sort -> deferSort(sort);
+      case PlanNode.Shared shared when sharedUseCounts.getOrDefault(shared.id(), 0) == 1 ->
+          deferNode(shared.input());
+      default -> Decorrelated.of(rewriteInputs(node));
+    };
+  }
+
+  private PlanNode rewriteInputs(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Union union ->
+          new PlanNode.Union(
+              union.children().stream().map(this::rewritePlan).toList(), union.outputs());
+      case PlanNode.Shared shared -> new PlanNode.Shared(shared.id(), rewritePlan(shared.input()));
+      case PlanNode.Expand expand ->
+          new PlanNode.Expand(rewritePlan(expand.input()), expand.outputs(), expand.projections());
+      case PlanNode.Aggregate aggregate ->
+          new PlanNode.Aggregate(
+              rewritePlan(aggregate.input()), aggregate.keys(), aggregate.calls(), false);
+      case PlanNode.Window window ->
+          new PlanNode.Window(
+              rewritePlan(window.input()), window.partitionKeys(), window.order(), window.calls());
+      default -> node;
+    };
+  }
+
+  private Decorrelated deferProject(PlanNode.Project project) {
+    Decorrelated input = deferNode(project.input());
+    Decorrelated rows =
+        PredicatePullUp.addDefinitions(
+            project.expressions().stream().anyMatch(ExpressionProperties::isVolatile)
+                ? applyPredicates(input)
+                : input,
+            project);
+    return computeColumns(
+        rows,
+        project.outputs().stream().filter(column -> !isDeferrable(rows.rewrite(column))).toList());
+  }
+
+  private Decorrelated deferSort(PlanNode.Sort sort) {
+    Decorrelated input =
+        computeColumns(
+            applyPredicates(deferNode(sort.input())),
+            sort.keys().stream().map(SortKey::column).toList());
+    return input.withPlan(
+        new PlanNode.Sort(input.plan(), sort.keys(), sort.offset(), sort.limit()));
+  }
+
+  private Decorrelated deferJoin(PlanNode.Join join) {
+    JoinType type = join.type();
+    Decorrelated left = deferNode(join.left());
+    Decorrelated right = deferNode(join.right());
+    if (type == JoinType.INNER) {
+      return deferPredicate(PredicatePullUp.multiply(left, right), join.residual());
+    }
+    Expression condition = right.rewrite(left.rewrite(join.residual()));
+    if (type.keepsUnmatchedRight()) {
+      left = prepareNullableInput(left);
+    } else if (type == JoinType.SINGLE || ExpressionProperties.canFail(condition)) {
+      left = applyPredicates(left);
+    }
+    right = prepareNullableInput(right);
+    return PredicatePullUp.multiply(left, right)
+        .withPlan(Plans.rejoin(join, left.plan(), right.plan(), condition));
+  }
+
+  /** Makes each definition NULL on the rows that an outer join extends with NULLs. */
+  private Decorrelated prepareNullableInput(Decorrelated input) {
+    Column matched = context.allocate("matched", DataType.BOOLEAN);
+    Map<Column, Expression> definitions = new HashMap<>(input.definitions());
+    definitions.replaceAll((_, value) -> Conditions.nullUnless(matched, value));
+    PlanNode plan =
+        Plans.extend(applyPredicates(input).plan(), List.of(matched), List.of(Constant.TRUE));
+    return new Decorrelated(plan, List.of(), definitions);
+  }
+
+  private static Decorrelated deferPredicate(Decorrelated input, Expression predicate) {
+    List<Expression> conjuncts = Expressions.splitConjuncts(input.rewrite(predicate));
+    // As in PostgreSQL, the conjunct with the fewest operators is evaluated first.
+    List<Expression> fallible =
+        conjuncts.stream()
+            .filter(ExpressionProperties::canFail)
+            .sorted(Comparator.comparingInt(ErrorDeferral::countOperators))
+            .toList();
+    if (fallible.stream().anyMatch(term -> isJoinKey(term, input.plan()))) {
+      // Deferring a key would make its join a nested loop, and the other predicates may guard it.
+      return new Decorrelated(
+          Plans.filter(input.plan(), Plans.concatenate(input.predicates(), conjuncts)),
+          List.of(),
+          input.definitions());
+    }
+    return new Decorrelated(
+        Plans.filter(
+            input.plan(),
+            conjuncts.stream().filter(term -> !ExpressionProperties.canFail(term)).toList()),
+        Plans.concatenate(input.predicates(), fallible),
+        input.definitions());
+  }
+
+  private static Decorrelated applyPredicates(Decorrelated rows) {
+    if (rows.predicates().isEmpty()) {
+      return rows;
+    }
+    // A CASE fixes the order of evaluation: the first predicate that is not true rejects the row.
+    List<Expression> rejections =
+        rows.predicates().stream()
+            .map(predicate -> Conditions.negate(Conditions.isNotDistinct(predicate, Constant.TRUE)))
+            .toList();
+    Expression predicate =
+        new Expression.Case(
+            rejections, Collections.nCopies(rejections.size(), Constant.FALSE), PUSHDOWN_BARRIER);
+    return new Decorrelated(
+        new PlanNode.Filter(rows.plan(), predicate), List.of(), rows.definitions());
+  }
+
+  /** Adds those of {@code columns} that are deferred to the plan. */
+  private static Decorrelated computeColumns(Decorrelated rows, List<Column> columns) {
+    List<Column> deferred =
+        columns.stream().filter(rows.definitions()::containsKey).distinct().toList();
+    Map<Column, Expression> remaining = new HashMap<>(rows.definitions());
+    deferred.forEach(remaining::remove);
+    return new Decorrelated(
+        Plans.extend(rows.plan(), deferred, deferred.stream().map(rows::rewrite).toList()),
+        rows.predicates(),
+        remaining);
+  }
+
+  private static boolean isDeferrable(Expression value) {
+    return ExpressionProperties.canFail(value) && !ExpressionProperties.isVolatile(value);
+  }
+
+  private static boolean isJoinKey(Expression conjunct, PlanNode plan) {
+    return conjunct instanceof Expression.Call call
+        && (call.function().equals("=") || call.function().equals("is_not_distinct_from"))
+        && call.arguments().stream()
+            .noneMatch(operand -> Expressions.findColumns(operand).isEmpty())
+        && Plans.listNodes(plan).stream()
+            .noneMatch(
+                node ->
+                    node instanceof PlanNode.Leaf
+                        && node.outputs().containsAll(Expressions.findColumns(call)));
+  }
+
+  private static int countOperators(Expression expression) {
+    int ownCount =
+        switch (expression) {
+          case Expression.Call _ -> 1;
+          // PostgreSQL converts a string with an output and an input function.
+          case Expression.Cast cast
+              when cast.argument().type().isString() && !cast.type().isString() ->
+              2;
+          default -> 0;
+        };
+    return ownCount
+        + Expressions.getChildren(expression).stream()
+            .mapToInt(ErrorDeferral::countOperators)
+            .sum();
+  }
+}
