@@ -37,11 +37,15 @@ public record CopyFormat(
     if (quote == '\n' || quote == '\r') {
       throw createInvalidOption("quote cannot be a line break");
     }
-    if (!csv && (Character.isLowerCase(delimiter) || Character.isDigit(delimiter))) {
+    if (!csv
+        && (Character.isLowerCase(delimiter) || Character.isDigit(delimiter) || delimiter == '.')) {
       throw createInvalidOption("delimiter cannot be \"" + delimiter + "\" in the text format");
     }
     if (nullText.chars().anyMatch(c -> c == delimiter || c == '\n' || c == '\r')) {
       throw createInvalidOption("null text cannot contain the delimiter or a line break");
+    }
+    if (csv && nullText.indexOf(quote) >= 0) {
+      throw createInvalidOption("null text cannot contain the quote");
     }
   }
 
@@ -60,6 +64,9 @@ public record CopyFormat(
       throw createUnsupported("with an encoding other than UTF8");
     }
     boolean csv = kind == Kind.CSV;
+    if (!csv && (options.containsKey("quote") || options.containsKey("escape"))) {
+      throw createUnsupported("with a quote or an escape in the text format");
+    }
     char quote = getCharacter(options, "quote", '"');
     if (getCharacter(options, "escape", quote) != quote) {
       throw createUnsupported("with an escape character other than the quote");
@@ -109,24 +116,11 @@ public record CopyFormat(
     if (binary()) {
       return new BinaryRecords.Reader(input);
     }
-    RecordReader records =
-        csv() ? new CsvRecordReader(input, this, 0, false) : new EscapedRecordReader(input, this);
+    RecordReader records = new CopyRecordReader(input, this);
     if (header) {
       records.read();
     }
-    return () -> {
-      TextRecord record = records.read();
-      if (record == null || !record.isEndMarker()) {
-        return record;
-      }
-      TextRecord following = records.read();
-      if (following != null) {
-        throw new TrivetException(
-            SqlState.BAD_COPY_FILE_FORMAT,
-            "line %d follows the end-of-data marker \\.".formatted(following.getLineNumber()));
-      }
-      return null;
-    };
+    return records;
   }
 
   private static Kind parseKind(String value) {

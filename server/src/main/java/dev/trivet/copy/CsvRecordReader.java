@@ -21,7 +21,10 @@ import java.util.Arrays;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
-/** Reads CSV with FastCSV. Only an unquoted field can be NULL, so {@code ""} is an empty string. */
+/**
+ * Reads the file loader's CSV with FastCSV. A quote is special only at the start of a field, so
+ * {@code 5" nail} is kept. Only an unquoted field can be NULL, so {@code ""} is an empty string.
+ */
 public final class CsvRecordReader implements RecordReader {
   /**
    * Undecodable input becomes a lone surrogate and then a byte that is invalid in UTF-8, so that
@@ -113,9 +116,6 @@ public final class CsvRecordReader implements RecordReader {
       }
       if (index < end) {
         appendEncoded(CharBuffer.wrap(text, index, end - index));
-      }
-      if (!quoted && end - start == 2 && text[start] == '\\' && text[start + 1] == '.') {
-        record.markEndMarker();
       }
       record.endField(!quoted && Arrays.equals(text, start, end, nullText, 0, nullText.length));
     }

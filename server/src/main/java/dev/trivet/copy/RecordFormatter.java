@@ -93,11 +93,11 @@ final class RecordFormatter implements RecordWriter {
 
   private void writeEscaped(byte[] value) {
     for (byte next : value) {
-      int index = next < ' ' ? EscapedRecordReader.ESCAPED_CHARACTERS.indexOf(next) : -1;
+      int index = next < ' ' ? CopyRecordReader.ESCAPED_CHARACTERS.indexOf(next) : -1;
       if (index >= 0 || next == '\\' || next == format.delimiter()) {
         line.writeByte('\\');
       }
-      line.writeByte(index >= 0 ? EscapedRecordReader.ESCAPE_LETTERS.charAt(index) : next);
+      line.writeByte(index >= 0 ? CopyRecordReader.ESCAPE_LETTERS.charAt(index) : next);
     }
   }
 }

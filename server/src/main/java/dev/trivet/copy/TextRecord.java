@@ -21,7 +21,6 @@ public final class TextRecord {
   private final boolean[] nulls = new boolean[SqlLimits.MAX_COLUMN_COUNT];
   private int fieldCount;
   private long lineNumber;
-  private boolean hasEndMarker;
 
   /** Returns the 1-based line on which the record starts. */
   public long getLineNumber() {
@@ -74,17 +73,6 @@ public final class TextRecord {
     lineNumber = newLineNumber;
     length = 0;
     fieldCount = 0;
-    hasEndMarker = false;
-  }
-
-  /** Notes that a field, before unquoting and unescaping, is {@code \.}. */
-  void markEndMarker() {
-    hasEndMarker = true;
-  }
-
-  /** Returns whether the record is the line that ends the data of COPY. */
-  boolean isEndMarker() {
-    return hasEndMarker && fieldCount == 1;
   }
 
   /** Appends one byte to the current field. */

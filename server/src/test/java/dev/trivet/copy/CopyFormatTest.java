@@ -32,7 +32,7 @@ class CopyFormatTest {
   void readsTextSplitAtEveryByte() {
     assertRecordsAtEverySplit(
         TEXT,
-        "1\ta\\nb\té€😀\r\n2\t\t\\N\r\n\\\\N\t\\101\\x42\\\t\n\\.\n",
+        "1\ta\\nb\té€😀\r\n2\t\t\\N\r\n\\\\N\t\\101\\x42\\\t\r\n\\.\r\n",
         "1: [1][a\nb][é€😀]",
         "2: [2][]NULL",
         "3: [\\N][AB\t]");
@@ -43,6 +43,21 @@ class CopyFormatTest {
     CopyFormat format =
         CopyFormat.parse(Map.of("format", "csv", "header", "on", "null", "NA", "delimiter", ";"));
     assertRecordsAtEverySplit(format, "a;b;c\nNA;\"NA\";\n", "2: NULL[NA][]");
+  }
+
+  @Test
+  void readsQuotedSectionsAnywhereInAField() {
+    assertRecordsAtEverySplit(CSV, "ab\"c\"d,\"a\"b, \"x,\ny\" \n", "1: [abcd][ab][ x,\ny ]");
+  }
+
+  @Test
+  void rejectsLineEndsThatDifferFromTheFirst() {
+    for (CopyFormat format : List.of(CSV, TEXT)) {
+      for (String text : List.of("a\nb\rc\n", "a\nb\r\n", "a\r\nb\n", "a\r\nb\rc", "a\rb\n")) {
+        assertThatThrownBy(() -> readRecords(format, createStream(text)))
+            .hasMessageMatching("line 2 has an .*, but the first line ends with .*");
+      }
+    }
   }
 
   @Test
