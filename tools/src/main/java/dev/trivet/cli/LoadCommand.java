@@ -24,13 +24,16 @@ import picocli.CommandLine.Spec;
       "Loads CSV, TSV, gzip and Parquet files into a table as one atomic load.",
       "Exit status 0 means that the rows are on disk on two nodes."
     },
-    footer =
-        "%nExample:%n  trivet load --url postgresql://user:password@host:5432/trivet sales day1/")
+    footer = "%nExample:%n  trivet load --url postgresql://user@host:5432/trivet sales day1/")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class LoadCommand implements Runnable {
   @Spec private CommandSpec spec;
 
-  @Option(names = "--url", required = true, description = "The coordinators' PostgreSQL URL.")
+  @Option(
+      names = "--url",
+      required = true,
+      description =
+          "The coordinators' PostgreSQL URL. The password comes from PGPASSWORD or a password file.")
   private String url;
 
   @Option(
@@ -39,7 +42,9 @@ final class LoadCommand implements Runnable {
       description = "Makes a retry safe: a label that is already committed is not loaded again.")
   private @Nullable String label;
 
-  @Option(names = "--create", description = "Creates a missing table from the first file.")
+  @Option(
+      names = "--create",
+      description = "Creates a missing table with types that fit all files.")
   private boolean create;
 
   @Option(names = "--skip-unknown-columns", description = "Ignores columns that the table lacks.")
@@ -47,6 +52,17 @@ final class LoadCommand implements Runnable {
 
   @Option(names = "--no-header", description = "Fields are in the table's column order.")
   private boolean noHeader;
+
+  @Option(
+      names = "--header-line",
+      paramLabel = "N",
+      description = "The line of the header; those above it are skipped. Default: detected.")
+  private @Nullable Integer headerLine;
+
+  @Option(
+      names = "--allow-rounding",
+      description = "Lets a column's type round or truncate values.")
+  private boolean allowRounding;
 
   @Option(
       names = "--delimiter",
@@ -94,13 +110,15 @@ final class LoadCommand implements Runnable {
     FileOptions options =
         new FileOptions(
             !noHeader,
+            headerLine,
             delimiter,
             nullText,
             encoding,
             dateOrder,
             decimalSeparator,
             keepBlankRows,
-            skipUnknownColumns);
+            skipUnknownColumns,
+            allowRounding);
     LoadRequest request = new LoadRequest(url, table, paths, label, create, options, threadCount);
     long startNanos = System.nanoTime();
     LoadResult result;
@@ -126,6 +144,10 @@ final class LoadCommand implements Runnable {
     }
     if (decimalSeparator != null && decimalSeparator != '.' && decimalSeparator != ',') {
       throw new ParameterException(spec.commandLine(), "--decimal-separator must be '.' or ','");
+    }
+    if (headerLine != null && (headerLine < 1 || noHeader)) {
+      throw new ParameterException(
+          spec.commandLine(), "--header-line must be at least 1, and excludes --no-header");
     }
     if (label != null && label.isEmpty()) {
       throw new ParameterException(spec.commandLine(), "--label must not be empty");

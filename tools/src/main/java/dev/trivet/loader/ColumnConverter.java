@@ -1,16 +1,17 @@
 package dev.trivet.loader;
 
 import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.schema.ColumnSchema;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Decimals;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
+import dev.trivet.copy.FieldParser;
 import dev.trivet.copy.ValueErrors;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.CompiledExpression;
@@ -19,17 +20,28 @@ import dev.trivet.expression.TextFormat;
 import dev.trivet.expression.TypeRanges;
 import dev.trivet.plan.Column;
 import dev.trivet.storage.TableLayout.ColumnLayout;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
-/** Converts one Parquet column to a table's column, by the rules of INSERT; a string is parsed. */
+/** Converts one Parquet column to a table's column. A string is parsed as a CSV field is. */
 final class ColumnConverter {
+  private static final LocalDate FIRST_GREGORIAN_DATE = LocalDate.of(1582, 10, 15);
+
+  /** Before it, writers with the Julian calendar also used other time zone offsets. */
+  private static final LocalDate FIRST_STANDARD_TIME_DATE = LocalDate.of(1900, 1, 1);
+
   private final ColumnLayout column;
+  private final FieldParsers parsers;
+  private final boolean julianCalendar;
   private final ParquetDecoder decoder;
   private final Function<Batch, Vector> cast;
 
-  ColumnConverter(ColumnSchema source, ColumnLayout column) {
+  ColumnConverter(ParquetColumn source, ColumnLayout column, FieldParsers parsers) {
+    this.parsers = parsers;
+    julianCalendar = source.julianCalendar();
     this.column = column;
     decoder = new ParquetDecoder(source);
     cast = decoder.getType().isString() ? createParser(column.type()) : createCast();
@@ -38,18 +50,26 @@ final class ColumnConverter {
   /** Converts the reader's current batch, which {@code firstRow} rows of the file precede. */
   Vector convert(ColumnReader reader, int rowCount, long firstRow) {
     Batch decoded = new Batch(rowCount, decoder.decode(reader, rowCount));
-    Vector vector = decoded.getColumn(0);
+    int truncatedRow = decoder.getTruncatedRow();
+    if (truncatedRow >= 0 && !parsers.options().allowRounding()) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "%s, column \"%s\": the timestamp has nanoseconds; --allow-rounding truncates them"
+              .formatted(getLocation(firstRow + truncatedRow), column.name()));
+    }
+    Vector vector;
+    try {
+      vector = cast.apply(decoded);
+    } catch (TrivetException error) {
+      locateError(decoded, firstRow);
+      throw error;
+    }
     for (int row = 0; column.notNull() && vector.nulls() != null && row < rowCount; row++) {
       if (vector.isNull(row)) {
         throw ValueErrors.createNullViolation(getLocation(firstRow + row), column.name());
       }
     }
-    try {
-      return cast.apply(decoded);
-    } catch (TrivetException error) {
-      locateError(decoded, firstRow);
-      throw error;
-    }
+    return vector;
   }
 
   /** Converts the rows one at a time, and throws the error of the first that fails. */
@@ -78,18 +98,81 @@ final class ColumnConverter {
   }
 
   private Function<Batch, Vector> createCast() {
-    Column source = new Column(0, column.name(), decoder.getType());
-    CompiledExpression expression =
-        ExpressionCompiler.compile(
-            Casts.castForAssignment(source, column.type(), column.name(), ZoneOffset.UTC),
-            List.of(source));
+    DataType source = decoder.getType();
+    CompiledExpression expression = compileCast(source, column.type());
+    CompiledExpression inverse =
+        needsRoundTrip(source, column.type()) ? compileCast(column.type(), source) : null;
     return batch -> {
       // A writer may store a value beyond the precision that it declares, or an infinite date.
-      if (batch.getColumn(0) instanceof LongVector longs && source.type().isOrderedLong()) {
-        checkRange(source.type(), longs, batch.rowCount());
+      if (batch.getColumn(0) instanceof LongVector longs && source.isOrderedLong()) {
+        checkRange(source, longs, batch.rowCount());
+        checkCalendar(source, longs, batch.rowCount());
       }
-      return expression.evaluate(batch);
+      Vector result = expression.evaluate(batch);
+      if (inverse != null) {
+        checkEqual(batch, inverse.evaluate(new Batch(batch.rowCount(), result)));
+      }
+      return result;
     };
+  }
+
+  private CompiledExpression compileCast(DataType source, DataType target) {
+    Column input = new Column(0, column.name(), source);
+    return ExpressionCompiler.compile(
+        Casts.castForAssignment(input, target, column.name(), ZoneOffset.UTC), List.of(input));
+  }
+
+  /** Returns whether the cast may round, and must not. A declared float asks for rounding. */
+  private boolean needsRoundTrip(DataType source, DataType target) {
+    if (parsers.options().allowRounding() || source.equals(target) || target.isString()) {
+      return false;
+    }
+    if (target.isFloatingPoint()) {
+      return parsers.inferredTypes();
+    }
+    return CommonType.isFixedPoint(source)
+        ? CommonType.isFixedPoint(target) && target.scale() < source.scale()
+        : source.isFloatingPoint()
+            || source.equals(DataType.NUMERIC)
+            || target.equals(DataType.DATE);
+  }
+
+  private void checkEqual(Batch original, Vector restored) {
+    Vector vector = original.getColumn(0);
+    for (int row = 0; row < original.rowCount(); row++) {
+      if (!vector.isNull(row) && !isEqual(decoder.getType(), vector, restored, row)) {
+        throw new InexactValueException(column.type());
+      }
+    }
+  }
+
+  private static boolean isEqual(DataType type, Vector left, Vector right, int row) {
+    if (!type.isLong()) {
+      return Decimals.read(type, left, row).compareTo(Decimals.read(type, right, row)) == 0;
+    }
+    long leftBits = ((LongVector) left).values()[row];
+    long rightBits = ((LongVector) right).values()[row];
+    return leftBits == rightBits
+        || (type.isFloatingPoint()
+            && Double.longBitsToDouble(leftBits) == Double.longBitsToDouble(rightBits));
+  }
+
+  private void checkCalendar(DataType type, LongVector vector, int rowCount) {
+    long minimum =
+        switch (type.kind()) {
+          case DATE -> FIRST_GREGORIAN_DATE.toEpochDay();
+          case TIMESTAMP, TIMESTAMPTZ ->
+              TimeUnit.DAYS.toMicros(FIRST_STANDARD_TIME_DATE.toEpochDay());
+          default -> Long.MIN_VALUE;
+        };
+    for (int row = 0; julianCalendar && row < rowCount; row++) {
+      if (vector.values()[row] < minimum && !vector.isNull(row)) {
+        throw new TrivetException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "the file uses the legacy Julian calendar, which shifts dates before %s and timestamps before %s; write it with Spark's rebase mode CORRECTED"
+                .formatted(FIRST_GREGORIAN_DATE, FIRST_STANDARD_TIME_DATE));
+      }
+    }
   }
 
   private static void checkRange(DataType type, LongVector vector, int rowCount) {
@@ -103,17 +186,19 @@ final class ColumnConverter {
     }
   }
 
-  private static Function<Batch, Vector> createParser(DataType type) {
-    TextFormat format = new TextFormat(type, ZoneOffset.UTC);
+  private Function<Batch, Vector> createParser(DataType type) {
+    FieldParser parser =
+        type.isString() ? new TextFormat(type, ZoneOffset.UTC)::parse : parsers.create(type);
     VectorBuilder builder = VectorBuilder.create(type);
     return batch -> {
       ByteStringVector strings = (ByteStringVector) batch.getColumn(0);
       builder.clear();
       for (int row = 0; row < batch.rowCount(); row++) {
-        if (strings.isNull(row)) {
+        if (strings.isNull(row)
+            || parser.isNull(strings.data(), strings.getStart(row), strings.getEnd(row))) {
           builder.appendNull();
         } else {
-          format.parse(strings.data(), strings.getStart(row), strings.getEnd(row), builder);
+          parser.parse(strings.data(), strings.getStart(row), strings.getEnd(row), builder);
         }
       }
       return builder.build();

@@ -26,6 +26,11 @@ final class ColumnMatcher {
     return name.replaceAll("\\h+", " ").strip().toLowerCase(Locale.ROOT).replace(' ', '_');
   }
 
+  /** Returns the name of a field. One without a name, as pandas writes its index, is column_N. */
+  static String getFieldName(List<String> fieldNames, int field) {
+    return fieldNames.get(field).isBlank() ? "column_" + (field + 1) : fieldNames.get(field);
+  }
+
   /** Returns the indexes of the columns that {@link #matchFields} found no field for. */
   static List<Integer> findAbsentColumns(int[] fieldIndexes) {
     return IntStream.range(0, fieldIndexes.length)
@@ -38,13 +43,16 @@ final class ColumnMatcher {
     return fieldNames.stream().filter(name -> findColumn(name) >= 0).count();
   }
 
-  /** Returns the field of each column, or {@link RecordConverter#ABSENT}. Skips unnamed fields. */
+  /**
+   * Returns the field of each column, or {@link RecordConverter#ABSENT}. An unnamed field needs no
+   * column.
+   */
   int[] matchFields(List<String> fieldNames, boolean skipUnknown) {
     int[] fieldIndexes = new int[columns.size()];
     Arrays.fill(fieldIndexes, RecordConverter.ABSENT);
     for (int field = 0; field < fieldNames.size(); field++) {
       String name = fieldNames.get(field);
-      int column = findColumn(name);
+      int column = findColumn(getFieldName(fieldNames, field));
       if (column >= 0 && fieldIndexes[column] != RecordConverter.ABSENT) {
         throw new TrivetException(
             SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" appears more than once");

@@ -7,38 +7,66 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.copy.RecordConverter;
 import dev.trivet.copy.RecordReader;
 import dev.trivet.copy.TextRecord;
+import dev.trivet.copy.ValueErrors;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A file of delimited text. */
-record CsvFile(Path path, FileOptions options, LoadListener listener) implements DataFile {
+record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListener listener)
+    implements DataFile {
   private static final long SPLIT_BYTES = 32 << 20;
 
   @Override
-  public List<ColumnLayout> inferColumns() throws IOException {
-    CsvHeader header =
-        CsvHeader.find(path, options, CsvHeader::countNamedFields)
-            .filter(_ -> options.header())
-            .orElseThrow(() -> createFormatError("--create needs a header row"));
-    TypeInference inference = new TypeInference(createParsers(header), header.names());
-    try (DataRecords records = new DataRecords(header, CsvRange.ofFile(path))) {
+  public List<String> readColumnNames() throws IOException {
+    if (!options.header()) {
+      throw createFormatError("--create needs a header row");
+    }
+    return new HeaderFinder(path, options).findByShape().names();
+  }
+
+  @Override
+  public Map<String, TypeInference> inferTypes(List<ColumnLayout> columns) throws IOException {
+    CsvHeader header = findHeader(columns);
+    int[] fieldIndexes =
+        new ColumnMatcher(columns).matchFields(header.names(), options.skipUnknownColumns());
+    FieldParsers fileParsers = parsers.forDelimiter(header.delimiter());
+    Map<String, TypeInference> inferences = new HashMap<>();
+    try (DataRecords records = new DataRecords(header, CsvRange.ofFile(path), fieldIndexes)) {
       for (TextRecord record; (record = records.read()) != null; ) {
-        inference.addRecord(record);
+        long lineNumber = record.getLineNumber();
+        for (int column = 0; column < fieldIndexes.length; column++) {
+          int field = fieldIndexes[column];
+          if (field != RecordConverter.ABSENT
+              && field < record.getFieldCount()
+              && !record.isNull(field)) {
+            String name = columns.get(column).name();
+            String text = record.getText(field);
+            inferences
+                .computeIfAbsent(name, _ -> new TypeInference(fileParsers))
+                .addText(
+                    text,
+                    error ->
+                        ValueErrors.createInvalidValue(
+                            path + ": line " + lineNumber, name, text, error));
+          }
+        }
       }
     }
-    return inference.getColumns();
+    return inferences;
   }
 
   @Override
   public List<Split> createSplits(List<ColumnLayout> columns) throws IOException {
-    ColumnMatcher matcher = new ColumnMatcher(columns);
-    CsvHeader header = options.header() ? findHeader(matcher) : createImplicitHeader(columns);
-    int[] fieldIndexes = matcher.matchFields(header.names(), options.skipUnknownColumns());
+    CsvHeader header = findHeader(columns);
+    int[] fieldIndexes =
+        new ColumnMatcher(columns).matchFields(header.names(), options.skipUnknownColumns());
     if (header.recordIndex() > 0) {
       listener.reportNotice(
           "%s: skipped %d rows above the header".formatted(path, header.recordIndex()));
@@ -60,37 +88,27 @@ record CsvFile(Path path, FileOptions options, LoadListener listener) implements
         .toList();
   }
 
-  private CsvHeader findHeader(ColumnMatcher matcher) throws IOException {
-    return CsvHeader.find(path, options, candidate -> matcher.countMatches(candidate.names()))
-        .orElseThrow(
-            () ->
-                createFormatError(
-                    "no row at the start names a column of the table;"
-                        + " use --no-header if the file has no header row"));
-  }
-
-  /** Takes the delimiter that gives a first record of the table's width, or else a comma. */
-  private CsvHeader createImplicitHeader(List<ColumnLayout> columns) throws IOException {
-    char delimiter =
-        options.delimiter() != null
-            ? options.delimiter()
-            : CsvHeader.find(path, options, row -> row.names().size() == columns.size() ? 1 : 0)
-                .map(CsvHeader::delimiter)
-                .orElse(',');
-    return new CsvHeader(delimiter, -1, columns.stream().map(ColumnLayout::name).toList());
-  }
-
-  private FieldParsers createParsers(CsvHeader header) {
-    return new FieldParsers(options, header.delimiter());
+  private CsvHeader findHeader(List<ColumnLayout> columns) throws IOException {
+    HeaderFinder finder = new HeaderFinder(path, options);
+    return options.header()
+        ? finder.findByNames(new ColumnMatcher(columns))
+        : new CsvHeader(
+            finder.findDelimiter(columns.size()),
+            -1,
+            columns.stream().map(ColumnLayout::name).toList());
   }
 
   private BatchReader openBatches(
       CsvHeader header, CsvRange range, List<ColumnLayout> columns, int[] fieldIndexes)
       throws IOException {
-    DataRecords records = new DataRecords(header, range);
+    DataRecords records = new DataRecords(header, range, fieldIndexes);
     RecordConverter converter =
         new RecordConverter(
-            records, columns, fieldIndexes, header.names().size(), createParsers(header)::create);
+            records,
+            columns,
+            fieldIndexes,
+            header.names().size(),
+            parsers.forDelimiter(header.delimiter())::create);
     return new BatchReader() {
       private long unreportedBytes = range.getSizeBytes();
 
@@ -122,9 +140,13 @@ record CsvFile(Path path, FileOptions options, LoadListener listener) implements
   private final class DataRecords implements RecordReader, AutoCloseable {
     private final CsvSource source;
     private final int[] unnamedFields;
+    private final boolean hasOneColumn;
+    private final boolean endsFile;
     private long blankRowCount;
 
-    DataRecords(CsvHeader header, CsvRange range) throws IOException {
+    DataRecords(CsvHeader header, CsvRange range, int[] fieldIndexes) throws IOException {
+      hasOneColumn = header.names().size() == 1;
+      endsFile = range.endOffset() == Files.size(path);
       source = new CsvSource(path, range, header.delimiter(), header.isPadded(), options);
       for (int i = 0; range.startOffset() == 0 && i <= header.recordIndex(); i++) {
         source.read();
@@ -132,16 +154,22 @@ record CsvFile(Path path, FileOptions options, LoadListener listener) implements
       unnamedFields =
           IntStream.range(0, header.names().size())
               .filter(field -> !options.skipUnknownColumns() && header.names().get(field).isBlank())
+              .filter(field -> IntStream.of(fieldIndexes).noneMatch(matched -> matched == field))
               .toArray();
     }
 
     @Override
     public @Nullable TextRecord read() {
       TextRecord record = source.read();
-      for (;
-          record != null && record.isBlank() && !options.keepBlankRows();
-          record = source.read()) {
+      long firstLineNumber = record == null ? 0 : record.getLineNumber();
+      long previousBlankCount = blankRowCount;
+      for (; record != null && isSkipped(record); record = source.read()) {
         blankRowCount++;
+      }
+      if (hasOneColumn && blankRowCount > previousBlankCount && (record != null || !endsFile)) {
+        throw createFormatError(
+            "line %d is blank, which in a file of one column may be a NULL; delete it, or use --keep-blank-rows"
+                .formatted(firstLineNumber));
       }
       if (record != null) {
         rejectUnnamedValues(record);
@@ -152,6 +180,15 @@ record CsvFile(Path path, FileOptions options, LoadListener listener) implements
     @Override
     public void close() {
       source.close();
+    }
+
+    /** An empty field that is not NULL under the default NULL text is quoted, so it is a value. */
+    private boolean isSkipped(TextRecord record) {
+      return record.isBlank()
+          && !options.keepBlankRows()
+          && !(options.nullText().isEmpty()
+              && IntStream.range(0, record.getFieldCount())
+                  .anyMatch(field -> !record.isNull(field) && record.getText(field).isEmpty()));
     }
 
     /** Spreadsheets save empty columns without a name. One that has a value must not vanish. */

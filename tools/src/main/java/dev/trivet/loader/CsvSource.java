@@ -16,7 +16,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The records of a delimited file, which may be compressed with gzip or have a byte-order mark. */
@@ -40,7 +40,7 @@ final class CsvSource implements RecordReader, AutoCloseable {
       InputStream buffered = new BufferedInputStream(stored, BUFFER_BYTES);
       input =
           isStart && startsWith(buffered, GZIP_MAGIC)
-              ? new BufferedInputStream(new GZIPInputStream(buffered, BUFFER_BYTES))
+              ? new BufferedInputStream(openGzip(buffered))
               : buffered;
       Charset charset = isStart ? consumeByteOrderMark(input, options.charset()) : UTF_8;
       CopyFormat format =
@@ -82,6 +82,14 @@ final class CsvSource implements RecordReader, AutoCloseable {
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }
+  }
+
+  /** The JDK's stream takes a damaged member header for the end of the file (JDK-8322256). */
+  private static InputStream openGzip(InputStream input) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(input)
+        .setDecompressConcatenated(true)
+        .get();
   }
 
   private static Charset consumeByteOrderMark(InputStream input, Charset defaultCharset)

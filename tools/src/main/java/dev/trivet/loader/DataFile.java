@@ -5,14 +5,18 @@ import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 
 /** An input file in one format. Errors need not name the file: the caller adds its path. */
 interface DataFile {
   Path path();
 
-  /** Returns the columns of a table that can hold the file. */
-  List<ColumnLayout> inferColumns() throws IOException;
+  /** Returns the names of the file's columns. A name may be blank. */
+  List<String> readColumnNames() throws IOException;
+
+  /** Returns the evidence for the type of each of {@code columns} that the file has, by name. */
+  Map<String, TypeInference> inferTypes(List<ColumnLayout> columns) throws IOException;
 
   /** Matches the file's columns with {@code columns}, and cuts its rows into disjoint splits. */
   List<Split> createSplits(List<ColumnLayout> columns) throws IOException;

@@ -1,25 +1,89 @@
 package dev.trivet.loader;
 
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.expression.Constants;
+import dev.trivet.expression.TextFormat;
 import dev.trivet.loader.FileOptions.DateOrder;
+import java.time.ZoneOffset;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Rewrites a numeric date that ends with its year, and any time after it, in ISO order. */
-record DateNormalizer(@Nullable DateOrder order) {
+record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRounding) {
   private static final Pattern YEAR_LAST =
       Pattern.compile("(\\d{1,2})[./-] ?(\\d{1,2})[./-] ?(\\d+)(.*)");
   private static final int YEAR_DIGITS = 4;
   private static final int MAX_MONTH = 12;
+  private static final Pattern NANOSECONDS = Pattern.compile("\\.\\d{6}0*[1-9]");
+  private static final int DATE_LENGTH = "2024-01-31".length();
+  private static final int MINUTES_LENGTH = "2024-01-31 10:00".length();
+  private static final int MICROSECONDS_LENGTH = "2024-01-31 10:00:00.123456".length();
 
-  static boolean startsWithYear(byte[] data, int start, int end) {
+  /** Returns whether the text is in ISO order, and has no part that the type would discard. */
+  boolean isPlain(byte[] data, int start, int end) {
+    if (!startsWithYear(data, start, end)) {
+      return false;
+    }
+    if (end - start <= DATE_LENGTH || allowRounding) {
+      return true;
+    }
+    int index = start + MINUTES_LENGTH;
+    if (index >= end || data[index++] != ':') {
+      return false;
+    }
+    if (type.kind() == DataType.Kind.DATE) {
+      return isMidnight(data, start + DATE_LENGTH + 1, end);
+    }
+    while (index < end && (data[index] == '.' || (data[index] >= '0' && data[index] <= '9'))) {
+      index++;
+    }
+    return index - start <= MICROSECONDS_LENGTH
+        && (index == end || data[index] == 'Z' || type.kind() == DataType.Kind.TIMESTAMPTZ);
+  }
+
+  String normalize(String text) {
+    String reordered = reorderFields(text);
+    if (!allowRounding && reordered.length() > DATE_LENGTH && !isExact(reordered)) {
+      throw new InexactValueException(type);
+    }
+    return reordered;
+  }
+
+  /** A date discards the time of day, and a timestamp the offset from UTC. */
+  private boolean isExact(String text) {
+    long value = parseAs(type, text);
+    return !NANOSECONDS.matcher(text).find()
+        && switch (type.kind()) {
+          case DATE -> TimeUnit.DAYS.toMicros(value) == parseAs(DataType.TIMESTAMP, text);
+          case TIMESTAMP -> value == parseAs(DataType.TIMESTAMPTZ, text);
+          default -> true;
+        };
+  }
+
+  private static long parseAs(DataType target, String text) {
+    return ((LongVector) Constants.toVector(new TextFormat(target, ZoneOffset.UTC).parse(text)))
+        .values()[0];
+  }
+
+  private static boolean isMidnight(byte[] data, int start, int end) {
+    int index = start;
+    while (index < end && (data[index] == '0' || data[index] == ':' || data[index] == '.')) {
+      index++;
+    }
+    return index == end;
+  }
+
+  private static boolean startsWithYear(byte[] data, int start, int end) {
     return end - start > YEAR_DIGITS
         && data[start + YEAR_DIGITS] == '-'
         && Character.isDigit(data[start + 1])
         && Character.isDigit(data[start + 2]);
   }
 
-  String normalize(String text) {
+  private String reorderFields(String text) {
     Matcher matcher = YEAR_LAST.matcher(text);
     if (!matcher.matches()) {
       return text;

@@ -12,22 +12,42 @@ import dev.trivet.expression.TextFormat;
 import java.time.ZoneOffset;
 import java.util.function.UnaryOperator;
 
-/** Creates parsers that accept PostgreSQL's input forms and the forms that spreadsheets write. */
-record FieldParsers(FileOptions options, char delimiter) {
+/**
+ * Creates the parsers of all text in one load: CSV fields, Parquet strings and partition values.
+ * They accept PostgreSQL's input forms and the forms that spreadsheets write.
+ *
+ * @param inferredTypes whether the loader may have chosen the types, in this load or an earlier one
+ * @param commaLocale whether the file's dialect suggests that a point may group digits
+ */
+record FieldParsers(
+    FileOptions options, boolean inferredTypes, boolean commaLocale, DecimalPointGuard guard) {
+  static FieldParsers forLoad(LoadRequest request) {
+    return new FieldParsers(
+        request.options(), request.createTable(), false, new DecimalPointGuard());
+  }
+
+  /** Semicolons separate the fields in locales whose numbers have decimal commas. */
+  FieldParsers forDelimiter(char delimiter) {
+    return new FieldParsers(options, inferredTypes, delimiter == ';', guard);
+  }
+
+  /** Has its own guard, because a column that is tried as a number may turn out to be text. */
+  FieldParsers forInference() {
+    return new FieldParsers(options.withoutRounding(), true, commaLocale, new DecimalPointGuard());
+  }
+
   FieldParser create(DataType type) {
     TextFormat format = new TextFormat(type, ZoneOffset.UTC);
     return switch (type.kind()) {
       case CHAR, VARCHAR, TEXT -> createStringParser(format);
-      case DATE, TIMESTAMP, TIMESTAMPTZ ->
-          new NormalizingParser(
-              DateNormalizer::startsWithYear,
-              new DateNormalizer(options.dateOrder())::normalize,
-              format);
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> {
+        DateNormalizer dates =
+            new DateNormalizer(type, options.dateOrder(), options.allowRounding());
+        yield new NormalizingParser(dates::isPlain, dates::normalize, format);
+      }
       case BOOLEAN, INTERVAL -> new NormalizingParser((_, _, _) -> true, text -> text, format);
       default -> {
-        // Semicolons separate the fields in locales whose numbers have decimal commas.
-        NumberNormalizer numbers =
-            new NumberNormalizer(options.decimalSeparator(), type.isInteger(), delimiter == ';');
+        NumberNormalizer numbers = new NumberNormalizer(type, this);
         yield new NormalizingParser(numbers::isPlain, numbers::normalize, format);
       }
     };

@@ -3,6 +3,7 @@ package dev.trivet.loader;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.hardwood.HardwoodContext;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.loader.DataFile.Split;
@@ -12,12 +13,16 @@ import java.io.InputStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
@@ -26,9 +31,11 @@ final class InputFiles {
   private static final byte[] PARQUET_MAGIC = "PAR1".getBytes(US_ASCII);
 
   private final List<DataFile> files;
+  private final FieldParsers parsers;
 
-  private InputFiles(List<DataFile> files) {
+  private InputFiles(List<DataFile> files, FieldParsers parsers) {
     this.files = files;
+    this.parsers = parsers;
   }
 
   static InputFiles open(LoadRequest request, LoadListener listener, HardwoodContext context) {
@@ -43,14 +50,16 @@ final class InputFiles {
             SqlState.INVALID_PARAMETER_VALUE, path + ": the file is listed more than once");
       }
     }
+    FieldParsers parsers = FieldParsers.forLoad(request);
     return new InputFiles(
         paths.stream()
             .<DataFile>map(
                 path ->
                     readFile(path, () -> isParquet(path))
-                        ? new ParquetFile(path, request.options(), listener, context)
-                        : new CsvFile(path, request.options(), listener))
-            .toList());
+                        ? new ParquetFile(path, parsers, listener, context)
+                        : new CsvFile(path, request.options(), parsers, listener))
+            .toList(),
+        parsers);
   }
 
   /** Runs {@code action}, and puts {@code path} before the message of any error. */
@@ -60,8 +69,9 @@ final class InputFiles {
     } catch (TrivetException error) {
       throw new TrivetException(error.getSqlState(), path + ": " + error.getMessage(), error);
     } catch (Exception error) {
+      String cause = error.getCause() == null ? "" : " (" + error.getCause() + ")";
       throw new TrivetException(
-          SqlState.IO_ERROR, path + ": cannot read the file: " + error.getMessage(), error);
+          SqlState.IO_ERROR, path + ": cannot read the file: " + error.getMessage() + cause, error);
     }
   }
 
@@ -69,16 +79,40 @@ final class InputFiles {
     return files.size();
   }
 
-  /** Returns the columns that the first file and its partition directories suggest. */
+  /** Returns the columns of the first file and its directories, with types that fit all files. */
   List<ColumnLayout> inferColumns() {
-    List<ColumnLayout> stored = readFile(files.getFirst().path(), files.getFirst()::inferColumns);
-    ColumnMatcher matcher = new ColumnMatcher(stored);
-    Stream<ColumnLayout> partitionColumns =
-        PartitionValues.inferColumns(
-                files.stream().map(file -> PartitionValues.parse(file.path())).toList())
-            .stream()
-            .filter(column -> matcher.countMatches(List.of(column.name())) == 0);
-    return Stream.concat(stored.stream(), partitionColumns).toList();
+    DataFile first = files.getFirst();
+    List<String> fieldNames = readFile(first.path(), first::readColumnNames);
+    List<ColumnLayout> untyped =
+        Stream.concat(
+                IntStream.range(0, fieldNames.size())
+                    .mapToObj(field -> ColumnMatcher.getFieldName(fieldNames, field)),
+                PartitionValues.parse(first.path(), parsers).valuesByName().keySet().stream())
+            .map(ColumnMatcher::normalizeName)
+            .distinct()
+            .map(name -> new ColumnLayout(name, DataType.TEXT, false))
+            .toList();
+    Map<String, TypeInference> inferences =
+        files.parallelStream()
+            .map(
+                file ->
+                    readFile(
+                        file.path(),
+                        () ->
+                            PartitionValues.parse(file.path(), parsers).inferTypes(file, untyped)))
+            .flatMap(inferencesOfFile -> inferencesOfFile.entrySet().stream())
+            .collect(
+                Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, TypeInference::addAll));
+    List<ColumnLayout> columns = new ArrayList<>();
+    for (int index = 0; index < untyped.size(); index++) {
+      String name = untyped.get(index).name();
+      TypeInference inference = inferences.getOrDefault(name, new TypeInference(parsers));
+      boolean isUnnamed = index < fieldNames.size() && fieldNames.get(index).isBlank();
+      if (!isUnnamed || inference.hasValues()) {
+        columns.add(new ColumnLayout(name, inference.getType(), false));
+      }
+    }
+    return columns;
   }
 
   /** Returns the largest splits first, so that the threads end at about the same time. */
@@ -88,7 +122,7 @@ final class InputFiles {
             file ->
                 readFile(
                     file.path(),
-                    () -> PartitionValues.parse(file.path()).createSplits(file, columns))
+                    () -> PartitionValues.parse(file.path(), parsers).createSplits(file, columns))
                     .stream())
         .sorted(Comparator.comparingLong(Split::sizeBytes).reversed())
         .toList();

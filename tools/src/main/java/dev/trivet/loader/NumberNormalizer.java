@@ -1,33 +1,81 @@
 package dev.trivet.loader;
 
+import dev.trivet.columnar.DataType;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Rewrites a number with grouped digits or a decimal comma in PostgreSQL's form.
- *
- * @param decimalSeparator null if the user did not say
- * @param integer whether the column holds integers, where a fraction of zeros is dropped
- * @param commaLocale whether the file's dialect suggests that a point may group digits
- */
-record NumberNormalizer(
-    @Nullable Character decimalSeparator, boolean integer, boolean commaLocale) {
+/** Rewrites a number with grouped digits or a decimal comma in PostgreSQL's form. */
+final class NumberNormalizer {
   private static final Pattern DECIMAL_POINT = createPattern(",", "\\.");
   private static final Pattern DECIMAL_COMMA = createPattern(".", ",");
-  private static final int GROUP_DIGITS = 3;
+  private static final Pattern FINITE_NUMBER =
+      Pattern.compile("[-+]?(\\d+(\\.\\d*)?|\\.\\d+)([eE][-+]?\\d{1,6})?");
 
-  /** Returns whether the text is digits, with a sign and with a point that has only one reading. */
+  /** A postcode or a telephone number, whose first character a number would lose. */
+  private static final Pattern CODE = Pattern.compile("(\\+|-?0\\d).*");
+
+  private static final int GROUP_DIGITS = 3;
+  private static final int REAL_DIGITS = 6;
+  private static final int DOUBLE_DIGITS = 15;
+
+  private final DataType type;
+  private final @Nullable Character decimalSeparator;
+  private final boolean commaLocale;
+  private final DecimalPointGuard guard;
+  private final boolean integer;
+  private final boolean inferredType;
+  private final int maxScale;
+
+  /** The length up to which every number survives the conversion to an inferred float. */
+  private final int maxExactLength;
+
+  NumberNormalizer(DataType type, FieldParsers parsers) {
+    this.type = type;
+    decimalSeparator = parsers.options().decimalSeparator();
+    commaLocale = parsers.commaLocale();
+    guard = parsers.guard();
+    integer = type.isInteger();
+    boolean exact = !parsers.options().allowRounding();
+    inferredType = exact && parsers.inferredTypes();
+    maxScale = exact && type.kind() == DataType.Kind.DECIMAL ? type.scale() : Integer.MAX_VALUE;
+    int floatDigits = type.equals(DataType.REAL) ? REAL_DIGITS : DOUBLE_DIGITS;
+    maxExactLength = inferredType && type.isFloatingPoint() ? floatDigits : Integer.MAX_VALUE;
+  }
+
+  /** Returns whether the text is digits, with a sign and a decimal point, that need no check. */
   boolean isPlain(byte[] data, int start, int end) {
-    for (int i = start; i < end; i++) {
-      boolean isPlainCharacter =
-          data[i] == '.'
-              ? !integer && isPointDecimal(end - i - 1)
-              : (data[i] >= '0' && data[i] <= '9') || data[i] == '-';
-      if (!isPlainCharacter) {
-        return false;
+    int firstDigit = data[start] == '-' ? start + 1 : start;
+    int point = -1;
+    for (int i = firstDigit; i < end; i++) {
+      if (data[i] < '0' || data[i] > '9') {
+        if (data[i] != '.' || point >= 0) {
+          return false;
+        }
+        point = i;
       }
     }
-    return true;
+    int integerDigits = (point < 0 ? end : point) - firstDigit;
+    if (inferredType
+        && ((integerDigits > 1 && data[firstDigit] == '0') || end - start > maxExactLength)) {
+      return false;
+    }
+    if (point < 0) {
+      return true;
+    }
+    if (integer || !allowsSeparator('.') || !fitsScale(data, point, end)) {
+      return false;
+    }
+    boolean pointMayGroup =
+        end - point - 1 == GROUP_DIGITS
+            && decimalSeparator == null
+            && integerDigits <= GROUP_DIGITS
+            && data[firstDigit] > '0';
+    if (pointMayGroup && !commaLocale) {
+      guard.recordAssumedFraction(data, start, end);
+    }
+    return !(pointMayGroup && commaLocale);
   }
 
   String normalize(String input) {
@@ -43,14 +91,37 @@ record NumberNormalizer(
       // A point that is neither the decimal separator nor between groups must not parse as one.
       return allowsSeparator('.') ? text : text.replace('.', '_');
     }
+    if (!hasPointReading) {
+      guard.recordDecimalComma(text);
+    }
     String plain = text.replaceAll(hasPointReading ? "[,'\\h]" : "[.'\\h]", "").replace(',', '.');
+    if (FINITE_NUMBER.matcher(plain).matches() && !isExact(plain)) {
+      throw new InexactValueException(type);
+    }
     return integer ? plain.replaceFirst("\\.0*$", "") : plain;
   }
 
-  private boolean isPointDecimal(int followingCount) {
-    return decimalSeparator == null
-        ? !commaLocale || followingCount != GROUP_DIGITS
-        : decimalSeparator == '.';
+  private boolean fitsScale(byte[] data, int point, int end) {
+    for (int i = end - 1; i - point > maxScale; i--) {
+      if (data[i] != '0') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isExact(String plain) {
+    if (inferredType && CODE.matcher(plain).matches()) {
+      return false;
+    }
+    BigDecimal value = new BigDecimal(plain).stripTrailingZeros();
+    if (value.precision() <= maxExactLength) {
+      return value.scale() <= maxScale;
+    }
+    double stored = type.equals(DataType.REAL) ? value.floatValue() : value.doubleValue();
+    return Double.isFinite(stored)
+        && (BigDecimal.valueOf(stored).compareTo(value) == 0
+            || new BigDecimal(stored, new MathContext(value.precision())).compareTo(value) == 0);
   }
 
   private boolean allowsSeparator(char separator) {
@@ -59,7 +130,8 @@ record NumberNormalizer(
 
   private static Pattern createPattern(String groupSeparator, String decimalSeparator) {
     return Pattern.compile(
-        "[-+]?(\\d*(%2$s\\d*)?([eE][-+]?\\d+)?|[1-9]\\d{0,2}([%1$s'\\h]\\d{3}){1,20}(%2$s\\d*)?)"
+        ("[-+]?(\\d*(%2$s\\d*)?([eE][-+]?\\d+)?"
+                + "|[1-9]\\d{0,2}(?<group>[%1$s'\\h])\\d{3}(\\k<group>\\d{3}){0,19}(%2$s\\d*)?)")
             .formatted(groupSeparator, decimalSeparator));
   }
 }

@@ -9,6 +9,8 @@ import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Interval;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.expression.Constants;
@@ -30,19 +32,27 @@ final class ParquetDecoder {
   private static final long JULIAN_DAY_OF_1970 = 2_440_588;
 
   private final ColumnSchema schema;
+  private final @Nullable LogicalType logicalType;
   private final DataType type;
   private final VectorBuilder builder;
   private long[] values = new long[0];
   private boolean[] nullFlags = new boolean[0];
+  private int truncatedRow;
 
-  ParquetDecoder(ColumnSchema schema) {
-    this.schema = schema;
-    type = ParquetTypes.getType(schema);
+  ParquetDecoder(ParquetColumn column) {
+    schema = column.schema();
+    logicalType = column.logicalType();
+    type = ParquetTypes.getType(column);
     builder = VectorBuilder.create(type);
   }
 
   DataType getType() {
     return type;
+  }
+
+  /** Returns the first row of the last batch that lost nanoseconds, or -1. */
+  int getTruncatedRow() {
+    return truncatedRow;
   }
 
   /** Returns the reader's current batch. The result is valid until the next call. */
@@ -51,9 +61,15 @@ final class ParquetDecoder {
       values = new long[rowCount];
       nullFlags = new boolean[rowCount];
     }
+    truncatedRow = -1;
     boolean[] nulls = decodeNulls(reader.getLeafValidity(), rowCount);
-    if (schema.logicalType() instanceof LogicalType.NullType) {
-      return buildVector(rowCount, nulls, _ -> Constant.ofNull(type));
+    if (logicalType instanceof LogicalType.NullType) {
+      return buildVector(
+          rowCount,
+          nulls,
+          _ -> {
+            throw createCorruption("a value, but its type allows only NULL");
+          });
     }
     return switch (schema.type()) {
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY, INT96 ->
@@ -62,6 +78,9 @@ final class ParquetDecoder {
               rowCount);
       default -> {
         copyPrimitives(reader, rowCount);
+        if (logicalType instanceof LogicalType.TimestampType timestamp) {
+          convertToMicroseconds(timestamp.unit(), nulls, rowCount);
+        }
         yield type.isLong()
             ? new LongVector(values, nulls)
             : buildVector(
@@ -107,47 +126,61 @@ final class ParquetDecoder {
           values[row] = input[row] ? 1 : 0;
         }
       }
-      default -> {
-        System.arraycopy(reader.getLongs(), 0, values, 0, rowCount);
-        if (schema.logicalType() instanceof LogicalType.TimestampType timestamp) {
-          convertToMicroseconds(timestamp.unit(), rowCount);
-        }
+      default -> System.arraycopy(reader.getLongs(), 0, values, 0, rowCount);
+    }
+  }
+
+  private void convertToMicroseconds(
+      LogicalType.TimeUnit unit, boolean @Nullable [] nulls, int rowCount) {
+    for (int row = 0; unit != LogicalType.TimeUnit.MICROS && row < rowCount; row++) {
+      if (nulls == null || !nulls[row]) {
+        values[row] =
+            unit == LogicalType.TimeUnit.MILLIS
+                ? TimeUnit.MILLISECONDS.toMicros(values[row])
+                : truncateNanoseconds(values[row], row);
       }
     }
   }
 
-  private void convertToMicroseconds(LogicalType.TimeUnit unit, int rowCount) {
-    for (int row = 0; unit != LogicalType.TimeUnit.MICROS && row < rowCount; row++) {
-      values[row] =
-          unit == LogicalType.TimeUnit.MILLIS
-              ? TimeUnit.MILLISECONDS.toMicros(values[row])
-              : Math.floorDiv(values[row], 1000);
+  private long truncateNanoseconds(long nanoseconds, int row) {
+    long microseconds = Math.floorDiv(nanoseconds, 1000);
+    if (microseconds * 1000 != nanoseconds && truncatedRow < 0) {
+      truncatedRow = row;
     }
+    return microseconds;
+  }
+
+  private TrivetException createCorruption(String problem) {
+    return new TrivetException(
+        SqlState.DATA_CORRUPTED, "column \"%s\" has %s".formatted(schema.fieldPath(), problem));
   }
 
   private Vector decodeBinary(BytesVector input, int rowCount) {
-    if (type.isString() && !(schema.logicalType() instanceof LogicalType.UuidType)) {
+    if (type.isString() && !(logicalType instanceof LogicalType.UuidType)) {
       return input;
     }
-    return buildVector(rowCount, input.nulls(), row -> decodeValue(input.copyValue(row)));
+    return buildVector(rowCount, input.nulls(), row -> decodeValue(input.copyValue(row), row));
   }
 
-  private Constant decodeValue(byte[] value) {
+  private Constant decodeValue(byte[] value, int row) {
     ByteBuffer bytes = ByteBuffer.wrap(value);
-    if (schema.logicalType() instanceof LogicalType.DecimalType decimal) {
+    if (logicalType instanceof LogicalType.DecimalType decimal) {
 
       return Constants.ofDecimal(type, new BigDecimal(new BigInteger(value), decimal.scale()));
     }
-    if (schema.logicalType() instanceof LogicalType.UuidType) {
+    if (logicalType instanceof LogicalType.UuidType) {
       return Constant.ofString(type, new UUID(bytes.getLong(), bytes.getLong()).toString());
     }
     bytes.order(ByteOrder.LITTLE_ENDIAN);
     if (schema.type() == PhysicalType.INT96) {
-      long timeMicros = bytes.getLong() / 1000;
+      long timeMicros = truncateNanoseconds(bytes.getLong(), row);
       return Constant.ofLong(
           type, TimeUnit.DAYS.toMicros(bytes.getInt() - JULIAN_DAY_OF_1970) + timeMicros);
     }
-    if (schema.logicalType() instanceof LogicalType.IntervalType) {
+    if (logicalType instanceof LogicalType.IntervalType) {
+      if (bytes.getInt(0) < 0 || bytes.getInt(Integer.BYTES) < 0) {
+        throw createCorruption("an interval of 2^31 or more months or days");
+      }
       return Constants.ofInterval(
           new Interval(
               bytes.getInt(), bytes.getInt(), Integer.toUnsignedLong(bytes.getInt()) * 1000));
@@ -175,6 +208,6 @@ final class ParquetDecoder {
   }
 
   private boolean isUnsigned() {
-    return schema.logicalType() instanceof LogicalType.IntType integer && !integer.isSigned();
+    return logicalType instanceof LogicalType.IntType integer && !integer.isSigned();
   }
 }

@@ -2,12 +2,12 @@ package dev.trivet.loader;
 
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnProjection;
-import dev.hardwood.schema.ColumnSchema;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.SqlState;
@@ -21,34 +21,50 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file, read with Hardwood. A split is a run of consecutive row groups. */
-record ParquetFile(Path path, FileOptions options, LoadListener listener, HardwoodContext context)
+record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, HardwoodContext context)
     implements DataFile {
   private static final long SPLIT_BYTES = 8 << 20;
   private static final int BATCH_ROW_COUNT = 8192;
 
   @Override
-  public List<ColumnLayout> inferColumns() throws IOException {
+  public List<String> readColumnNames() throws IOException {
     try (ParquetFileReader reader = openReader()) {
-      return reader.getFileSchema().getColumns().stream()
-          .map(column -> new ColumnLayout(getName(column), ParquetTypes.getType(column), false))
-          .toList();
+      return ParquetColumn.readAll(path, reader).stream().map(ParquetColumn::getName).toList();
+    }
+  }
+
+  @Override
+  public Map<String, TypeInference> inferTypes(List<ColumnLayout> columns) throws IOException {
+    try (ParquetFileReader reader = openReader()) {
+      List<ParquetColumn> fields = ParquetColumn.readAll(path, reader);
+      int[] fieldIndexes = matchFields(fields, columns);
+      Map<String, TypeInference> inferences = new HashMap<>();
+      for (int column = 0; column < fieldIndexes.length; column++) {
+        int field = fieldIndexes[column];
+        if (field != RecordConverter.ABSENT
+            && !(fields.get(field).logicalType() instanceof LogicalType.NullType)) {
+          TypeInference inference = new TypeInference(parsers);
+          inference.addType(ParquetTypes.getType(fields.get(field)));
+          inferences.put(columns.get(column).name(), inference);
+        }
+      }
+      return inferences;
     }
   }
 
   @Override
   public List<Split> createSplits(List<ColumnLayout> columns) throws IOException {
     try (ParquetFileReader reader = openReader()) {
-      List<ColumnSchema> fields = reader.getFileSchema().getColumns();
-      int[] fieldIndexes =
-          new ColumnMatcher(columns)
-              .matchFields(
-                  fields.stream().map(ParquetFile::getName).toList(), options.skipUnknownColumns());
-      List<@Nullable ColumnSchema> sources = new ArrayList<>();
+      List<ParquetColumn> fields = ParquetColumn.readAll(path, reader);
+      int[] fieldIndexes = matchFields(fields, columns);
+      List<@Nullable ParquetColumn> sources = new ArrayList<>();
       for (int field : fieldIndexes) {
         sources.add(field == RecordConverter.ABSENT ? null : fields.get(field));
       }
@@ -68,8 +84,11 @@ record ParquetFile(Path path, FileOptions options, LoadListener listener, Hardwo
     return ParquetFileReader.open(InputFile.of(path), context);
   }
 
-  private static String getName(ColumnSchema column) {
-    return column.fieldPath().toString();
+  private int[] matchFields(List<ParquetColumn> fields, List<ColumnLayout> columns) {
+    return new ColumnMatcher(columns)
+        .matchFields(
+            fields.stream().map(ParquetColumn::getName).toList(),
+            parsers.options().skipUnknownColumns());
   }
 
   private static Vector createNulls(ColumnLayout column) {
@@ -114,13 +133,13 @@ record ParquetFile(Path path, FileOptions options, LoadListener listener, Hardwo
     private final List<IntFunction<Vector>> columnSources = new ArrayList<>();
     private long rowIndex;
 
-    RangeReader(Range range, List<ColumnLayout> columns, List<@Nullable ColumnSchema> sources)
+    RangeReader(Range range, List<ColumnLayout> columns, List<@Nullable ParquetColumn> sources)
         throws IOException {
       this.range = range;
       rowIndex = range.startRow();
 
       for (int i = 0; i < columns.size(); i++) {
-        ColumnSchema source = sources.get(i);
+        ParquetColumn source = sources.get(i);
         if (source == null) {
           Vector nulls = createNulls(columns.get(i));
           columnSources.add(_ -> nulls);
@@ -138,11 +157,12 @@ record ParquetFile(Path path, FileOptions options, LoadListener listener, Hardwo
               .build();
     }
 
-    private IntFunction<Vector> createSource(ColumnSchema source, ColumnLayout column) {
-      ColumnConverter converter = new ColumnConverter(source, column);
+    private IntFunction<Vector> createSource(ParquetColumn source, ColumnLayout column) {
+      ColumnConverter converter = new ColumnConverter(source, column, parsers);
 
       return rowCount ->
-          converter.convert(readers.getColumnReader(source.columnIndex()), rowCount, rowIndex);
+          converter.convert(
+              readers.getColumnReader(source.schema().columnIndex()), rowCount, rowIndex);
     }
 
     @Override

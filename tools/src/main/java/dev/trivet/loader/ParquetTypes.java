@@ -13,12 +13,23 @@ final class ParquetTypes {
 
   private ParquetTypes() {}
 
-  static DataType getType(ColumnSchema column) {
+  static DataType getType(ParquetColumn source) {
+    ColumnSchema column = source.schema();
     if (column.maxRepetitionLevel() > 0 || column.fieldPath().elements().size() > 1) {
       throw createUnsupported(column, "a nested type");
     }
-    return switch (column.logicalType()) {
-      case null -> getPhysicalType(column);
+    LogicalType logicalType = source.logicalType();
+    if (logicalType == null) {
+      if (source.annotated()) {
+        throw createUnsupported(column, "an unknown logical type");
+      }
+      return getPhysicalType(column);
+    }
+    String typeName = logicalType.getClass().getSimpleName();
+    if (!isDecodable(logicalType, column)) {
+      throw createUnsupported(column, typeName + " stored as " + column.type());
+    }
+    return switch (logicalType) {
       case LogicalType.IntType(int bitWidth, boolean signed) -> getIntegerType(bitWidth, signed);
       case LogicalType.DecimalType decimal ->
           decimal.precision() > DataType.MAX_PRECISION
@@ -35,8 +46,31 @@ final class ParquetTypes {
           LogicalType.UuidType _,
           LogicalType.NullType _ ->
           DataType.TEXT;
-      default -> throw createUnsupported(column, column.logicalType().getClass().getSimpleName());
+      default -> throw createUnsupported(column, typeName);
     };
+  }
+
+  /** Returns whether {@link ParquetDecoder} knows this physical form of {@code logicalType}. */
+  private static boolean isDecodable(LogicalType logicalType, ColumnSchema column) {
+    PhysicalType type = column.type();
+    boolean isBinary = type == PhysicalType.BYTE_ARRAY || type == PhysicalType.FIXED_LEN_BYTE_ARRAY;
+    return switch (logicalType) {
+      case LogicalType.IntType integer ->
+          type == (integer.bitWidth() == Long.SIZE ? PhysicalType.INT64 : PhysicalType.INT32);
+      case LogicalType.DecimalType _ ->
+          isBinary || type == PhysicalType.INT32 || type == PhysicalType.INT64;
+      case LogicalType.DateType _ -> type == PhysicalType.INT32;
+      case LogicalType.TimestampType _ -> type == PhysicalType.INT64;
+      case LogicalType.IntervalType _ -> hasFixedLength(column, 3 * Integer.BYTES);
+      case LogicalType.Float16Type _ -> hasFixedLength(column, Short.BYTES);
+      case LogicalType.UuidType _ -> hasFixedLength(column, 2 * Long.BYTES);
+      case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ -> isBinary;
+      default -> true;
+    };
+  }
+
+  private static boolean hasFixedLength(ColumnSchema column, int lengthBytes) {
+    return column.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY && column.typeLength() == lengthBytes;
   }
 
   private static DataType getPhysicalType(ColumnSchema column) {

@@ -4,17 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
-import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
+import dev.trivet.copy.FieldParser;
+import dev.trivet.copy.ValueErrors;
 import dev.trivet.expression.Constants;
-import dev.trivet.expression.TextFormat;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.file.Path;
-import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,10 +25,11 @@ import org.jspecify.annotations.Nullable;
  * The {@code column=value} directories above a file. Spark, Hive and pyarrow store a partition
  * column only there.
  */
-record PartitionValues(Map<String, String> valuesByName) {
+record PartitionValues(Map<String, String> valuesByName, FieldParsers parsers) {
   private static final String NULL_TEXT = "__HIVE_DEFAULT_PARTITION__";
+  private static final String LOCATION = "partition directory";
 
-  static PartitionValues parse(Path file) {
+  static PartitionValues parse(Path file, FieldParsers parsers) {
     Map<String, String> values = new LinkedHashMap<>();
     for (int index = 0; index < file.getNameCount() - 1; index++) {
       String[] parts = file.getName(index).toString().split("=", 2);
@@ -36,14 +37,26 @@ record PartitionValues(Map<String, String> valuesByName) {
         values.put(ColumnMatcher.normalizeName(parts[0]), parts[1]);
       }
     }
-    return new PartitionValues(values);
+    return new PartitionValues(values, parsers);
   }
 
-  /** Returns the partition columns of the first of {@code files}, with types that fit all. */
-  static List<ColumnLayout> inferColumns(List<PartitionValues> files) {
-    return files.getFirst().valuesByName.keySet().stream()
-        .map(name -> new ColumnLayout(name, inferType(name, files), false))
-        .toList();
+  /** Returns the evidence of {@code file}, and these values for the columns that it lacks. */
+  Map<String, TypeInference> inferTypes(DataFile file, List<ColumnLayout> columns)
+      throws IOException {
+    Map<String, TypeInference> inferences = new HashMap<>();
+    for (String name : valuesByName.keySet()) {
+      TypeInference inference = new TypeInference(parsers);
+      String text = getText(name);
+      if (text != null) {
+        inference.addText(
+            text,
+            error ->
+                ValueErrors.createInvalidValue(file.path() + ": " + LOCATION, name, text, error));
+      }
+      inferences.put(name, inference);
+    }
+    inferences.putAll(file.inferTypes(columns));
+    return inferences;
   }
 
   boolean hasValue(ColumnLayout column) {
@@ -81,25 +94,24 @@ record PartitionValues(Map<String, String> valuesByName) {
   }
 
   private Constant parseValue(ColumnLayout column) {
-    String text = valuesByName.getOrDefault(ColumnMatcher.normalizeName(column.name()), NULL_TEXT);
-    return text.equals(NULL_TEXT)
-        ? Constant.ofNull(column.type())
-        : new TextFormat(column.type(), ZoneOffset.UTC)
-            .parse(URLDecoder.decode(text.replace("+", "%2B"), UTF_8));
+    String text = getText(ColumnMatcher.normalizeName(column.name()));
+    FieldParser parser = parsers.create(column.type());
+    byte[] data = text == null ? new byte[0] : text.getBytes(UTF_8);
+    if (text == null || parser.isNull(data, 0, data.length)) {
+      return Constant.ofNull(column.type());
+    }
+    VectorBuilder builder = VectorBuilder.create(column.type());
+    try {
+      parser.parse(data, 0, data.length, builder);
+    } catch (TrivetException error) {
+      throw ValueErrors.createInvalidValue(LOCATION, column.name(), text, error);
+    }
+    return Constants.fromVector(column.type(), builder.build(), 0);
   }
 
-  private static DataType inferType(String name, List<PartitionValues> files) {
-    List<String> texts =
-        files.stream()
-            .map(file -> file.valuesByName.getOrDefault(name, NULL_TEXT))
-            .filter(text -> !text.equals(NULL_TEXT))
-            .toList();
-    if (texts.stream().allMatch(text -> text.matches("0|-?[1-9]\\d{0,17}"))) {
-      return DataType.BIGINT;
-    }
-    return texts.stream().allMatch(text -> text.matches("\\d{4}-\\d\\d-\\d\\d"))
-        ? DataType.DATE
-        : DataType.TEXT;
+  private @Nullable String getText(String name) {
+    String text = valuesByName.getOrDefault(name, NULL_TEXT);
+    return text.equals(NULL_TEXT) ? null : URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
   }
 
   private record FilledReader(BatchReader rows, Map<Integer, Constant> valuesByColumn)

@@ -7,68 +7,99 @@ import dev.trivet.columnar.Decimals;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.copy.FieldParser;
-import dev.trivet.copy.TextRecord;
-import dev.trivet.copy.ValueErrors;
-import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Finds, for each field of a delimited file, the first type that loses nothing of any value. */
+/** Finds the first type that changes no value of one column. */
 final class TypeInference {
-  /** A leading zero marks a code, such as a postcode, that a number would change. */
-  private static final String NUMBER = "[-+\u2212]?(?!0\\d)[\\d.,'\\h]+";
+  private static final String SIGN = "[-\u2212]?";
+  private static final String NUMBER = SIGN + "[\\d.,'\\h]*\\d";
 
-  private static final String DATE = "\\d{1,4}[./-]\\d{1,2}[./-]\\d{2,4}";
-  private static final String TIMESTAMP = DATE + "([ T][\\d:.]+( [AP]M)?)?";
+  /** Without a fraction or a signed exponent, it may be a code such as 12E3. */
+  private static final String SCIENTIFIC = SIGN + "\\d+([.,]\\d+[eE][-+]?|[eE][-+])\\d+";
 
-  /** In order of preference. A value must match the pattern and parse as the type. */
+  private static final String DATE =
+      "(\\d{4}[./-]\\d{1,2}[./-]\\d{1,2}|\\d{1,2}[./-]\\d{1,2}[./-](\\d{2}|\\d{4}))";
+  private static final String TIME =
+      "[ T]([01]?\\d|2[0-3]):[0-5]\\d(:[0-5]\\d(\\.\\d+)?)?( [AP]M)?";
+
+  /** In order of preference. A value must match the pattern and parse exactly as the type. */
   private static final List<Candidate> CANDIDATES =
       List.of(
-          new Candidate(DataType.BOOLEAN, "(?i)true|false|t|f"),
-          new Candidate(DataType.BIGINT, "-?(0|[1-9]\\d*)"),
+          new Candidate(DataType.BOOLEAN, "(?i:true|false)|t|f"),
+          new Candidate(DataType.BIGINT, SIGN + "\\d+"),
           new Candidate(DataType.NUMERIC, NUMBER),
-          new Candidate(DataType.DOUBLE, NUMBER + "([eE][-+]?\\d+)?|NaN|-?Infinity"),
+          new Candidate(DataType.DOUBLE, NUMBER + "|" + SCIENTIFIC + "|NaN|-?Infinity"),
           new Candidate(DataType.DATE, DATE),
-          new Candidate(DataType.TIMESTAMP, TIMESTAMP),
-          new Candidate(DataType.TIMESTAMPTZ, TIMESTAMP + " ?(Z|[-+][\\d:]+)"));
+          new Candidate(DataType.TIMESTAMP, DATE + "(" + TIME + ")?"),
+          new Candidate(DataType.TIMESTAMPTZ, DATE + TIME + " ?(Z|[-+][\\d:]+)"));
 
-  private final List<String> names;
-  private final List<List<Trial>> trialsByField = new ArrayList<>();
+  private final List<Trial> trials = new ArrayList<>();
+  private final Set<DataType> declaredTypes = new HashSet<>();
+  private final boolean hasDecimalSeparatorOption;
+  private boolean hasText;
 
-  TypeInference(FieldParsers parsers, List<String> names) {
-    this.names = names;
-    for (String name : names) {
-      trialsByField.add(
-          new ArrayList<>(
-              CANDIDATES.stream().map(candidate -> new Trial(name, candidate, parsers)).toList()));
-    }
+  TypeInference(FieldParsers parsers) {
+    hasDecimalSeparatorOption = parsers.options().decimalSeparator() != null;
+    CANDIDATES.forEach(candidate -> trials.add(new Trial(candidate, parsers.forInference())));
   }
 
-  void addRecord(TextRecord record) {
-    for (int field = 0; field < Math.min(names.size(), record.getFieldCount()); field++) {
-      String text = record.getText(field).strip();
-      if (!record.isNull(field) && !text.isEmpty()) {
-        trialsByField.get(field).removeIf(trial -> !trial.accepts(text, record.getLineNumber()));
+  /** Adds a value. {@code errorLocator} adds its file and line to an error. */
+  void addText(String value, UnaryOperator<TrivetException> errorLocator) {
+    String text = value.strip();
+    if (!text.isEmpty()) {
+      hasText = true;
+      for (Trial trial : trials) {
+        trial.viable = trial.viable && trial.accepts(text, errorLocator);
       }
     }
   }
 
-  List<ColumnLayout> getColumns() {
-    List<ColumnLayout> columns = new ArrayList<>();
-    for (int field = 0; field < names.size(); field++) {
-      List<Trial> trials = trialsByField.get(field);
-      // Every candidate survives only if the field has no value.
-      boolean isText = trials.isEmpty() || trials.size() == CANDIDATES.size();
-      if (!names.get(field).isBlank()) {
-        columns.add(
-            new ColumnLayout(
-                names.get(field), isText ? DataType.TEXT : trials.getFirst().getType(), false));
-      }
+  /** Adds all values of a type that a file declares. */
+  void addType(DataType type) {
+    declaredTypes.add(type);
+  }
+
+  /** Adds the values of another file, and returns this. */
+  TypeInference addAll(TypeInference other) {
+    hasText |= other.hasText;
+    declaredTypes.addAll(other.declaredTypes);
+    for (int index = 0; index < trials.size(); index++) {
+      trials.get(index).addAll(other.trials.get(index));
     }
-    return columns;
+    return this;
+  }
+
+  boolean hasValues() {
+    return hasText || !declaredTypes.isEmpty();
+  }
+
+  DataType getType() {
+    Set<DataType> types = new HashSet<>(declaredTypes);
+    if (hasText && !types.contains(DataType.TEXT)) {
+      types.add(getTypeOfTexts());
+    }
+    return CommonType.find(types);
+  }
+
+  private DataType getTypeOfTexts() {
+    Trial best = trials.stream().filter(trial -> trial.viable).findFirst().orElse(null);
+    if (best != null && best.ambiguity != null) {
+      throw best.ambiguity;
+    }
+    // Groups of digits without any fraction may be telephone numbers or IP addresses.
+    if (best == null || (best.hasGroupedInteger && best.scale == 0 && !hasDecimalSeparatorOption)) {
+      return DataType.TEXT;
+    }
+    return best.candidate.type().equals(DataType.NUMERIC)
+        ? CommonType.createDecimal(best.integerDigits, best.scale)
+        : best.candidate.type();
   }
 
   private record Candidate(DataType type, Pattern pattern) {
@@ -77,35 +108,35 @@ final class TypeInference {
     }
   }
 
-  /** One candidate type for one field. */
+  /** What the values so far say about one candidate type. */
   private static final class Trial {
-    private final String columnName;
     private final Candidate candidate;
     private final FieldParser parser;
-    private final VectorBuilder builder;
+    private @Nullable VectorBuilder builder;
+    private boolean viable = true;
+    private boolean hasGroupedInteger;
     private int integerDigits;
     private int scale;
     private @Nullable TrivetException ambiguity;
 
-    Trial(String columnName, Candidate candidate, FieldParsers parsers) {
-      this.columnName = columnName;
+    Trial(Candidate candidate, FieldParsers parsers) {
       this.candidate = candidate;
       parser = parsers.create(candidate.type());
-      builder = VectorBuilder.create(candidate.type());
     }
 
-    boolean accepts(String text, long lineNumber) {
+    boolean accepts(String text, UnaryOperator<TrivetException> errorLocator) {
       if (!candidate.pattern().matcher(text).matches()) {
         return false;
       }
       byte[] data = text.getBytes(UTF_8);
+      if (builder == null) {
+        builder = VectorBuilder.create(candidate.type());
+      }
       builder.clear();
       try {
         parser.parse(data, 0, data.length, builder);
       } catch (AmbiguousValueException error) {
-        if (ambiguity == null) {
-          ambiguity = ValueErrors.createInvalidValue("line " + lineNumber, columnName, text, error);
-        }
+        ambiguity = ambiguity == null ? errorLocator.apply(error) : ambiguity;
         return true;
       } catch (TrivetException _) {
         return false;
@@ -114,21 +145,18 @@ final class TypeInference {
         BigDecimal value = Decimals.read(DataType.NUMERIC, builder.build(), 0);
         integerDigits = Math.max(integerDigits, value.precision() - value.scale());
         scale = Math.max(scale, value.scale());
+        hasGroupedInteger |=
+            value.scale() == 0 && !text.chars().skip(1).allMatch(Character::isDigit);
       }
       return true;
     }
 
-    DataType getType() {
-      if (ambiguity != null) {
-        throw ambiguity;
-      }
-      int precision = integerDigits + scale;
-      if (!candidate.type().equals(DataType.NUMERIC) || precision > DataType.MAX_PRECISION) {
-        return candidate.type();
-      }
-      boolean fitsLong = precision <= DataType.MAX_LONG_PRECISION;
-      return DataType.decimal(
-          fitsLong ? DataType.MAX_LONG_PRECISION : DataType.MAX_PRECISION, scale);
+    void addAll(Trial other) {
+      viable &= other.viable;
+      hasGroupedInteger |= other.hasGroupedInteger;
+      integerDigits = Math.max(integerDigits, other.integerDigits);
+      scale = Math.max(scale, other.scale);
+      ambiguity = ambiguity == null ? other.ambiguity : ambiguity;
     }
   }
 }

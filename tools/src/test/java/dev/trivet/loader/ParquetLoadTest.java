@@ -1,16 +1,21 @@
 package dev.trivet.loader;
 
+import static dev.trivet.loader.SingleValueParquet.CONVERTED_TYPE;
+import static dev.trivet.loader.SingleValueParquet.LOGICAL_TYPE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Loads files that DuckDB writes, and those of {@code write_parquet_fixtures.py}. */
@@ -36,7 +41,10 @@ class ParquetLoadTest extends LoadTestBase {
           query,
           "COMPRESSION " + codec + ", PARQUET_VERSION v2, DICTIONARY_SIZE_LIMIT 0");
     }
-    assertThat(loadFiles("--create", "every_type", directory)).contains("Loaded 1,200 rows");
+    assertThat(failLoad("--create", "every_type", directory))
+        .contains("row 1, column \"nanos\"", "--allow-rounding");
+    assertThat(loadFiles("--create", "--allow-rounding", "every_type", directory))
+        .contains("Loaded 1,200 rows");
     client.execute("SET TIME ZONE 'UTC'");
     client.assertRows(
         "SELECT DISTINCT * FROM every_type",
@@ -102,6 +110,108 @@ class ParquetLoadTest extends LoadTestBase {
     Files.write(truncated, Arrays.copyOf(Files.readAllBytes(overflow), 1000));
     assertThat(failLoad("narrow", truncated)).contains("truncated.parquet: cannot read");
     client.assertRows("SELECT count(*) FROM narrow", "0");
+  }
+
+  @Test
+  void createsTypesThatFitEveryFile() throws SQLException, IOException {
+    writeParquet(
+        "a",
+        "SELECT 9.5::decimal(2,1) price, 1 code, DATE '2024-01-31' seen, 7 amount, NULL note",
+        "");
+    writeParquet(
+        "b",
+        "SELECT 19.99::decimal(4,2) price, '01234' code, TIMESTAMP '2024-01-31 10:00' seen, 0.25::double amount, 'x' note",
+        "");
+    writeFile("c.csv", "price,code,seen,amount,note\n100.1255,5,2024-02-01,1e-05,y\n");
+    loadFiles("--create", "mixed_files", directory);
+    client.assertRows(
+        "SELECT * FROM mixed_files ORDER BY 1",
+        "9.5000|1|2024-01-31 00:00:00|7|null",
+        "19.9900|01234|2024-01-31 10:00:00|0.25|x",
+        "100.1255|5|2024-02-01 00:00:00|1e-05|y");
+    writeParquet("d", "SELECT 9007199254740993 amount", "");
+    assertThat(failLoad("--create", "mixed_wide", directory))
+        .contains("d.parquet: row 1", "9007199254740993");
+  }
+
+  @Test
+  void refusesCastsThatChangeValues() throws SQLException {
+    client.execute("CREATE TABLE cast_values (id int, price numeric(9,1), day date)");
+    for (String value :
+        List.of(
+            "1.5::double id",
+            "1.5 id",
+            "19.99 price",
+            "0.25::double price",
+            "TIMESTAMP '2024-01-31 10:00' AS day",
+            "'19.99' price")) {
+      assertThat(failLoad("cast_values", writeParquet("inexact", "SELECT " + value, "")))
+          .contains("row 1", "--allow-rounding");
+    }
+    loadFiles(
+        "cast_values",
+        writeParquet(
+            "exact", "SELECT 2.00 id, 0.1::double price, TIMESTAMP '2024-01-31' AS day", ""));
+    client.assertRows("SELECT * FROM cast_values", "2|0.1|2024-01-31");
+  }
+
+  @Test
+  void parsesStringsAndPartitionValuesWithTheOptions() throws SQLException {
+    client.execute("CREATE TABLE spelled (day date, amount numeric(9,2), due date)");
+    Path root =
+        writeParquet(
+            "spelled",
+            "SELECT '01.02.2024' AS day, '2.500' amount, '03.04.2024' due",
+            "PARTITION_BY (due)");
+    assertThat(failLoad("spelled", root)).contains("03.04.2024", "--date-order");
+    loadFiles("--date-order=dmy", "--decimal-separator=,", "spelled", root);
+    client.assertRows("SELECT * FROM spelled", "2024-02-01|2500.00|2024-04-03");
+  }
+
+  @Test
+  void loadsIntervalsOfParquetJavaAndRefusesUnknownTypes() throws IOException {
+    Path file = directory.resolve("annotated.parquet");
+    byte[] value = {1, 0, 0, 0, 2, 0, 0, 0, 3, 0, 0, 0};
+    Map<Integer, Object> nullType = Map.of(11, Map.of());
+    SingleValueParquet.write(
+        file, value, Map.of(CONVERTED_TYPE, 21, LOGICAL_TYPE, nullType), Map.of());
+    loadFiles("--create", "java_interval", file);
+    client.assertRows("SELECT * FROM java_interval", "1 mon 2 days 00:00:00.003");
+
+    SingleValueParquet.write(file, value, Map.of(LOGICAL_TYPE, nullType), Map.of());
+    assertThat(failLoad("--create", "unknown_type", file)).contains("only NULL");
+    Map<Integer, Object> microsecondTimestamp = Map.of(8, Map.of(1, true, 2, Map.of(2, Map.of())));
+    SingleValueParquet.write(file, value, Map.of(LOGICAL_TYPE, microsecondTimestamp), Map.of());
+    assertThat(failLoad("--create", "unknown_type", file))
+        .contains("TimestampType stored as FIXED_LEN_BYTE_ARRAY");
+    SingleValueParquet.write(
+        file, new byte[4], Map.of(LOGICAL_TYPE, Map.of(99, Map.of())), Map.of());
+    assertThat(failLoad("--create", "unknown_type", file)).contains("unknown logical type");
+  }
+
+  @Test
+  void refusesDatesThatTheJulianCalendarShifts() throws IOException {
+    Path file = directory.resolve("spark.parquet");
+    Map<String, String> legacy =
+        Map.of("org.apache.spark.version", "3.5.0", "org.apache.spark.legacyDateTime", "");
+    for (Map<String, String> metadata :
+        List.of(legacy, Map.of("org.apache.spark.version", "2.4.6"))) {
+      writeDate(file, "0001-01-03", metadata);
+      assertThat(failLoad("--create", "spark_days", file)).contains("row 1", "Julian");
+    }
+    writeDate(file, "1582-10-15", legacy);
+    loadFiles("--create", "spark_days", file);
+    writeDate(file, "0001-01-03", Map.of("org.apache.spark.version", "3.5.0"));
+    loadFiles("spark_days", file);
+    client.assertRows("SELECT * FROM spark_days ORDER BY 1", "0001-01-03", "1582-10-15");
+  }
+
+  private static void writeDate(Path file, String date, Map<String, String> metadata)
+      throws IOException {
+    int epochDay = Math.toIntExact(LocalDate.parse(date).toEpochDay());
+    byte[] value =
+        ByteBuffer.allocate(Integer.BYTES).putInt(Integer.reverseBytes(epochDay)).array();
+    SingleValueParquet.write(file, value, Map.of(LOGICAL_TYPE, Map.of(6, Map.of())), metadata);
   }
 
   private Path writeParquet(String name, String query, String options) throws SQLException {
