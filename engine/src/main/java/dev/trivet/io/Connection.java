@@ -152,7 +152,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       startTls(Tls.createDialerHandler(channel.alloc()));
       return;
     }
-    check(usesTls() || network.getConfig().tls() == null, "this node requires TLS");
+    check(usesTls() || !network.getConfig().tlsRequired(), "this node requires TLS");
     check(frame.type() == expectedHandshake, "expected " + expectedHandshake);
     check(frame.body().length == NONCE_BYTES, "the nonce has the wrong length");
     remoteNonce = frame.body();

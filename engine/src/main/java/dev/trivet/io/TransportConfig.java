@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress null for a client that only calls; port 0 picks a free port
  * @param eventLoopCount 1, unless the node moves more than about 1 GB/s
  * @param tls the certificate of a node that requires TLS on all its connections
+ * @param tlsRequired whether a peer without TLS is refused
  */
 public record TransportConfig(
     String nodeId,
@@ -18,7 +19,19 @@ public record TransportConfig(
     @Nullable InetSocketAddress listenAddress,
     Credential credential,
     int eventLoopCount,
-    @Nullable Tls tls) {
+    @Nullable Tls tls,
+    boolean tlsRequired) {
+
+  /** Creates a configuration that requires TLS if it has a certificate. */
+  public TransportConfig(
+      String nodeId,
+      long incarnation,
+      @Nullable InetSocketAddress listenAddress,
+      Credential credential,
+      int eventLoopCount,
+      @Nullable Tls tls) {
+    this(nodeId, incarnation, listenAddress, credential, eventLoopCount, tls, tls != null);
+  }
 
   /** Creates a configuration without a certificate. It uses TLS only with peers that ask for it. */
   public TransportConfig(

@@ -44,7 +44,7 @@ public final class FileLoader {
         List<Split> splits = files.createSplits(columns);
         reportAbsentColumns(splits, columns, listener);
         listener.reportTotal(splits.stream().mapToLong(Split::sizeBytes).sum());
-        WriteSummary summary = SplitWriter.writeAll(ticket.get(), splits, request.threadCount());
+        WriteSummary summary = SplitWriter.writeAll(ticket.get(), splits, request);
         session.commitLoad(summary);
         return new LoadResult(summary.getRowCount(), files.getFileCount(), false);
       }

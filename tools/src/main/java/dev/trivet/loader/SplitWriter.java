@@ -30,15 +30,17 @@ record SplitWriter(Transport transport, LoadTarget target, Queue<Split> splits) 
   private static final int THREADS_PER_EVENT_LOOP = 8;
 
   /** Writes all splits to the workers. The first failure stops the other threads. */
-  static WriteSummary writeAll(LoadTicket ticket, List<Split> splits, int maxThreadCount) {
-    int threadCount = Math.clamp(splits.size(), 1, maxThreadCount);
+  static WriteSummary writeAll(LoadTicket ticket, List<Split> splits, LoadRequest request) {
+    int threadCount = Math.clamp(splits.size(), 1, request.threadCount());
     TransportConfig config =
         new TransportConfig(
             "loader-" + UUID.randomUUID(),
             System.currentTimeMillis(),
             null,
             ticket.token(),
-            Math.ceilDiv(threadCount, THREADS_PER_EVENT_LOOP));
+            Math.ceilDiv(threadCount, THREADS_PER_EVENT_LOOP),
+            null,
+            SqlUrl.parse(request.url()).requiresTls());
     try (Transport transport = new Transport(config);
         ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
       ticket

@@ -22,15 +22,15 @@ abstract class LoadTestBase extends SqlClientTestBase {
 
   /** Returns the output of a load that must succeed. */
   String loadFiles(Object... arguments) {
-    return runLoad(0, arguments);
+    return runLoad(cluster.getUrl(), 0, arguments);
   }
 
   /** Returns the output of a load that must fail. */
   String failLoad(Object... arguments) {
-    return runLoad(1, arguments);
+    return runLoad(cluster.getUrl(), 1, arguments);
   }
 
-  private String runLoad(int expectedStatus, Object... arguments) {
+  String runLoad(String url, int expectedStatus, Object... arguments) {
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output);
     int status =
@@ -38,7 +38,7 @@ abstract class LoadTestBase extends SqlClientTestBase {
             .setOut(writer)
             .setErr(writer)
             .execute(
-                Stream.concat(Stream.of("load", "--url", cluster.getUrl()), Stream.of(arguments))
+                Stream.concat(Stream.of("load", "--url", url), Stream.of(arguments))
                     .map(Object::toString)
                     .toArray(String[]::new));
     assertThat(status).as(output.toString()).isEqualTo(expectedStatus);

@@ -69,7 +69,7 @@ final class WireClient implements AutoCloseable {
             ScramFunctions.saltedPassword(
                 mechanism,
                 StringPreparation.POSTGRESQL_PREPARATION,
-                SqlUrl.parse(cluster.getUrl()).password().toCharArray(),
+                SqlUrl.parse(cluster.getUrl()).getPassword().toCharArray(),
                 Base64.getDecoder().decode(serverFirst.getSalt()),
                 serverFirst.getIterationCount()));
     String clientFinal = "c=biws,r=" + serverFirst.getNonce();

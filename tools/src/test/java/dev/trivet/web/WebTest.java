@@ -94,7 +94,7 @@ class WebTest extends SqlClientTestBase {
   }
 
   private String getAdminCredentials() {
-    return InProcessCluster.USER + ":" + SqlUrl.parse(cluster.getUrl()).password();
+    return InProcessCluster.USER + ":" + SqlUrl.parse(cluster.getUrl()).getPassword();
   }
 
   private String getAuthority() {
