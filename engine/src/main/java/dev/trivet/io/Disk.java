@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -57,6 +58,12 @@ public final class Disk {
     this.clock = clock;
     bucket = new TokenBucket(TokenBucket.Resource.DISK, clock, TokenBucket.UNLIMITED, seekBytes);
     runOperation("create", "", () -> Files.createDirectories(this.root));
+    // This also hides the files that libraries create, and those of earlier releases.
+    runOperation(
+        "restrict access to",
+        "",
+        () ->
+            Files.setPosixFilePermissions(this.root, PosixFilePermissions.fromString("rwx------")));
     if (!exists(IDENTITY_FILE_NAME)) {
       replaceFile(
           IDENTITY_FILE_NAME, UUID.randomUUID().toString().getBytes(UTF_8), new IoAccount());

@@ -176,10 +176,14 @@ final class ClusterCommand {
     long startNanos = System.nanoTime();
     try (LocalCluster cluster = LocalCluster.start(directory.path, profile, basePort, host)) {
       progress.printf(
-          "%d coordinators and %d workers are up after %.1f s. Pass this URL to psql:%n",
+          "%d coordinators and %d workers are up after %.1f s.%n",
           cluster.getCoordinators().stream().filter(ClusterNode::isLocal).count(),
           cluster.getWorkers().stream().filter(ClusterNode::isLocal).count(),
           (System.nanoTime() - startNanos) / 1e9);
+      progress.printf(
+          "For psql \"$URL\" and trivet load, run:%n  %s%n", cluster.formatExportCommand());
+      progress.println(
+          "The URL with its password, which ps shows to all users if it is an argument:");
       spec.commandLine().getOut().println(cluster.getUrl());
     }
   }

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import tools.jackson.core.JacksonException;
@@ -35,7 +36,8 @@ record ClusterDirectory(Path root) {
   /** Creates the directory if needed. Its real path identifies the cluster's processes. */
   static ClusterDirectory create(Path path) {
     try {
-      return new ClusterDirectory(Files.createDirectories(path).toRealPath());
+      createDirectory(path.toAbsolutePath());
+      return new ClusterDirectory(path.toRealPath());
     } catch (IOException e) {
       throw new TrivetException(SqlState.IO_ERROR, "cannot create directory " + path + ": " + e, e);
     }
@@ -49,16 +51,14 @@ record ClusterDirectory(Path root) {
     return create(path);
   }
 
-  /** Replaces a file atomically. Like any temporary file, only its owner can read it. */
+  /** Replaces a file atomically and durably. Only its owner can read it. */
   static void writeFile(Path file, String contents) {
-    try {
-      Path directory = Files.createDirectories(file.resolveSibling(""));
-      Path temporary = Files.createTempFile(directory, null, null);
-      Files.writeString(temporary, contents);
-      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write " + file, e);
-    }
+    replaceFile(file, contents, true);
+  }
+
+  /** Replaces a file that describes a running process, so a power loss may discard it. */
+  static void writeProcessFile(Path file, String contents) {
+    replaceFile(file, contents, false);
   }
 
   boolean hasCluster() {
@@ -120,6 +120,41 @@ record ClusterDirectory(Path root) {
 
   Path getNodeDirectory(String nodeId) {
     return root.resolve("nodes").resolve(nodeId);
+  }
+
+  private static void replaceFile(Path file, String contents, boolean durable) {
+    try {
+      Path directory = file.toAbsolutePath().resolveSibling("");
+      createDirectory(directory);
+      Path temporary = Files.writeString(Files.createTempFile(directory, null, null), contents);
+      if (durable) {
+        syncPath(temporary);
+      }
+      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+      if (durable) {
+        syncPath(directory);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + file, e);
+    }
+  }
+
+  /** Creates a directory and its missing parents, durably and for their owner only. */
+  private static void createDirectory(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectory(parent);
+      Files.createDirectories(
+          directory,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      syncPath(parent);
+    }
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
   }
 
   private Path getSettingsFile() {

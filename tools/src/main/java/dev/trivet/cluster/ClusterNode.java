@@ -117,7 +117,7 @@ public record ClusterNode(
 
   /** Starts a JVM in a session of its own, so that it outlives the launcher and its terminal. */
   void startProcess(List<String> javaCommand) {
-    ClusterDirectory.writeFile(
+    ClusterDirectory.writeProcessFile(
         getArgumentFile(),
         javaCommand.stream()
             .skip(1)
@@ -125,7 +125,13 @@ public record ClusterNode(
             .collect(Collectors.joining("\n")));
     String detacher = Files.isExecutable(SETSID) ? SETSID.toString() : "nohup";
     ProcessBuilder builder =
-        new ProcessBuilder(detacher, javaCommand.getFirst(), "@" + getArgumentFile())
+        new ProcessBuilder(
+                detacher,
+                "/bin/sh",
+                "-c",
+                "umask 077; exec \"$0\" \"$1\"",
+                javaCommand.getFirst(),
+                "@" + getArgumentFile())
             .directory(directory.toFile())
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
@@ -133,7 +139,7 @@ public record ClusterNode(
     // glibc otherwise gives each thread an arena that keeps its peak size.
     builder.environment().put("MALLOC_ARENA_MAX", "2");
     try {
-      ClusterDirectory.writeFile(getPidFile(), builder.start().pid() + "\n");
+      ClusterDirectory.writeProcessFile(getPidFile(), builder.start().pid() + "\n");
     } catch (IOException e) {
       throw new UncheckedIOException("cannot start " + getNodeId(), e);
     }

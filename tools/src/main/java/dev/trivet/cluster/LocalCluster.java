@@ -108,12 +108,21 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the superuser's URL, with every coordinator as a host. */
   public String getUrl() {
-    return "postgresql://%s:%s@%s/trivet%s"
+    return formatUrl(ClusterLayout.ADMIN_USER + ":" + directory.readPassword());
+  }
+
+  /** Returns a shell command that sets URL and PGPASSWORD, so that no argument has the password. */
+  public String formatExportCommand() {
+    return "export URL='%s' PGPASSWORD=\"$(cat '%s')\""
         .formatted(
-            ClusterLayout.ADMIN_USER,
-            directory.readPassword(),
-            getSqlHosts(),
-            hosts != null && hosts.tlsEnabled() ? "?sslmode=require" : "");
+            formatUrl(ClusterLayout.ADMIN_USER),
+            directory.getPasswordFile().toString().replace("'", "'\\''"));
+  }
+
+  private String formatUrl(String userInfo) {
+    return "postgresql://%s@%s/trivet%s"
+        .formatted(
+            userInfo, getSqlHosts(), hosts != null && hosts.tlsEnabled() ? "?sslmode=require" : "");
   }
 
   /** Returns the coordinators, then the workers. */

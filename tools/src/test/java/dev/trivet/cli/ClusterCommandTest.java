@@ -113,6 +113,18 @@ class ClusterCommandTest {
   }
 
   @Test
+  void dataAndCatalogFilesArePrivate() throws IOException {
+    for (JsonNode node : readStatus().required("nodes")) {
+      Path disk = Path.of(node.required("data_directories").get(0).asString());
+      for (Path path : List.of(disk.getParent(), disk, disk.resolve("identity"))) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+            .as(path.toString())
+            .endsWith("------");
+      }
+    }
+  }
+
+  @Test
   void aPartitionedWorkerIsUnreachableUntilHealed() throws SQLException {
     runSuccessfully("partition", "worker-1");
     while (!readStatus().findValuesAsString("state").get(2).equals("unreachable")) {
