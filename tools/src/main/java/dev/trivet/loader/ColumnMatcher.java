@@ -3,6 +3,7 @@ package dev.trivet.loader;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.copy.RecordConverter;
+import dev.trivet.sql.Identifiers;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.util.Arrays;
 import java.util.List;
@@ -21,9 +22,10 @@ final class ColumnMatcher {
     normalizedNames = names.stream().map(ColumnMatcher::normalizeName).toList();
   }
 
-  /** Returns {@code name} in lower case, with underscores between its words. */
+  /** Returns {@code name} as a lower-case identifier, with underscores between its words. */
   static String normalizeName(String name) {
-    return name.replaceAll("\\h+", " ").strip().toLowerCase(Locale.ROOT).replace(' ', '_');
+    return Identifiers.truncateName(
+        name.replaceAll("\\h+", " ").strip().toLowerCase(Locale.ROOT).replace(' ', '_'));
   }
 
   /** Returns the name of a field. One without a name, as pandas writes its index, is column_N. */

@@ -124,6 +124,12 @@ class CsvFidelityTest extends LoadTestBase {
   }
 
   @Test
+  void matchesNamesThatCreateTableTruncates() throws IOException {
+    loadFiles("--create", TABLE, writeRows("id," + "Long question ".repeat(8) + "~1,yes"));
+    client.assertRows("SELECT * FROM " + TABLE, "1|yes");
+  }
+
+  @Test
   void readsAllNumbersWithOneDecimalSeparator() throws IOException, SQLException {
     client.execute("CREATE TABLE " + TABLE + " (id int, amount numeric(9,2))");
     writeFile("a.tsv", "id\tamount\n1\t1.234,50\n");
