@@ -106,6 +106,35 @@ it. Such a member now starts empty, as before.
 Injected full and failed disks now fail the state machine's `flush`, which Ratis calls before each
 sync. The fault check tears the log at each power loss, and flips bytes in all of Ratis's files.
 
+## Snapshots that cost the catalog
+
+Starting a corrupt member empty assumed that members fail independently. They do not: all three encode
+the same state at the same entry, and a local cluster's share one disk. A write that hit a file size
+limit was installed truncated, because `AtomicFileOutputStream.close()` renames whatever was written. A
+table name of 60,000 characters was written by Jackson and refused by its reader, whose limit for a name
+is 50,000. In both cases every member discarded an intact log.
+
+| Option | Verdict |
+|---|---|
+| Call `abort()` and lift the reader's limits | Needed, but covers only these two causes. |
+| Decode every entry and snapshot before storing it | Chosen. It costs one more decode of each; not timed. |
+| Keep a fixed number of entries (`purge.preservation.log.num`) | Too few after failed or late snapshots. |
+| Give Ratis the previous snapshot's index as the purge index | Chosen. The log always reaches back to the previous snapshot, and is up to twice as long. Two tests that need a purged log now write two snapshots. |
+| Start empty once any peer answers | Loses a commit that only two corrupt members store. |
+| Start empty once a peer's log is at least as recent | Never ends if the corrupt member's last entry was not committed. |
+| The same, or once all peers answer and one has reached the snapshot | Chosen. |
+
+Reading Ratis 3.2.2 for this showed more:
+
+- It writes its term file through the same stream, so a failed write during an election leaves it
+  empty, possibly on all members. The term is now restored from the log.
+- It truncates and purges a damaged log while it opens it. The log is now checked before that.
+- A corrupt `.md5` file hid an intact snapshot. The digest is now computed from the decoded bytes.
+- It syncs no directory, truncated segment or received snapshot. Syncing the directory with each
+  entry would double the fsyncs, so it is synced only when its listing or the term file has changed.
+- It has no hook between installing a received snapshot and purging the log. A power loss just then can
+  leave that follower with neither. It has not acknowledged the snapshot, and copies it again.
+
 ## Measured
 
 `small-5`, three coordinator processes, single runs on a shared machine:

@@ -20,3 +20,11 @@ A client that sets a label names the next load, and is trusted. Only when the la
 an earlier commit of the same session does `LoadLabelGuard` compare the table, the row count and the
 sum of the rows' hashes: a repetition is skipped, and anything else is an error. These options were
 compared by reasoning, not by measurement.
+
+## A label that is reused for another table
+
+Such a load was skipped with exit status 0. It cannot be a retry, so it is now an error. Comparing with
+the label's first table was not enough, because one transaction may load several tables under one
+label: the catalog now keeps the ids of all of them. Ids and not names, because skipping the load of a
+table that was dropped and created again would leave it empty. Labels in older snapshots know only their
+first table; the last 1,000 loads supply the others, and beyond those a retry gets the error.

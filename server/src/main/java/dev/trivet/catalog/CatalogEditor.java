@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class CatalogEditor {
   private static final int MAX_HISTORY_LENGTH = 1000;
 
+  private final CatalogState initialState;
+  private final List<Precondition> preconditions = new ArrayList<>();
   private final long version;
   private final Map<String, Table> tables;
   private final Map<String, View> views;
@@ -34,6 +36,7 @@ final class CatalogEditor {
   private boolean hasDeletedRows;
 
   CatalogEditor(CatalogState state) {
+    initialState = state;
     version = state.version() + 1;
     placement = state.placement();
     tables = new HashMap<>(state.tables());
@@ -63,6 +66,7 @@ final class CatalogEditor {
       }
       case Change.RequireEpoch require -> requireEpoch(require.epoch());
       case Change.RequireRunning require -> requireRunning(require.loadId());
+      case Change.Require require -> preconditions.addAll(require.preconditions());
       case Change.CreateTable create -> createTable(create);
       case Change.DropTable drop ->
           dropRelation(getTable(tables, drop.tableId()).name(), drop.cascade());
@@ -81,7 +85,9 @@ final class CatalogEditor {
   }
 
   CatalogState buildState() {
+    // The label's error comes first: it tells the client that a retry is not needed.
     checkSkippedLoad();
+    preconditions.forEach(precondition -> precondition.checkState(initialState));
     Set<Long> usedMapIds =
         tables.values().stream()
             .flatMap(table -> table.loads().stream())
@@ -143,8 +149,11 @@ final class CatalogEditor {
   }
 
   private void truncateTable(Table table) {
-    hasDeletedRows |= !table.loads().isEmpty();
-    putTable(Table.createEmpty(table.id(), table.name(), table.layout()));
+    boolean hasRows = !table.loads().isEmpty();
+    hasDeletedRows |= hasRows;
+    putTable(
+        Table.createEmpty(table.id(), table.name(), table.layout())
+            .withRowsVersion(hasRows ? version : table.rowsVersion()));
   }
 
   private void createView(View view, boolean replace) {
@@ -260,7 +269,10 @@ final class CatalogEditor {
       }
     }
     commit.replicaMaps().forEach(map -> replicaMaps.putIfAbsent(map.id(), map));
-    putTable(table.withLoads(loads, table.statistics().merge(commit.statistics())));
+    putTable(
+        table
+            .withLoads(loads, table.statistics().merge(commit.statistics()))
+            .withRowsVersion(loads.size() > table.loads().size() ? version : table.rowsVersion()));
   }
 
   /** Returns false if an earlier entry owns the label. The loads of one entry may share one. */
@@ -269,13 +281,15 @@ final class CatalogEditor {
     if (label == null) {
       return true;
     }
-    LabelCommit owner = labels.get(label);
-    if (owner != null) {
-      return owner.version() == version;
+    LabelCommit owner = labels.getOrDefault(label, new LabelCommit(version, record, List.of()));
+    if (owner.version() != version) {
+      return false;
     }
-    Map<String, LabelCommit> extended = new HashMap<>(labels);
-    extended.put(label, new LabelCommit(version, record));
-    labels = Map.copyOf(extended);
+    if (!owner.tableIds().contains(record.tableId())) {
+      Map<String, LabelCommit> extended = new HashMap<>(labels);
+      extended.put(label, owner.withTable(record.tableId()));
+      labels = Map.copyOf(extended);
+    }
     return true;
   }
 
@@ -315,7 +329,7 @@ final class CatalogEditor {
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation's library is not a dependency.
-  private static TrivetException createConflict(String format, Object... arguments) {
+  static TrivetException createConflict(String format, Object... arguments) {
     return new TrivetException(SqlState.SERIALIZATION_FAILURE, format.formatted(arguments));
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +33,18 @@ public record CatalogState(
       new CatalogState(
           0, null, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), List.of(), Map.of());
 
-  /** The first load that committed under a label, and the version at which it did. */
-  public record LabelCommit(long version, LoadRecord load) {}
+  /** The version that committed a label, its first load, and the tables of all its loads. */
+  public record LabelCommit(long version, LoadRecord load, List<Long> tableIds) {
+    public LabelCommit {
+      // Snapshots of formats 1 and 2 have no tableIds.
+      tableIds = Objects.requireNonNullElse(tableIds, List.of(load.tableId()));
+    }
+
+    LabelCommit withTable(long tableId) {
+      return new LabelCommit(
+          version, load, Stream.concat(tableIds.stream(), Stream.of(tableId)).toList());
+    }
+  }
 
   /** Returns the loads of all tables, by id. */
   public Map<Long, StoredLoad> getStoredLoads() {

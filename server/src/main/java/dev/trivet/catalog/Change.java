@@ -28,6 +28,9 @@ public sealed interface Change {
   /** Rejects the entry if the load has been aborted, after which its files may be deleted. */
   record RequireRunning(long loadId) implements Change {}
 
+  /** Rejects the entry unless each precondition holds in the state before the entry. */
+  record Require(List<Precondition> preconditions) implements Change {}
+
   record CreateTable(long tableId, String name, TableLayout layout) implements Change {}
 
   record DropTable(long tableId, boolean cascade) implements Change {}

@@ -35,8 +35,9 @@ record LoadCommands(StatementContext context, QueryRecord record) {
   /** Begins a load, unless the session's load label is already committed. */
   static Optional<Load> beginLoad(StatementContext context, Transaction transaction, Table table) {
     String label = context.getSession().settings().getLoadLabel();
+    context.getSession().labelGuard().checkTable(label, table.name());
     context.getSession().labelGuard().recordLabel(label);
-    if (!label.isEmpty() && transaction.skipLoadIfCommitted(label, context.getSnapshot())) {
+    if (!label.isEmpty() && transaction.skipLoadIfCommitted(label, table, context.getSnapshot())) {
       context
           .getSession()
           .client()

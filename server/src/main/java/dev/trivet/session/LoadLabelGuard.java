@@ -40,6 +40,14 @@ final class LoadLabelGuard {
     pendingLoads.add(load);
   }
 
+  /** Throws if {@code label} is stale, and no load of the table can be a repetition. */
+  void checkTable(String label, String tableName) {
+    if (isStale(label)
+        && committedLoads.stream().noneMatch(load -> load.tableName().equals(tableName))) {
+      throw createStaleLabelError();
+    }
+  }
+
   void requireRepetition(LoadChecksum load) {
     if (!committedLoads.contains(load)) {
       throw createStaleLabelError();

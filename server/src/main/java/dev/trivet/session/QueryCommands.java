@@ -64,6 +64,11 @@ record QueryCommands(StatementContext context, QueryRecord record) {
   /** Runs a query to its end. No error of the query can follow the result's first row. */
   QueryResult runQuery(BoundQuery query) {
     record.publish();
+    context
+        .getSession()
+        .transaction()
+        .getTransaction()
+        .recordReads(query.relationNames(), context.getSnapshot());
     QueryResult result = runWithGuardedRetry(query);
     record.setRowCount(result.getRowCount());
     return result;

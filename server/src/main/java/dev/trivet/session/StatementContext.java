@@ -63,7 +63,14 @@ final class StatementContext implements SessionContext, AutoCloseable {
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied for %s: user \"%s\" is read-only".formatted(command, getUserName()));
     }
-    return session.transaction().beginWrite(command);
+    return beginAuthorizedWrite(command);
+  }
+
+  /** Returns the transaction, which commits only if the user keeps the rights that were checked. */
+  Transaction beginAuthorizedWrite(String command) {
+    Transaction transaction = session.transaction().beginWrite(command);
+    transaction.requireRights(getUser().name());
+    return transaction;
   }
 
   @Override

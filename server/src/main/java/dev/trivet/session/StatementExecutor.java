@@ -80,7 +80,7 @@ final class StatementExecutor {
 
   Result execute(ParsedStatement parsed, List<Constant> parameters, QueryRecord record) {
     checkTransactionStatus(parsed.statement());
-    session.transaction().ensureOpen();
+    session.transaction().beginStatement();
     if (needsFinishedLoads(parsed.statement())) {
       session.transaction().finishOpenLoad();
     }

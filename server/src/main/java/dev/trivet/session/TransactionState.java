@@ -34,6 +34,7 @@ final class TransactionState {
 
     @Nullable OpenLoad openLoad;
     int writeCount;
+    long statementCount;
 
     Open(Settings.State initialSettings) {
       this.initialSettings = initialSettings;
@@ -68,8 +69,8 @@ final class TransactionState {
   }
 
   /** Opens an implicit transaction if none is open. */
-  void ensureOpen() {
-    getOpen();
+  void beginStatement() {
+    getOpen().statementCount++;
   }
 
   Instant getStartTime() {
@@ -148,6 +149,9 @@ final class TransactionState {
     try {
       finishOpenLoad();
       if (open != null && open.transaction != null) {
+        if (status == TransactionStatus.IDLE && open.statementCount == 1) {
+          open.transaction.includeConcurrentRows();
+        }
         open.transaction.commit();
       }
     } catch (RuntimeException error) {

@@ -66,7 +66,7 @@ record UserCommands(StatementContext context) {
     if (needsSuperuser) {
       context.requireSuperuser(command);
     }
-    return context.getSession().transaction().beginWrite(command);
+    return context.beginAuthorizedWrite(command);
   }
 
   private static User applyOptions(User user, Statement.UserOptions options) {

@@ -72,7 +72,7 @@ final class SyntheticCatalog {
           new StoredLoad(tables.size(), statistics.rowCount(), BucketSet.of(IntStream.of(0)), 0, 0);
       tables.add(
           new Table(
-              tables.size(), definition.name(), definition.layout(), List.of(load), statistics));
+              tables.size(), definition.name(), definition.layout(), List.of(load), statistics, 0));
     }
     return tables;
   }

@@ -5,6 +5,7 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
@@ -13,15 +14,19 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.TableLayout;
 import dev.trivet.storage.TableStatistics;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Staged DDL and loads that commit as one catalog entry. It takes no locks: a conflict with another
- * transaction fails the next statement or the commit. One thread uses it at a time.
+ * Staged DDL and loads that commit as one catalog entry. It takes no locks: if it would destroy or
+ * overwrite a commit that its {@link ReadSet} lacks, the next statement or the commit fails. One
+ * thread uses it at a time.
  */
 public final class Transaction implements AutoCloseable {
   private record GroupKey(long tableId, @Nullable String label) {}
@@ -36,6 +41,7 @@ public final class Transaction implements AutoCloseable {
   /** The groups that later loads may join: those staged since the last DDL. */
   private final Map<GroupKey, LoadGroup> openGroups = new HashMap<>();
 
+  private final ReadSet readSet = new ReadSet();
   private final List<Load> loads = new ArrayList<>();
   private @Nullable CatalogSnapshot firstSnapshot;
   private boolean ended;
@@ -46,8 +52,12 @@ public final class Transaction implements AutoCloseable {
     catalog = transactions.getCatalog();
   }
 
-  /** Returns the snapshot for one statement, with this transaction's writes. */
+  /** Begins a statement, and returns its snapshot, with this transaction's writes. */
   public CatalogSnapshot openSnapshot() {
+    return openSnapshot(readSet::beginStatement);
+  }
+
+  private CatalogSnapshot openSnapshot(Consumer<CatalogState> onCommittedState) {
     checkOpen();
     if (repeatableRead && firstSnapshot == null) {
       firstSnapshot = catalog.openSnapshot();
@@ -58,6 +68,7 @@ public final class Transaction implements AutoCloseable {
             : new CatalogSnapshot(firstSnapshot.getState(), () -> {});
     try {
       transactions.getMembership().awaitStableView();
+      onCommittedState.accept(base.getState());
       return stagedChanges.isEmpty()
           ? base
           : new CatalogSnapshot(base.getState().applyChanges(getChanges()), base::close);
@@ -65,6 +76,24 @@ public final class Transaction implements AutoCloseable {
       base.close();
       throw e;
     }
+  }
+
+  /** Records that the current statement queries {@code relationNames} of its {@code snapshot}. */
+  public void recordReads(Collection<String> relationNames, CatalogSnapshot snapshot) {
+    getReadSet().recordReads(relationNames, snapshot.getState().views());
+  }
+
+  /** Fails the commit if the user loses a right that the current statement sees. */
+  public void requireRights(String userName) {
+    getReadSet().requireRights(userName);
+  }
+
+  /**
+   * Lets a truncation or drop also delete the rows that were committed since its statement began.
+   * That is correct for a statement in autocommit, which could as well have begun later.
+   */
+  public void includeConcurrentRows() {
+    readSet.removeRowPreconditions();
   }
 
   public Table createTable(String name, TableLayout layout) {
@@ -76,41 +105,58 @@ public final class Transaction implements AutoCloseable {
 
   /** Drops a table and, with {@code cascade}, the views that depend on it. */
   public void dropTable(long tableId, boolean cascade) {
+    getReadSet()
+        .findTableName(tableId)
+        .ifPresent(
+            name -> {
+              readSet.requireRows(name);
+              readSet.requireRelationAndDependents(name);
+            });
     stageChange(new Change.DropTable(tableId, cascade));
   }
 
   public void truncateTable(long tableId) {
+    getReadSet().findTableName(tableId).ifPresent(readSet::requireRows);
     stageChange(new Change.TruncateTable(tableId));
   }
 
   public void createView(View view, boolean replace) {
+    view.dependencies().forEach(getReadSet()::requireRelation);
+    if (replace) {
+      getReadSet().requireRelationAndDependents(view.name());
+    }
     stageChange(new Change.CreateView(view, replace));
   }
 
   public void dropView(String name, boolean cascade) {
+    getReadSet().requireRelationAndDependents(name);
     stageChange(new Change.DropView(name, cascade));
   }
 
   /** Creates a user or, with {@code replace}, alters an existing one. */
   public void putUser(User user, boolean replace) {
+    getReadSet().requireUser(user.name());
     stageChange(new Change.PutUser(user, replace));
   }
 
   public void dropUser(String name) {
+    getReadSet().requireUser(name);
     stageChange(new Change.DropUser(name));
   }
 
   /**
    * Returns whether another transaction has committed {@code label}, and if so records that a load
-   * was skipped. The loads of one transaction may share a label.
+   * was skipped. The loads of one transaction may share a label. Throws if that transaction did not
+   * load {@code table}.
    *
    * @param snapshot from {@link #openSnapshot}, so it also has this transaction's labels
    */
-  public boolean skipLoadIfCommitted(String label, CatalogSnapshot snapshot) {
+  public boolean skipLoadIfCommitted(String label, Table table, CatalogSnapshot snapshot) {
     if (!snapshot.isLabelCommitted(label)
         || loads.stream().anyMatch(load -> label.equals(load.getRecord().label()))) {
       return false;
     }
+    new Precondition.LabelOfTable(label, table.id(), table.name()).checkState(snapshot.getState());
     stageChange(new Change.SkipLoad(label));
     return true;
   }
@@ -122,7 +168,7 @@ public final class Transaction implements AutoCloseable {
    */
   public Load beginLoad(long tableId, @Nullable String label) {
     transactions.applyBackpressure(tableId);
-    try (CatalogSnapshot snapshot = openSnapshot()) {
+    try (CatalogSnapshot snapshot = openSnapshot(_ -> {})) {
       Load load =
           new Load(
               transactions,
@@ -210,7 +256,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   private void stageChange(Change change) {
-    try (CatalogSnapshot snapshot = openSnapshot()) {
+    try (CatalogSnapshot snapshot = openSnapshot(_ -> {})) {
       CatalogState _ = snapshot.getState().applyChanges(List.of(change));
     }
     stagedChanges.add(() -> change);
@@ -219,6 +265,7 @@ public final class Transaction implements AutoCloseable {
 
   private void stageLoad(GroupKey key, Load load, TableStatistics statistics) {
     checkOpen();
+    getReadSet().requireLabel(load.getRecord());
     LoadGroup group = openGroups.get(key);
     if (group == null) {
       group = new LoadGroup(load, statistics);
@@ -230,7 +277,17 @@ public final class Transaction implements AutoCloseable {
   }
 
   private List<Change> getChanges() {
-    return stagedChanges.stream().map(Supplier::get).toList();
+    return Stream.concat(
+            Stream.of(getReadSet().createChange()), stagedChanges.stream().map(Supplier::get))
+        .toList();
+  }
+
+  /** A change that no statement precedes begins one. */
+  private ReadSet getReadSet() {
+    if (!readSet.hasStatement()) {
+      openSnapshot().close();
+    }
+    return readSet;
   }
 
   private void checkOpen() {

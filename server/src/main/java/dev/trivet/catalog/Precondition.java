@@ -1,0 +1,123 @@
+package dev.trivet.catalog;
+
+import static dev.trivet.catalog.CatalogEditor.createConflict;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.trivet.catalog.CatalogState.LabelCommit;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fact that a transaction saw and that its changes rely on. The record names and components are
+ * the format of the Raft log.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+public sealed interface Precondition {
+  /** Throws unless the fact holds in {@code state}, which has none of the transaction's changes. */
+  void checkState(CatalogState state);
+
+  /** No entry after {@code version} has added or deleted rows of the table. */
+  record SameRows(String tableName, long version) implements Precondition {
+    @Override
+    public void checkState(CatalogState state) {
+      Table table = state.tables().get(tableName);
+      if (table != null && table.rowsVersion() > version) {
+        throw createConflict("another transaction has changed the rows of table \"%s\"", tableName);
+      }
+    }
+  }
+
+  /** The name denotes this table, this view, or nothing if both are null. */
+  record SameRelation(String name, @Nullable Long tableId, @Nullable View view)
+      implements Precondition {
+    public static SameRelation of(CatalogState state, String name) {
+      Table table = state.tables().get(name);
+      return new SameRelation(name, table == null ? null : table.id(), state.views().get(name));
+    }
+
+    @Override
+    public void checkState(CatalogState state) {
+      if (!equals(of(state, name))) {
+        throw createConflict(
+            "another transaction has created, replaced or dropped relation \"%s\"", name);
+      }
+    }
+  }
+
+  /** Only {@code viewNames} depend directly on the relation. */
+  record NoNewDependents(String name, List<String> viewNames) implements Precondition {
+    public static NoNewDependents of(CatalogState state, String name) {
+      return new NoNewDependents(
+          name,
+          state.views().values().stream()
+              .filter(view -> view.dependencies().contains(name))
+              .map(View::name)
+              .sorted()
+              .toList());
+    }
+
+    @Override
+    public void checkState(CatalogState state) {
+      for (String viewName : of(state, name).viewNames) {
+        if (!viewNames.contains(viewName)) {
+          throw createConflict(
+              "another transaction has made view \"%s\" depend on \"%s\"", viewName, name);
+        }
+      }
+    }
+  }
+
+  /** The user has this password and these rights, or does not exist if {@code user} is null. */
+  record SameUser(String name, @Nullable User user) implements Precondition {
+    @Override
+    public void checkState(CatalogState state) {
+      if (!Objects.equals(user, state.users().get(name))) {
+        throw createConflict("another transaction has altered or dropped role \"%s\"", name);
+      }
+    }
+  }
+
+  /** The user exists, and has at least these rights. */
+  record RetainedRights(String name, boolean superuser, boolean readOnly) implements Precondition {
+    @Override
+    public void checkState(CatalogState state) {
+      User user = state.users().get(name);
+      if (user == null || (superuser && !user.superuser()) || (!readOnly && user.readOnly())) {
+        throw createConflict("another transaction has revoked rights of role \"%s\"", name);
+      }
+    }
+  }
+
+  /** The label is not committed, or the transaction that committed it loaded this table. */
+  record LabelOfTable(String label, long tableId, String tableName) implements Precondition {
+    @Override
+    public void checkState(CatalogState state) {
+      LabelCommit owner = state.labels().get(label);
+      if (owner != null && !owner.tableIds().contains(tableId) && !isInLoadHistory(state)) {
+        String firstName = owner.load().tableName();
+        throw new TrivetException(
+            SqlState.DUPLICATE_OBJECT,
+            "load label \"%s\" was first used by load %d into %s \"%s\": choose another label for table \"%s\""
+                .formatted(
+                    label,
+                    owner.load().loadId(),
+                    firstName.equals(tableName) ? "an earlier table named" : "table",
+                    firstName,
+                    tableName));
+      }
+    }
+
+    /** A label from a snapshot of format 1 or 2 names only the first of its tables. */
+    private boolean isInLoadHistory(CatalogState state) {
+      return state.loadHistory().stream()
+          .anyMatch(
+              load ->
+                  load.tableId() == tableId
+                      && load.state() == LoadRecord.State.COMMITTED
+                      && label.equals(load.label()));
+    }
+  }
+}

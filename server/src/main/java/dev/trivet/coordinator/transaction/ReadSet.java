@@ -1,0 +1,109 @@
+package dev.trivet.coordinator.transaction;
+
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.Precondition;
+import dev.trivet.catalog.Table;
+import dev.trivet.catalog.User;
+import dev.trivet.catalog.View;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * What a transaction has seen of other transactions' commits, and which of that its changes rely
+ * on. Each {@code require} method adds a {@link Precondition} as of the current statement.
+ */
+final class ReadSet {
+  private final Set<Precondition> preconditions = new LinkedHashSet<>();
+
+  /** By name, because a table that has replaced the one that was read has unseen rows too. */
+  private final Map<String, Long> lastReadVersions = new HashMap<>();
+
+  private CatalogState statementState = CatalogState.EMPTY;
+
+  void beginStatement(CatalogState committedState) {
+    statementState = committedState;
+  }
+
+  boolean hasStatement() {
+    return statementState.version() > 0;
+  }
+
+  /** Returns nothing for a table that this transaction has created, which no other can change. */
+  Optional<String> findTableName(long tableId) {
+    return statementState.tables().values().stream()
+        .filter(table -> table.id() == tableId)
+        .map(Table::name)
+        .findAny();
+  }
+
+  /** Records a query of {@code relationNames}, and through {@code views} of their tables. */
+  void recordReads(Collection<String> relationNames, Map<String, View> views) {
+    Set<String> readNames = new HashSet<>();
+    collectSources(relationNames, views, readNames);
+    readNames.forEach(name -> lastReadVersions.put(name, statementState.version()));
+  }
+
+  /** The rows that were seen are those of the table's last query, if there was one. */
+  void requireRows(String tableName) {
+    preconditions.add(
+        new Precondition.SameRows(
+            tableName, lastReadVersions.getOrDefault(tableName, statementState.version())));
+  }
+
+  void removeRowPreconditions() {
+    preconditions.removeIf(Precondition.SameRows.class::isInstance);
+  }
+
+  void requireRelation(String name) {
+    preconditions.add(Precondition.SameRelation.of(statementState, name));
+  }
+
+  /** Covers every view that dropping or replacing the relation would drop or change. */
+  void requireRelationAndDependents(String name) {
+    requireRelation(name);
+    Precondition.NoNewDependents dependents = Precondition.NoNewDependents.of(statementState, name);
+    if (preconditions.add(dependents)) {
+      dependents.viewNames().forEach(this::requireRelationAndDependents);
+    }
+  }
+
+  void requireUser(String name) {
+    preconditions.add(new Precondition.SameUser(name, statementState.users().get(name)));
+  }
+
+  void requireRights(String userName) {
+    User user = statementState.users().get(userName);
+    preconditions.add(
+        new Precondition.RetainedRights(
+            userName, user != null && user.superuser(), user != null && user.readOnly()));
+  }
+
+  void requireLabel(LoadRecord load) {
+    if (load.label() != null) {
+      preconditions.add(
+          new Precondition.LabelOfTable(load.label(), load.tableId(), load.tableName()));
+    }
+  }
+
+  Change createChange() {
+    return new Change.Require(List.copyOf(preconditions));
+  }
+
+  private static void collectSources(
+      Collection<String> names, Map<String, View> views, Set<String> sourceNames) {
+    for (String name : names) {
+      View view = views.get(name);
+      if (sourceNames.add(name) && view != null) {
+        collectSources(view.dependencies(), views, sourceNames);
+      }
+    }
+  }
+}
