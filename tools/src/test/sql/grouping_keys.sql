@@ -78,3 +78,13 @@ SELECT sum((SELECT max(a.k))) FROM visits a;
 --> ERROR 42803: aggregate function calls cannot be nested
 SELECT (SELECT sum(a.k + NULL::int)) FROM visits a;
 --> NULL
+SELECT * FROM (SELECT k a, true b, count(*) FROM visits GROUP BY ROLLUP (1, 2)) s ORDER BY 1, 2;
+--> 1|t|1
+--> 1|NULL|1
+--> 2|t|1
+--> 2|NULL|1
+--> NULL|NULL|2
+SELECT 1 a, 1 b, sum(1) OVER (), 'x'::text, grouping('x'::text) FROM visits GROUP BY ROLLUP (a, 'x'::text);
+--> 1|1|3|NULL|1
+--> 1|1|3|x|0
+--> NULL|1|3|NULL|1

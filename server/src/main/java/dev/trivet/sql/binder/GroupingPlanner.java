@@ -39,7 +39,6 @@ final class GroupingPlanner {
   private final Set<Column> inputColumns;
   private final ExpressionMatcher matcher;
   private final Map<Expression, Column> keyColumns = new LinkedHashMap<>();
-  private boolean hasSeveralSets;
 
   GroupingPlanner(
       PlanBuilder builder, Namespace namespace, BlockCalls calls, ExpressionMatcher matcher) {
@@ -65,7 +64,7 @@ final class GroupingPlanner {
             builder.getContext(),
             sets.stream().map(set -> set.stream().map(columns).toList()).toList());
     PlanNode grouped = grouping.aggregate(builder.getPlan(), aggregates);
-    hasSeveralSets = sets.size() > 1;
+
     keys.forEach(key -> keyColumns.put(key, grouping.getOutputKey(columns.apply(key))));
 
     List<Expression> masks = new ArrayList<>();
@@ -76,12 +75,6 @@ final class GroupingPlanner {
     }
     builder.setPlan(Plans.extend(grouped, List.copyOf(calls.groupings().values()), masks));
     calls.aggregates().keySet().forEach(this::checkDirectArguments);
-  }
-
-  /** A constant that is a key matches only a whole expression, and only where it can be NULL. */
-  Expression rewrite(Expression expression) {
-    Column key = hasSeveralSets ? keyColumns.get(expression) : null;
-    return key != null ? key : rewriteOperand(expression);
   }
 
   private Expression getGroupingArgument(Expression argument) {
@@ -97,13 +90,14 @@ final class GroupingPlanner {
     return matcher.findMatch(expression, keyColumns.keySet()).map(keyColumns::get).orElse(null);
   }
 
-  private Expression rewriteOperand(Expression expression) {
+  /** A constant matches no key: a select item that is one has been isolated. */
+  Expression rewrite(Expression expression) {
     Column key = expression instanceof Constant ? null : findKeyColumn(expression);
     if (key != null) {
       return key;
     }
     if (!(expression instanceof Column column)) {
-      return Expressions.mapChildren(expression, this::rewriteOperand);
+      return Expressions.mapChildren(expression, this::rewrite);
     }
     PlanContext context = builder.getContext();
     Subquery subquery = context.findSubquery(column);
@@ -112,7 +106,7 @@ final class GroupingPlanner {
           ColumnRenamer.rename(
               subquery.plan(), outer -> rewriteColumn(outer, UNGROUPED_IN_SUBQUERY));
       context.replaceSubquery(
-          column, new Subquery(subquery.kind(), plan, rewriteOperand(subquery.expression())));
+          column, new Subquery(subquery.kind(), plan, rewrite(subquery.expression())));
     }
     return rewriteColumn(column, UNGROUPED);
   }
@@ -131,7 +125,7 @@ final class GroupingPlanner {
   /** The direct arguments of an ordered-set aggregate must have one value in each group. */
   private void checkDirectArguments(BoundCall call) {
     if (AggregateFunctions.isOrderedSet(call.function())) {
-      call.arguments().subList(0, call.arguments().size() - 1).forEach(this::rewriteOperand);
+      call.arguments().subList(0, call.arguments().size() - 1).forEach(this::rewrite);
     }
   }
 

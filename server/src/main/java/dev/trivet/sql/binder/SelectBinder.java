@@ -93,7 +93,11 @@ final class SelectBinder {
     for (List<SqlExpression> set : block.groupingSets()) {
       sets.add(
           set.stream()
-              .map(key -> keys.computeIfAbsent(key, _ -> list.bindGroupingKey(key, binder)))
+              .map(
+                  key ->
+                      keys.computeIfAbsent(
+                          key,
+                          _ -> list.bindGroupingKey(key, binder, block.groupingSets().size() > 1)))
               .toList());
     }
     keys.values().forEach(key -> checkCalls(key, "GROUP BY", false));

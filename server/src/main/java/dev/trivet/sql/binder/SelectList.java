@@ -4,6 +4,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
@@ -90,36 +91,43 @@ final class SelectList {
     return resolveKey(key, binder, false);
   }
 
-  private Expression resolveKey(SqlExpression key, ExpressionBinder binder, boolean isGroupingKey) {
-    Optional<Integer> index = findItemIndex(key, binder.getClause());
-    if (index.isEmpty()) {
+  private Expression resolveKey(
+      SqlExpression key, ExpressionBinder binder, boolean hasSeveralSets) {
+    int index = findItemIndex(key, binder.getClause()).orElse(-1);
+    if (index < 0) {
       Expression bound = binder.resolveUntyped(binder.bind(key));
-      Optional<Expression> match =
-          context.getMatcher().findMatch(bound, Plans.concatenate(values, hiddenKeys));
-      if (match.isEmpty()) {
-        hiddenKeys.add(bound);
+      Expression match =
+          context
+              .getMatcher()
+              .findMatch(bound, Plans.concatenate(values, hiddenKeys))
+              .orElse(bound);
+      index = values.indexOf(match);
+      if (index < 0) {
+        hiddenKeys.add(match);
+        return match;
       }
-      return match.orElse(bound);
     }
     // Equal items have different values if they are volatile, or if a grouping set has only one.
-    Expression value = values.get(index.get());
-    if (values.indexOf(value) < index.get()
-        && (isGroupingKey || ExpressionProperties.isVolatile(value))) {
-      value = context.getPlans().isolateValue(binder.resolveUntyped(value));
-      values.set(index.get(), value);
+    // A constant item is NULL in a set that lacks it, but the same constant elsewhere is not.
+    Expression value = values.get(index);
+    boolean isDuplicate = values.indexOf(value) < index;
+    if (hasSeveralSets
+        ? isDuplicate || value instanceof Constant
+        : isDuplicate && ExpressionProperties.isVolatile(value)) {
+      values.set(index, context.getPlans().isolateValue(binder.resolveUntyped(value)));
     }
-    return binder.resolveUntyped(value);
+    return binder.resolveUntyped(values.get(index));
   }
 
   /** Binds a key of GROUP BY, where an input column hides an output name. */
-  Expression bindGroupingKey(SqlExpression key, ExpressionBinder binder) {
+  Expression bindGroupingKey(SqlExpression key, ExpressionBinder binder, boolean hasSeveralSets) {
     boolean isInputColumn =
         key instanceof SqlExpression.ColumnName column
             && column.qualifiers().isEmpty()
             && Namespace.findColumn(
                     binder.getScope().namespace().columns(), column.name(), key.position())
                 .isPresent();
-    return isInputColumn ? binder.bind(key) : resolveKey(key, binder, true);
+    return isInputColumn ? binder.bind(key) : resolveKey(key, binder, hasSeveralSets);
   }
 
   private Optional<Integer> findItemIndex(SqlExpression key, String clause) {
