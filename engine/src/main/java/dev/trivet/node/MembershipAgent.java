@@ -2,6 +2,7 @@ package dev.trivet.node;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.storage.HistoryFile;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Transport;
@@ -31,6 +32,7 @@ public final class MembershipAgent implements AutoCloseable {
   private final Transport transport;
   private final WorkerDescription description;
   private final RateService rateService;
+  private final HistoryFile historyFile;
   private final Map<String, HeartbeatReply> lastReplies = new ConcurrentHashMap<>();
   private final Set<String> unreachableIds = ConcurrentHashMap.newKeySet();
   private final PeriodicTask heartbeats;
@@ -43,9 +45,10 @@ public final class MembershipAgent implements AutoCloseable {
   private volatile boolean closed;
 
   /** Starts sending heartbeats, so the worker's other services must be running. */
-  public MembershipAgent(Node node, RateService rateService) {
+  public MembershipAgent(Node node, RateService rateService, HistoryFile historyFile) {
     this.node = node;
     this.rateService = rateService;
+    this.historyFile = historyFile;
     transport = node.getTransport();
     NodeConfig config = node.getConfig();
     description =
@@ -72,6 +75,7 @@ public final class MembershipAgent implements AutoCloseable {
 
   private void sendHeartbeats() {
     sequence++;
+    long clusterId = historyFile.getHistory().clusterId();
     int quietCount = countQuietIntervals();
     boolean idle = quietCount >= QUIET_INTERVALS_UNTIL_IDLE;
     for (String coordinatorId : node.getConfig().getCoordinatorIds()) {
@@ -82,7 +86,7 @@ public final class MembershipAgent implements AutoCloseable {
             transport
                 .call(
                     coordinatorId,
-                    new Heartbeat(description, sequence, rates, caughtUp, idle, lastReply))
+                    new Heartbeat(description, clusterId, sequence, rates, caughtUp, idle, lastReply))
                 .thenAccept(reply -> acceptReply(coordinatorId, reply));
       }
     }
@@ -125,6 +129,7 @@ public final class MembershipAgent implements AutoCloseable {
   }
 
   private void setAddresses(SetAddresses request) {
+    historyFile.confirmCluster();
     for (NodeAddress address : request.addresses()) {
       if (!address.nodeId().equals(transport.getNodeId())) {
         transport.setAddress(address.nodeId(), address.toSocketAddress());

@@ -17,6 +17,7 @@ public final class NodeMessages {
   /**
    * From a worker to each coordinator. The first one registers the worker.
    *
+   * @param clusterId that of the worker's data directories, or 0 if they have none yet
    * @param sequence increases, because calls may overtake each other
    * @param rates null until the worker has been calibrated
    * @param caughtUp the last value of {@link SetCaughtUp}
@@ -25,6 +26,7 @@ public final class NodeMessages {
    */
   public record Heartbeat(
       WorkerDescription worker,
+      long clusterId,
       long sequence,
       @Nullable NodeRates rates,
       boolean caughtUp,
@@ -41,7 +43,7 @@ public final class NodeMessages {
   /** Any node answers it on its event loop, however busy its lanes are. */
   public record Ping() implements Request<Boolean> {}
 
-  /** Tells a worker where the other workers listen. */
+  /** Tells a worker that it belongs to the cluster, and where the other workers listen. */
   public record SetAddresses(List<NodeAddress> addresses) implements Request<Void> {}
 
   /** Has a worker measure its rates: only once, unless {@code repeat} is set. */

@@ -8,6 +8,8 @@ public enum NodeState {
   DOWN,
   /** Its connection is open, but heartbeats do not make the round trip. */
   UNREACHABLE,
+  /** Its data directories belong to another cluster, so it is not admitted. */
+  FOREIGN,
   /** It runs, but may lack committed data. A worker in this state can run lanes. */
   CATCHING_UP,
   READY;

@@ -1,5 +1,9 @@
 package dev.trivet.storage;
 
+import dev.trivet.columnar.encoding.BatchCodec;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.KeyHasher;
 import java.util.Arrays;
@@ -36,6 +40,36 @@ final class BucketPartitioner {
     return new KeyHasher(
         keyIndexes.stream().map(layout.getTypes()::get).toList(),
         keyIndexes.stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  /**
+   * Throws unless every row of {@code batches}, in BatchCodec's form, may be stored in {@code
+   * bucket}. Co-located joins and key lookups would miss a row in another bucket.
+   */
+  static void checkBucket(TableLayout layout, List<byte[]> batches, int bucket, int bucketCount) {
+    if (layout.distribution() != TableLayout.Distribution.HASH) {
+      return;
+    }
+    KeyHasher hasher = createKeyHasher(layout);
+    Vector[] columns = new Vector[layout.columns().size()];
+    for (byte[] bytes : batches) {
+      int rowCount = 0;
+      for (int index : layout.keyIndexes()) {
+        Batch key = BatchCodec.decodeColumn(layout.columns().get(index).type(), index, bytes);
+        columns[index] = key.getColumn(0);
+        rowCount = key.rowCount();
+      }
+      long[] hashes = hasher.hash(new Batch(rowCount, columns));
+      for (int row = 0; row < rowCount; row++) {
+        int expectedBucket = KeyHasher.getBucket(hashes[row], bucketCount);
+        if (expectedBucket != bucket) {
+          throw new TrivetException(
+              SqlState.PROTOCOL_VIOLATION,
+              "the writer sent a row for bucket %d, but its key belongs in bucket %d of %d"
+                  .formatted(bucket, expectedBucket, bucketCount));
+        }
+      }
+    }
   }
 
   Partitions partition(Batch batch) {

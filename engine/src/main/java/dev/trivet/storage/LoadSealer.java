@@ -75,7 +75,7 @@ final class LoadSealer {
       store.writeFile(
           loadId,
           account,
-          file -> domains.set(writeSections(request.layout(), load, inputs, file)));
+          file -> domains.set(writeSections(request, load, inputs, file)));
     }
     staging.closeLoad(loadId);
     return new SealedSections(
@@ -118,14 +118,14 @@ final class LoadSealer {
 
   /** Encodes several row groups at once, writes them in order, and returns their domains. */
   private List<ObservedDomain> writeSections(
-      TableLayout layout, StagedLoad load, List<RowGroupInput> inputs, SectionFile file) {
+      SealLoad request, StagedLoad load, List<RowGroupInput> inputs, SectionFile file) {
     Deque<RowGroupInput> unstarted = new ArrayDeque<>(inputs);
     Deque<Encoding> pending = new ArrayDeque<>();
     ByteOutput index = new ByteOutput();
     List<ObservedDomain> domains = List.of();
     try {
       for (RowGroupInput input : inputs) {
-        startEncodings(layout, load, unstarted, pending);
+        startEncodings(request, load, unstarted, pending);
         EncodedRowGroup rowGroup = Futures.await(pending.element().result);
         file.appendData(rowGroup.data().getData(), rowGroup.data().getSize());
         pending.remove().releaseSlot.run();
@@ -146,7 +146,7 @@ final class LoadSealer {
 
   /** Moves row groups from {@code unstarted} to {@code pending} while encoders are free. */
   private void startEncodings(
-      TableLayout layout,
+      SealLoad request,
       StagedLoad load,
       Deque<RowGroupInput> unstarted,
       Deque<Encoding> pending) {
@@ -160,14 +160,15 @@ final class LoadSealer {
       if (releaseSlot == null) {
         return;
       }
-      unstarted.remove();
-      pending.add(
-          new Encoding(
-              Futures.supplyAsync(
-                  () ->
-                      new RowGroupEncoder(layout, load.readBatches(batches), rowCount).encode(cpu)),
-              releaseSlot));
+      RowGroupInput input = unstarted.remove();
+      pending.add(new Encoding(Futures.supplyAsync(() -> encodeRowGroup(request, load, input)), releaseSlot));
     }
+  }
+
+  private EncodedRowGroup encodeRowGroup(SealLoad request, StagedLoad load, RowGroupInput input) {
+    List<byte[]> batches = load.readBatches(input.batches);
+    BucketPartitioner.checkBucket(request.layout(), batches, input.bucket, request.bucketCount());
+    return new RowGroupEncoder(request.layout(), batches, (int) countRows(input.batches)).encode(cpu);
   }
 
   private static long countRows(List<StagedBatch> batches) {

@@ -35,11 +35,13 @@ final class ReplicaReader {
 
   private final Transport transport;
   private final SectionStore store;
+  private final HistoryFile historyFile;
   private final RecentFailures<String> unreachableNodes = new RecentFailures<>();
 
-  ReplicaReader(Transport transport, SectionStore store) {
+  ReplicaReader(Transport transport, SectionStore store, HistoryFile historyFile) {
     this.transport = transport;
     this.store = store;
+    this.historyFile = historyFile;
     transport.registerOnEventLoop(Probe.class, _ -> true);
     transport.registerWithPayload(
         ReadIndex.class,
@@ -154,6 +156,8 @@ final class ReplicaReader {
   }
 
   private Section getSection(long loadId, int bucket) {
+    // Peers ask every recorded replica, and the ids of loads from old catalog formats can repeat.
+    historyFile.checkClusterConfirmed();
     Section section = store.findSection(loadId, bucket);
     if (section == null) {
       throw new TrivetException(SqlState.UNDEFINED_FILE, "the node does not store the section");

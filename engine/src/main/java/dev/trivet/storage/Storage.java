@@ -1,5 +1,7 @@
 package dev.trivet.storage;
 
+import dev.trivet.storage.StorageMessages.ReleaseForeignFiles;
+import dev.trivet.storage.StorageMessages.RecordHistory;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -26,6 +28,7 @@ import java.util.function.LongPredicate;
 
 /** A worker's table data: it serves scans and the requests of {@link StorageMessages}. */
 public final class Storage implements AutoCloseable {
+  private final HistoryFile historyFile;
   private final SectionStore store;
   private final StagingArea staging;
   private final ReadAhead.Resources scanResources;
@@ -50,9 +53,10 @@ public final class Storage implements AutoCloseable {
     StorageMemory memory = new StorageMemory(memoryBytes, resizeReservation);
     IoAccount loadAccount = BackgroundAccounts.createForLoads();
     IoAccount maintenanceAccount = BackgroundAccounts.createForMaintenance();
+    historyFile = new HistoryFile(disks);
     store = new SectionStore(diskSet, memory);
     staging = new StagingArea(diskSet, memory, loadAccount);
-    ReplicaReader replicas = new ReplicaReader(transport, store);
+    ReplicaReader replicas = new ReplicaReader(transport, store, historyFile);
     scanResources = new ReadAhead.Resources(store, replicas, cache, new AtomicLong());
     LoadSealer sealer =
         new LoadSealer(
@@ -80,7 +84,9 @@ public final class Storage implements AutoCloseable {
         DeleteSections.class,
         request -> rewriter.deleteSections(request.loadId(), request.buckets()));
     transport.register(
-        ListInventory.class, _ -> new Inventory(store.listLoads(), staging.listLoadIds()));
+        ListInventory.class, _ -> new Inventory(store.listLoads(), staging.listLoadIds(), historyFile.getHistory()));
+    transport.registerAction(RecordHistory.class, request -> historyFile.addEntries(request.history()));
+    transport.registerAction(ReleaseForeignFiles.class, this::releaseForeignFiles);
     Scrubber scrubber = new Scrubber(store, disks, Clock.getSystemClock());
     backgroundThreads =
         List.of(
@@ -105,6 +111,10 @@ public final class Storage implements AutoCloseable {
     return new TableScan(request, scanResources, counters, diskLag);
   }
 
+  public HistoryFile getHistoryFile() {
+    return historyFile;
+  }
+
   /** Stops the background work and discards all staged rows. */
   @Override
   public void close() {
@@ -121,6 +131,11 @@ public final class Storage implements AutoCloseable {
     }
     staging.appendRows(call.request(), call.payload());
     return Reply.ofPayload(Reply.NO_PAYLOAD);
+  }
+
+  private void releaseForeignFiles(ReleaseForeignFiles request) {
+    request.loadIds().forEach(this::deleteLoad);
+    historyFile.replaceHistory(request.history());
   }
 
   private void deleteLoad(long loadId) {

@@ -9,9 +9,9 @@ public final class StorageMessages {
 
   /**
    * Sorts, encodes and syncs the staged rows of a load. Fails unless the worker staged exactly
-   * {@code rowCounts[i]} rows for {@code buckets[i]}. Idempotent.
+   * {@code rowCounts[i]} rows for {@code buckets[i]}, and each row's key belongs in its bucket. Idempotent.
    */
-  public record SealLoad(long loadId, TableLayout layout, int[] buckets, long[] rowCounts)
+  public record SealLoad(long loadId, TableLayout layout, int bucketCount, int[] buckets, long[] rowCounts)
       implements Request<SealedSections> {}
 
   /**
@@ -69,6 +69,12 @@ public final class StorageMessages {
   /** Deletes a live load's sections in buckets that moved away. */
   public record DeleteSections(long loadId, BucketSet buckets) implements Request<Void> {}
 
+  /** Durably adds committed entries to the worker's {@link HistoryFile}. */
+  public record RecordHistory(CatalogHistory history) implements Request<Void> {}
+
+  /** Deletes loads of other histories, and has the worker forget all entries but {@code history}. */
+  public record ReleaseForeignFiles(List<Long> loadIds, CatalogHistory history) implements Request<Void> {}
+
   /** Lists what the worker stores, without disk I/O. */
   public record ListInventory() implements Request<Inventory> {}
 
@@ -77,8 +83,9 @@ public final class StorageMessages {
    * missing sections also replaces it.
    *
    * @param stagedLoadIds the loads with rows that are not sealed yet
+   * @param history the catalog entries that the worker knows of
    */
-  public record Inventory(List<LoadInventory> loads, List<Long> stagedLoadIds) {}
+  public record Inventory(List<LoadInventory> loads, List<Long> stagedLoadIds, CatalogHistory history) {}
 
   /** The buckets in which a worker has an intact section of one load; possibly none. */
   public record LoadInventory(long loadId, BucketSet buckets) {}

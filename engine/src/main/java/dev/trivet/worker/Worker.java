@@ -64,7 +64,7 @@ public final class Worker implements AutoCloseable {
                 fragments.getTemporaryBytes(),
                 memoryPool.getUsedBytes() - cacheMemory.getBytes()));
     // Last, because the first heartbeat invites requests to every other service.
-    node.addService(new MembershipAgent(node, rates));
+    node.addService(new MembershipAgent(node, rates, storage.getHistoryFile()));
   }
 
   /** Runs the worker that the TOML file {@code arguments[0]} configures. */

@@ -213,6 +213,16 @@ class LoadTest {
   }
 
   @Test
+  void sealRejectsRowsInTheWrongBucket() {
+    LoadTarget sent = cluster.createTarget(EventTable.createLayout(Distribution.RANDOM));
+    WriteSummary summary = cluster.writeRows(sent, EventTable.createRows(0, 100));
+    LoadTarget sealed = new LoadTarget(sent.loadId(), 1, "events", LAYOUT, sent.replicaMap());
+    assertThatThrownBy(() -> cluster.sealLoad("a", sealed, summary))
+        .hasMessageContaining("but its key belongs in bucket");
+    assertThat(cluster.listInventory("a").loads()).isEmpty();
+  }
+
+  @Test
   void aTokenPermitsOnlyItsOwnLoad() {
     LoadTarget permitted = cluster.createTarget(LAYOUT);
     var token = cluster.client.issueToken(LoadWriter.getTokenScope(permitted.loadId()));

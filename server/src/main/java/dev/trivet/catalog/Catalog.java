@@ -1,5 +1,6 @@
 package dev.trivet.catalog;
 
+import dev.trivet.storage.CatalogHistory;
 import java.util.List;
 
 /** The replicated catalog, as any coordinator reads and writes it. */
@@ -15,6 +16,9 @@ public interface Catalog {
    * TRANSACTION_RESOLUTION_UNKNOWN} if the entry may yet commit; after any other error it has not.
    */
   long commitChanges(List<? extends Change> changes);
+
+  /** Returns the {@link CatalogHistory id offset} of the entries that this process commits. */
+  long getIdOffset();
 
   /** Returns this coordinator's copy, which may be behind and holds no lease. */
   CatalogState getLocalState();

@@ -1,5 +1,6 @@
 package dev.trivet.catalog;
 
+import dev.trivet.storage.CatalogHistory;
 import dev.trivet.catalog.CatalogState.LabelCommit;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -24,6 +25,8 @@ final class CatalogEditor {
   private final CatalogState initialState;
   private final List<Precondition> preconditions = new ArrayList<>();
   private final long version;
+  private final long entryId;
+  private final CatalogHistory history;
   private final Map<String, Table> tables;
   private final Map<String, View> views;
   private final Map<String, User> users;
@@ -31,13 +34,17 @@ final class CatalogEditor {
   private final Map<Long, LoadRecord> runningLoads;
   private final List<LoadRecord> loadHistory;
   private Map<String, LabelCommit> labels;
+  private List<String> foreignNodeIds;
   private @Nullable Placement placement;
   private @Nullable String skippedLabel;
   private boolean hasDeletedRows;
 
-  CatalogEditor(CatalogState state) {
+  CatalogEditor(CatalogState state, long idOffset) {
     initialState = state;
     version = state.version() + 1;
+    entryId = idOffset + version;
+    history = state.history().withEntry(idOffset, version);
+    foreignNodeIds = state.foreignNodeIds();
     placement = state.placement();
     tables = new HashMap<>(state.tables());
     views = new TreeMap<>(state.views());
@@ -64,6 +71,7 @@ final class CatalogEditor {
         requireEpoch(set.placement().epoch() - 1);
         placement = set.placement();
       }
+      case Change.SetForeignNodes set -> foreignNodeIds = set.nodeIds();
       case Change.RequireEpoch require -> requireEpoch(require.epoch());
       case Change.RequireRunning require -> requireRunning(require.loadId());
       case Change.Require require -> preconditions.addAll(require.preconditions());
@@ -75,7 +83,7 @@ final class CatalogEditor {
       case Change.DropView drop -> dropView(drop.name(), drop.cascade());
       case Change.PutUser put -> putUser(put.user(), put.replace());
       case Change.DropUser drop -> dropUser(drop.name());
-      case Change.BeginLoad begin -> runningLoads.put(version, begin.load().withId(version));
+      case Change.BeginLoad begin -> runningLoads.put(entryId, begin.load().withId(entryId));
       case Change.AbortLoads abort -> abort.loadIds().forEach(this::abortLoad);
       case Change.SkipLoad skip -> skippedLabel = skip.label();
       case Change.CommitLoads commit -> commitLoads(commit);
@@ -97,6 +105,8 @@ final class CatalogEditor {
     int firstKept = Math.max(0, loadHistory.size() - MAX_HISTORY_LENGTH);
     return new CatalogState(
         version,
+        history,
+        foreignNodeIds,
         placement,
         Map.copyOf(tables),
         Map.copyOf(views),

@@ -1,5 +1,6 @@
 package dev.trivet.catalog;
 
+import dev.trivet.storage.CatalogHistory;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.ReplicaMap;
@@ -39,6 +40,8 @@ public final class CatalogSnapshot implements AutoCloseable {
     CatalogState state =
         new CatalogState(
             0,
+            CatalogHistory.EMPTY,
+            List.of(),
             placement,
             tables.stream().collect(Collectors.toMap(Table::name, Function.identity())),
             views.stream().collect(Collectors.toMap(View::name, Function.identity())),
@@ -104,6 +107,7 @@ public final class CatalogSnapshot implements AutoCloseable {
 
   /** Returns what a scan of the table must read. */
   public TableVersion getTableVersion(long tableId) {
+    state.checkNotBehind();
     Table table = getTable(tableId);
     List<ReplicaMap> maps =
         table.loads().stream()
@@ -124,7 +128,7 @@ public final class CatalogSnapshot implements AutoCloseable {
     return state.labels().containsKey(label);
   }
 
-  /** Returns running loads, recent loads, and the first load of every committed label, by id. */
+  /** Returns running loads, recent loads, and the first load of every committed label, oldest first. */
   public List<LoadRecord> getLoadRecords() {
     return Stream.of(
             state.runningLoads().values().stream(),
@@ -133,7 +137,7 @@ public final class CatalogSnapshot implements AutoCloseable {
         .flatMap(Function.identity())
         .filter(load -> !load.compaction())
         .distinct()
-        .sorted(Comparator.comparingLong(LoadRecord::loadId))
+        .sorted(Comparator.comparingLong(LoadRecord::startMillis).thenComparingLong(LoadRecord::loadId))
         .toList();
   }
 

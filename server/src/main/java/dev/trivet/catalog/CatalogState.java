@@ -1,5 +1,9 @@
 package dev.trivet.catalog;
 
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.SqlState;
+import java.util.Collection;
+import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StoredLoad;
 import java.util.List;
@@ -12,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The whole catalog at one version. It is never modified.
  *
- * @param version the number of applied entries; a table's or load's id is the version of the entry
- *     that reserved it
+ * @param version the number of applied entries; a table's id is the version of the entry that reserved it
+ * @param foreignNodeIds the workers that know of entries that {@code history} lacks
  * @param placement null until all workers have registered
  * @param replicaMaps the maps that loads refer to, by id
  * @param loadHistory the most recent finished loads, oldest first
@@ -21,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record CatalogState(
     long version,
+    CatalogHistory history,
+    List<String> foreignNodeIds,
     @Nullable Placement placement,
     Map<String, Table> tables,
     Map<String, View> views,
@@ -31,7 +37,7 @@ public record CatalogState(
     Map<String, LabelCommit> labels) {
   public static final CatalogState EMPTY =
       new CatalogState(
-          0, null, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), List.of(), Map.of());
+          0, CatalogHistory.EMPTY, List.of(), null, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), List.of(), Map.of());
 
   /** The version that committed a label, its first load, and the tables of all its loads. */
   public record LabelCommit(long version, LoadRecord load, List<Long> tableIds) {
@@ -43,6 +49,33 @@ public record CatalogState(
     LabelCommit withTable(long tableId) {
       return new LabelCommit(
           version, load, Stream.concat(tableIds.stream(), Stream.of(tableId)).toList());
+    }
+  }
+
+  public CatalogState {
+    // Snapshots of formats 1 and 2 have neither.
+    history = Objects.requireNonNullElseGet(history, () -> CatalogHistory.EMPTY.withEntry(CatalogHistory.NO_ID, version));
+    foreignNodeIds = Objects.requireNonNullElse(foreignNodeIds, List.of());
+  }
+
+  public static String describeForeignNodes(Collection<String> nodeIds) {
+    return ("workers %s have files of a newer or different catalog: restore the matching data"
+            + " directories, or delete those files with CALL trivet.release_foreign_files()")
+        .formatted(nodeIds);
+  }
+
+  /**
+   * Returns whether enough workers have foreign files to store an acknowledged load. Fewer suggest
+   * a worker on the wrong directory, which must not stop the cluster.
+   */
+  public boolean isBehind() {
+    return placement != null && foreignNodeIds.size() >= placement.getReplicaCount();
+  }
+
+  /** Throws if an answer might lack acknowledged rows, and a commit might fork the history. */
+  public void checkNotBehind() {
+    if (isBehind()) {
+      throw new TrivetException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, describeForeignNodes(foreignNodeIds));
     }
   }
 
@@ -64,9 +97,14 @@ public record CatalogState(
         || replicaMaps.values().stream().anyMatch(map -> map.nodeIds().contains(nodeId));
   }
 
-  /** Returns the next version. Throws, with the client's SQLSTATE, if a change conflicts. */
+  /** Returns a transaction's view of its uncommitted {@code changes}. */
   public CatalogState applyChanges(List<? extends Change> changes) {
-    CatalogEditor editor = new CatalogEditor(this);
+    return applyEntry(CatalogHistory.NO_ID, changes);
+  }
+
+  /** Returns the next version. Throws, with the client's SQLSTATE, if a change conflicts. */
+  public CatalogState applyEntry(long idOffset, List<? extends Change> changes) {
+    CatalogEditor editor = new CatalogEditor(this, idOffset);
     changes.forEach(editor::applyChange);
     return editor.buildState();
   }

@@ -22,6 +22,9 @@ public sealed interface Change {
   /** Changes the workers or the bucket count. Rejects the entry unless it is the next epoch. */
   record SetPlacement(Placement placement) implements Change {}
 
+  /** Records that exactly {@code nodeIds} know of entries that this catalog lacks. */
+  record SetForeignNodes(List<String> nodeIds) implements Change {}
+
   /** Rejects the entry unless the placement is at {@code epoch}. */
   record RequireEpoch(long epoch) implements Change {}
 
@@ -45,7 +48,7 @@ public sealed interface Change {
 
   record DropUser(String name) implements Change {}
 
-  /** Registers a running load. Its id is the entry's version, not that of {@code load}. */
+  /** Registers a running load. Its id is the entry's, not that of {@code load}. */
   record BeginLoad(LoadRecord load) implements Change {}
 
   /** Aborts those of the loads that still run. */

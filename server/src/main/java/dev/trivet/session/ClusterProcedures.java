@@ -1,5 +1,6 @@
 package dev.trivet.session;
 
+import dev.trivet.coordinator.maintenance.ForeignFiles;
 import dev.trivet.columnar.DataType;
 import dev.trivet.coordinator.maintenance.ClusterResizer;
 import dev.trivet.coordinator.transaction.Transaction;
@@ -22,6 +23,7 @@ record ClusterProcedures(StatementContext context) {
   private static final String ADD_WORKERS = "trivet.add_workers";
   private static final String RETIRE_WORKERS = "trivet.retire_workers";
   private static final String SPLIT_BUCKETS = "trivet.split_buckets";
+  private static final String RELEASE_FOREIGN_FILES = "trivet.release_foreign_files";
   private static final String MEASURE_NODES = "trivet.measure_nodes";
   private static final Duration MEASUREMENT_TIMEOUT = Duration.ofSeconds(60);
   private static final List<ResultColumn> FOOTPRINT_COLUMNS =
@@ -39,7 +41,7 @@ record ClusterProcedures(StatementContext context) {
   static boolean isDefined(Statement.Call call) {
     return switch (call.procedure().toString()) {
       case ADD_WORKERS, RETIRE_WORKERS -> !call.arguments().isEmpty();
-      case SPLIT_BUCKETS, MEASURE_NODES -> call.arguments().isEmpty();
+      case SPLIT_BUCKETS, RELEASE_FOREIGN_FILES, MEASURE_NODES -> call.arguments().isEmpty();
       default -> false;
     };
   }
@@ -61,6 +63,7 @@ record ClusterProcedures(StatementContext context) {
     switch (name) {
       case ADD_WORKERS -> resizer.addWorkers(bindNodeIds(call));
       case RETIRE_WORKERS -> resizer.retireWorkers(bindNodeIds(call));
+      case RELEASE_FOREIGN_FILES -> new ForeignFiles(services.catalog(), services.membership(), services.transport()).releaseFiles();
       default -> resizer.splitBuckets();
     }
     return Result.ofTag("CALL");

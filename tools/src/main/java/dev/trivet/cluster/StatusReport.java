@@ -69,7 +69,7 @@ public record StatusReport(String url, List<NodeStatus> nodes) {
     NodeState state =
         node.isLocal() && pid == null
             ? NodeState.DOWN
-            : reported.isUp() ? reported : NodeState.UNREACHABLE;
+            : reported == NodeState.DOWN ? NodeState.UNREACHABLE : reported;
     return new NodeStatus(
         node.getNodeId(),
         node.isCoordinator() ? "coordinator" : "worker",

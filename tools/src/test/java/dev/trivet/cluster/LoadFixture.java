@@ -116,6 +116,14 @@ abstract class LoadFixture extends ClusterFixture {
     cluster.waitUntilReady();
   }
 
+  /** A restarted worker is ready only after a round; the second restart proves that one ended. */
+  void waitForMaintenanceRounds() {
+    for (String nodeId : cluster.getWorkerIds()) {
+      cluster.killNode(nodeId);
+      restartNode(nodeId);
+    }
+  }
+
   Set<String> listStoredSections() {
     Set<String> sections = new TreeSet<>();
     for (String nodeId : getRunning(cluster.getWorkerIds())) {

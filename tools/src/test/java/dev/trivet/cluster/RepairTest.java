@@ -143,14 +143,6 @@ class RepairTest extends LoadFixture {
     assertThat(listStoredSections()).isEqualTo(sections);
   }
 
-  /** A restarted worker is ready only after a round; the second restart proves that one ended. */
-  private void waitForMaintenanceRounds() {
-    for (String nodeId : cluster.getWorkerIds()) {
-      cluster.killNode(nodeId);
-      restartNode(nodeId);
-    }
-  }
-
   private boolean areLoadsOnHomes() {
     CatalogState state = getState();
     return state.getStoredLoads().values().stream()

@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One entry of the Raft log. It may be submitted many times and is applied once.
  *
+ * @param idOffset that of the submitting process; 0 in formats 1 and 2
  * @param baseVersion a version from before its first submission
  */
-record CatalogEntry(UUID requestId, long baseVersion, List<Change> changes) {
+record CatalogEntry(UUID requestId, long idOffset, long baseVersion, List<Change> changes) {
   /** What applying an entry did. {@code sqlState} is null if its changes took effect. */
   record Outcome(UUID requestId, long version, @Nullable SqlState sqlState, String message) {
     long getVersionOrThrow() {

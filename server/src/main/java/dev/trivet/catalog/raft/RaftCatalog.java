@@ -1,5 +1,6 @@
 package dev.trivet.catalog.raft;
 
+import java.security.SecureRandom;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
@@ -32,6 +33,9 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   private static final long LEADER_POLL_MILLIS = 50;
 
   private record Attempt(String leaderId, long deadlineNanos) {}
+
+  /** Exceeds every version, and leaves room to add one. */
+  private final long idOffset = new SecureRandom().nextLong(1L << 48, Long.MAX_VALUE - (1L << 48));
 
   private final Transport transport;
   private final Clock clock;
@@ -92,6 +96,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   }
 
   @Override
+  public long getIdOffset() {
+    return idOffset;
+  }
+
+  @Override
   public CatalogState getLocalState() {
     return findStateMachine().map(CatalogStateMachine::getState).orElse(CatalogState.EMPTY);
   }
@@ -135,7 +144,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   private byte[] encodeEntry(List<? extends Change> changes) {
     byte[] entry =
         StoredFormat.encode(
-            new CatalogEntry(UUID.randomUUID(), getLocalState().version(), List.copyOf(changes)));
+            new CatalogEntry(UUID.randomUUID(), idOffset, getLocalState().version(), List.copyOf(changes)));
     if (entry.length > RaftSettings.MAX_ENTRY_BYTES) {
       throw new TrivetException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

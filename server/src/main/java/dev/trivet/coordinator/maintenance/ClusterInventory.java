@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.maintenance;
 
+import dev.trivet.storage.CatalogHistory;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.coordinator.membership.WorkerStatus;
@@ -20,9 +21,10 @@ import java.util.stream.IntStream;
  * The intact sections on the workers that answered.
  *
  * @param loadsByNode by node id and then by load id; an unsealed load has no buckets
+ * @param replies by node id
  */
 record ClusterInventory(
-    Map<String, Map<Long, BucketSet>> loadsByNode, Map<String, List<Long>> stagedLoadIds) {
+    Map<String, Map<Long, BucketSet>> loadsByNode, Map<String, Inventory> replies) {
   private static final BucketSet NO_BUCKETS = BucketSet.of(IntStream.empty());
 
   static ClusterInventory fetch(
@@ -31,15 +33,16 @@ record ClusterInventory(
         workers.stream()
             .collect(Collectors.toMap(WorkerStatus::getNodeId, _ -> new ListInventory()));
     Map<String, Map<Long, BucketSet>> loadsByNode = new TreeMap<>();
-    Map<String, List<Long>> stagedLoadIds = new TreeMap<>();
-    WorkerReplies.callWorkers(transport, membership, requests)
-        .responses()
-        .forEach(
-            (nodeId, inventory) -> {
-              loadsByNode.put(nodeId, indexLoads(inventory));
-              stagedLoadIds.put(nodeId, inventory.stagedLoadIds());
-            });
-    return new ClusterInventory(loadsByNode, stagedLoadIds);
+    Map<String, Inventory> replies = WorkerReplies.callWorkers(transport, membership, requests).responses();
+    replies.forEach((nodeId, inventory) -> loadsByNode.put(nodeId, indexLoads(inventory)));
+    return new ClusterInventory(loadsByNode, replies);
+  }
+
+  /** Returns this inventory without the sections of {@code nodeIds}. */
+  ClusterInventory excludeSections(List<String> nodeIds) {
+    Map<String, Map<Long, BucketSet>> remaining = new TreeMap<>(loadsByNode);
+    nodeIds.forEach(remaining::remove);
+    return new ClusterInventory(remaining, replies);
   }
 
   Set<String> getNodeIds() {
@@ -61,11 +64,21 @@ record ClusterInventory(
     return holders;
   }
 
-  long getMaxLoadId() {
-    return loadsByNode.values().stream()
-        .flatMap(loads -> loads.keySet().stream())
-        .max(Long::compare)
-        .orElse(0L);
+  /** Returns the workers that have a load, or know of an entry, that {@code history} lacks. */
+  List<String> findForeignNodes(CatalogHistory history) {
+    return replies.entrySet().stream()
+        .filter(
+            reply ->
+                !history.containsAll(reply.getValue().history())
+                    || !findForeignLoads(reply.getKey(), history).isEmpty())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  List<Long> findForeignLoads(String nodeId, CatalogHistory history) {
+    return loadsByNode.getOrDefault(nodeId, Map.of()).keySet().stream()
+        .filter(loadId -> !history.containsEntry(loadId))
+        .toList();
   }
 
   private static Map<Long, BucketSet> indexLoads(Inventory inventory) {

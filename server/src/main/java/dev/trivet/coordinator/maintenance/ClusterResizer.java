@@ -112,7 +112,7 @@ public record ClusterResizer(Catalog catalog, Membership membership) {
         nodes.stream()
             .map(Placement.Node::nodeId)
             .filter(nodeId -> !replacedNodeIds.contains(nodeId))
-            .filter(nodeId -> membership.findWorker(nodeId).filter(WorkerStatus::isUp).isPresent())
+            .filter(membership::isUp)
             .count();
     if (runningCount < ReplicaMap.REPLICA_COUNT) {
       throw new TrivetException(

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It deletes by a <em>horizon</em>: a state that was read from a quorum, and that no open
  * snapshot on any coordinator predates. A load that began by then and is neither running nor in a
- * table can never be in one again. Every later load has a higher id, and is left alone.
+ * table can never be in one again. The id of any other load is not in the horizon's history, and it is left alone.
  */
 final class Collector {
   /** Asks a coordinator about its snapshots, and about the running loads that it began. */
@@ -126,10 +126,10 @@ final class Collector {
   private void discardStagedRows(CatalogState current, ClusterInventory inventory) {
     Map<String, DiscardStagedRows> requests = new HashMap<>();
     inventory
-        .stagedLoadIds()
+        .replies()
         .forEach(
-            (nodeId, loadIds) -> {
-              List<Long> endedIds = loadIds.stream().filter(id -> hasEnded(current, id)).toList();
+            (nodeId, reply) -> {
+              List<Long> endedIds = reply.stagedLoadIds().stream().filter(id -> hasEnded(current, id)).toList();
               if (!endedIds.isEmpty()) {
                 requests.put(nodeId, new DiscardStagedRows(endedIds));
               }
@@ -138,7 +138,7 @@ final class Collector {
   }
 
   private static boolean hasEnded(CatalogState state, long loadId) {
-    return loadId <= state.version() && !state.runningLoads().containsKey(loadId);
+    return state.history().containsEntry(loadId) && !state.runningLoads().containsKey(loadId);
   }
 
   private void deleteLoads(CatalogState horizon, ClusterInventory inventory) {
@@ -150,7 +150,7 @@ final class Collector {
             (nodeId, loads) -> {
               List<Long> deadIds =
                   loads.keySet().stream()
-                      .filter(id -> hasEnded(horizon, id) && !liveLoads.containsKey(id))
+                      .filter(id -> !liveLoads.containsKey(id) && hasEnded(horizon, id))
                       .toList();
               if (!deadIds.isEmpty()) {
                 requests.put(nodeId, new DeleteLoads(deadIds));

@@ -1,5 +1,9 @@
 package dev.trivet.coordinator.maintenance;
 
+import dev.trivet.storage.StorageMessages.RecordHistory;
+import java.util.Map;
+import dev.trivet.node.NodeState;
+import dev.trivet.storage.CatalogHistory;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
@@ -98,6 +102,7 @@ public final class Maintenance implements AutoCloseable {
     if (!catalog.isReady()) {
       catalog.openSnapshot().close();
     }
+    membership.setClusterId(catalog.getLocalState().history().clusterId());
     if (catalog.isLeader()) {
       membership.awaitStableView();
       if (leadership == null) {
@@ -115,8 +120,13 @@ public final class Maintenance implements AutoCloseable {
   }
 
   private void initializeCatalog(List<WorkerStatus> workers) {
+    checkUnusedWorkers(
+        membership.getWorkers().stream()
+            .filter(worker -> worker.state() == NodeState.FOREIGN)
+            .map(WorkerStatus::getNodeId)
+            .toList());
     if (workers.size() >= workerCount) {
-      fetchInventory(workers);
+      checkUnusedWorkers(fetchInventory(workers).findForeignNodes(CatalogHistory.EMPTY));
       List<Placement.Node> nodes = workers.stream().map(ClusterResizer::describeWorker).toList();
       catalog.commitChanges(
           List.of(new Change.Initialize(Placement.create(nodes), createAdmin.get())));
@@ -124,24 +134,32 @@ public final class Maintenance implements AutoCloseable {
     }
   }
 
-  /**
-   * A load's id is a catalog version, so a higher one on a worker proves that every coordinator has
-   * lost entries. That catalog would delete acknowledged loads and reuse their ids.
-   */
-  private ClusterInventory fetchInventory(List<WorkerStatus> workers) {
-    ClusterInventory inventory = ClusterInventory.fetch(node.getTransport(), membership, workers);
-    try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
-      if (inventory.getMaxLoadId() > snapshot.getState().version()) {
-        String message =
-            ("the catalog is at version %d, but workers store load %d: restore the coordinators'"
-                    + " data directories, or empty the workers' to start a new cluster")
-                .formatted(snapshot.getState().version(), inventory.getMaxLoadId());
-        LOG.error(message);
-        catalog.refuseRequests(message);
-        throw new TrivetException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message);
-      }
+  /** Workers with data and an empty catalog mean that every coordinator has lost its disk. */
+  private void checkUnusedWorkers(List<String> usedNodeIds) {
+    if (!usedNodeIds.isEmpty()) {
+      String message =
+          ("the catalog is empty, but workers %s store a cluster's data: restore the coordinators'"
+                  + " data directories, or empty the workers' to start a new cluster")
+              .formatted(usedNodeIds);
+      LOG.error(message);
+      catalog.refuseRequests(message);
+      throw new TrivetException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message);
     }
-    return inventory;
+  }
+
+  private ClusterInventory fetchInventory(List<WorkerStatus> workers) {
+    return ClusterInventory.fetch(node.getTransport(), membership, workers);
+  }
+
+  /** Does not wait for the workers' disks; the next round repeats what has failed. */
+  private void distributeHistory(CatalogState state, ClusterInventory inventory) {
+    List<String> nodeIds =
+        inventory.replies().entrySet().stream()
+            .filter(reply -> !reply.getValue().history().containsAll(state.history()))
+            .map(Map.Entry::getKey)
+            .filter(nodeId -> !state.foreignNodeIds().contains(nodeId))
+            .toList();
+    var _ = node.getTransport().callAll(nodeIds, new RecordHistory(state.history()));
   }
 
   /** The timers of one term of leadership. A later term starts them again. */
@@ -150,6 +168,7 @@ public final class Maintenance implements AutoCloseable {
         new Repairer(
             catalog, membership, node.getTransport(), node.getClock(), node.getConfig().timing());
     private final Collector collector = new Collector(node, catalog, membership);
+    private final ForeignFiles foreignFiles = new ForeignFiles(catalog, membership, node.getTransport());
     private @Nullable Inputs settledInputs;
     private int skippedRoundCount;
 
@@ -159,6 +178,10 @@ public final class Maintenance implements AutoCloseable {
       if (placement == null) {
         initializeCatalog(workers);
         return;
+      }
+      if (catalog.getLocalState().history().clusterId() == CatalogHistory.NO_ID) {
+        // Any entry gives a catalog of an older format its cluster id.
+        catalog.commitChanges(List.of());
       }
       repairer.updatePlacement(placement, workers);
       Inputs inputs =
@@ -178,9 +201,14 @@ public final class Maintenance implements AutoCloseable {
     private boolean reconcileWorkers(List<WorkerStatus> workers) {
       try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
         ClusterInventory inventory = fetchInventory(workers);
+        CatalogState checked = foreignFiles.recordWorkers(inventory);
         Set<Long> repairingIds = repairer.repairLoads(snapshot, inventory, workers);
+        if (checked.isBehind()) {
+          return false;
+        }
+        distributeHistory(checked, inventory);
         boolean isCollected =
-            collector.collectGarbage(snapshot.getState(), inventory, repairingIds);
+            collector.collectGarbage(snapshot.getState(), inventory.excludeSections(checked.foreignNodeIds()), repairingIds);
         // Also during repair: a merge goes straight to the homes, and replaces many small copies.
         // With two workers away, a source may be unreadable.
         if (snapshot.getPlacement().replicas().stream()
@@ -193,6 +221,7 @@ public final class Maintenance implements AutoCloseable {
         }
         return repairingIds.isEmpty()
             && isCollected
+            && checked.foreignNodeIds().isEmpty()
             && inventory.getNodeIds().size() == workers.size();
       }
     }

@@ -1,5 +1,7 @@
 package dev.trivet.coordinator.membership;
 
+import java.util.OptionalLong;
+import dev.trivet.storage.CatalogHistory;
 import dev.trivet.coordinator.membership.WorkerEntry.Phase;
 import dev.trivet.io.CongestionTimeout;
 import dev.trivet.io.Futures;
@@ -49,6 +51,7 @@ final class HeartbeatMonitor implements Membership {
 
   private final Duration failureTimeout;
   private final AtomicLong declaredFailureCount = new AtomicLong();
+  private OptionalLong clusterId = OptionalLong.empty();
   private long tick;
   private int workerCount;
   private int admittedCount;
@@ -85,6 +88,14 @@ final class HeartbeatMonitor implements Membership {
   public synchronized void setMembers(int memberCount, Predicate<String> isUsed) {
     workerCount = memberCount;
     workers.values().removeIf(entry -> !entry.isConnected() && !isUsed.test(entry.getNodeId()));
+  }
+
+  @Override
+  public synchronized void setClusterId(long newClusterId) {
+    clusterId = OptionalLong.of(newClusterId);
+    workers.values().stream()
+        .filter(entry -> entry.isConnected() && !entry.isVerified())
+        .forEach(this::verifyCluster);
   }
 
   @Override
@@ -164,9 +175,9 @@ final class HeartbeatMonitor implements Membership {
     }
   }
 
-  /** Returns the workers whose heartbeats make the round trip. */
+  /** Returns this cluster's workers whose heartbeats make the round trip. */
   synchronized List<WorkerDescription> getConnectedWorkers() {
-    return describeWorkers(WorkerEntry::isConnected);
+    return describeWorkers(WorkerEntry::isVerified);
   }
 
   synchronized List<WorkerDescription> getUnadmittedWorkers() {
@@ -208,9 +219,24 @@ final class HeartbeatMonitor implements Membership {
     }
     entry.aliveTick = Math.max(entry.aliveTick, echoedTick);
     if (!entry.isConnected() && tick - entry.aliveTick < timeoutTicks) {
+      verifyCluster(entry);
+    }
+  }
+
+  private void verifyCluster(WorkerEntry entry) {
+    if (entry.clusterId == CatalogHistory.NO_ID || clusterId.equals(OptionalLong.of(entry.clusterId))) {
       entry.phase = Phase.CONNECTED;
       lastConnectTick = tick;
       onChange.run();
+    } else if (clusterId.isEmpty()) {
+      entry.phase = Phase.UNVERIFIED;
+    } else if (entry.phase != Phase.FOREIGN) {
+      entry.phase = Phase.FOREIGN;
+      LOG.error(
+          "worker {} is not admitted: its data directories belong to cluster {}, not {}",
+          entry.getNodeId(),
+          entry.clusterId,
+          clusterId.getAsLong());
     }
   }
 

@@ -25,10 +25,17 @@ public interface Membership {
    */
   default void setMembers(int memberCount, Predicate<String> isUsed) {}
 
+  /** Sets the id by which workers are admitted. Until then, only those without one are. */
+  default void setClusterId(long clusterId) {}
+
   /** Returns every worker that has registered since this coordinator started, by node id. */
   List<WorkerStatus> getWorkers();
 
   Optional<WorkerStatus> findWorker(String nodeId);
+
+  default boolean isUp(String nodeId) {
+    return findWorker(nodeId).filter(WorkerStatus::isUp).isPresent();
+  }
 
   default List<WorkerStatus> getUpWorkers() {
     return getWorkers().stream().filter(WorkerStatus::isUp).toList();

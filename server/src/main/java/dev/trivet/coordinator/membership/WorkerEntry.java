@@ -12,7 +12,11 @@ final class WorkerEntry {
   enum Phase {
     DISCONNECTED,
     SILENT,
-    /** Heartbeats make the round trip. */
+    /** Heartbeats make the round trip, but this coordinator has yet to learn its own cluster id. */
+    UNVERIFIED,
+    /** Heartbeats make the round trip, and name another cluster. */
+    FOREIGN,
+    /** Heartbeats make the round trip, and name this cluster or none. */
     CONNECTED,
     /** The other workers have its address, and it has theirs. */
     ADMITTED
@@ -20,6 +24,7 @@ final class WorkerEntry {
 
   final WorkerDescription description;
   Phase phase = Phase.SILENT;
+  long clusterId;
   long sequence;
   long aliveTick;
   long suspectUntilTick;
@@ -36,12 +41,17 @@ final class WorkerEntry {
   }
 
   boolean isConnected() {
+    return phase != Phase.DISCONNECTED && phase != Phase.SILENT;
+  }
+
+  boolean isVerified() {
     return phase == Phase.CONNECTED || phase == Phase.ADMITTED;
   }
 
   void copyReport(Heartbeat heartbeat) {
     if (heartbeat.sequence() > sequence) {
       sequence = heartbeat.sequence();
+      clusterId = heartbeat.clusterId();
       caughtUp = heartbeat.caughtUp();
       rates = heartbeat.rates() == null ? rates : heartbeat.rates();
     }
@@ -50,6 +60,9 @@ final class WorkerEntry {
   NodeState getState(long tick) {
     if (phase == Phase.DISCONNECTED) {
       return NodeState.DOWN;
+    }
+    if (phase == Phase.FOREIGN) {
+      return NodeState.FOREIGN;
     }
     if (phase != Phase.ADMITTED || rates == null || tick < suspectUntilTick) {
       return NodeState.UNREACHABLE;

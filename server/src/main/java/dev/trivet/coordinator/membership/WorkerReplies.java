@@ -22,7 +22,7 @@ public record WorkerReplies<R>(Map<String, R> responses, Map<String, TrivetExcep
     requests.forEach((nodeId, request) -> calls.put(nodeId, transport.call(nodeId, request)));
     try (var _ = membership.addFailureListener(worker -> failCall(calls, worker.getNodeId()))) {
       for (String nodeId : calls.keySet()) {
-        if (membership.findWorker(nodeId).filter(WorkerStatus::isUp).isEmpty()) {
+        if (!membership.isUp(nodeId)) {
           failCall(calls, nodeId);
         }
       }

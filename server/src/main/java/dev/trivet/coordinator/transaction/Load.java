@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.transaction;
 
+import java.util.stream.Stream;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
@@ -78,6 +79,10 @@ public final class Load {
 
   StoredLoad getStoredLoad() {
     return Objects.requireNonNull(storedLoad);
+  }
+
+  Stream<String> streamHolderIds() {
+    return replicas.streamHolderIds();
   }
 
   ReplicaMap getReplicaMap() {

@@ -113,6 +113,11 @@ public final class LoadReplicas {
             .sum());
   }
 
+  /** Returns the replicas of the buckets that have rows. */
+  public Stream<String> streamHolderIds() {
+    return sections.keySet().stream().flatMap(bucket -> replicas.get(bucket).stream());
+  }
+
   /** Returns one replica of each section, and the domains of all their rows. */
   SealedSections getSections() {
     return new SealedSections(List.copyOf(sections.values()), domains);
@@ -140,6 +145,7 @@ public final class LoadReplicas {
             new SealLoad(
                 target.loadId(),
                 target.layout(),
+                replicas.size(),
                 buckets,
                 Arrays.stream(buckets).mapToLong(bucket -> rowCounts[bucket]).toArray()));
     for (int column = 0; column < domains.size(); column++) {

@@ -169,6 +169,7 @@ public final class Transaction implements AutoCloseable {
   public Load beginLoad(long tableId, @Nullable String label) {
     transactions.applyBackpressure(tableId);
     try (CatalogSnapshot snapshot = openSnapshot(_ -> {})) {
+      snapshot.getState().checkNotBehind();
       Load load =
           new Load(
               transactions,
@@ -191,7 +192,8 @@ public final class Transaction implements AutoCloseable {
     checkOpen();
     try {
       if (!stagedChanges.isEmpty()) {
-        commitEntry();
+        long version = commitEntry();
+        transactions.recordCommit(version, loads.stream().filter(Load::isStaged).flatMap(Load::streamHolderIds));
         loads.stream()
             .filter(Load::isStaged)
             .forEach(load -> transactions.releaseLoad(load.getRecord().loadId()));
@@ -219,7 +221,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   /** Repeats if the placement changes between the last check of the replicas and the entry. */
-  private void commitEntry() {
+  private long commitEntry() {
     Placement placement = readPlacement();
     while (true) {
       List<Change> entry = new ArrayList<>();
@@ -232,8 +234,7 @@ public final class Transaction implements AutoCloseable {
       entry.add(new Change.RequireEpoch(placement.epoch()));
       entry.addAll(getChanges());
       try {
-        catalog.commitChanges(entry);
-        return;
+        return catalog.commitChanges(entry);
       } catch (TrivetException e) {
         long checkedEpoch = placement.epoch();
         if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
@@ -251,6 +252,7 @@ public final class Transaction implements AutoCloseable {
   private Placement readPlacement() {
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
       transactions.getMembership().awaitStableView();
+      snapshot.getState().checkNotBehind();
       return snapshot.getPlacement();
     }
   }

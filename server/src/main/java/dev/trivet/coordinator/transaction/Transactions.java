@@ -1,5 +1,11 @@
 package dev.trivet.coordinator.transaction;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Map;
+import dev.trivet.storage.StorageMessages.RecordHistory;
+import dev.trivet.coordinator.membership.WorkerReplies;
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
@@ -76,11 +82,28 @@ public final class Transactions {
             0);
     registeringCount.incrementAndGet();
     try {
-      long loadId = reserveId(List.of(new Change.BeginLoad(record)));
+      long loadId = catalog.getIdOffset() + reserveId(List.of(new Change.BeginLoad(record)));
       activeLoadIds.add(loadId);
       return record.withId(loadId);
     } finally {
       registeringCount.decrementAndGet();
+    }
+  }
+
+  /**
+   * Has the workers that store the loads of this process's entry {@code version} record it. A copy
+   * of the catalog from before the entry would otherwise abort those loads and delete their files.
+   * Never throws, because the entry has committed.
+   */
+  public void recordCommit(long version, Stream<String> nodeIds) {
+    CatalogState state = catalog.getLocalState();
+    RecordHistory request = new RecordHistory(state.history().withEntry(catalog.getIdOffset(), version));
+    Map<String, RecordHistory> requests = nodeIds.distinct().collect(Collectors.toMap(nodeId -> nodeId, _ -> request));
+    state.foreignNodeIds().forEach(requests::remove);
+    try {
+      WorkerReplies.callWorkers(transport, membership, requests);
+    } catch (TrivetException _) {
+      // The statement was canceled. The leader's next round records the entry.
     }
   }
 

@@ -104,7 +104,7 @@ class CatalogImageTest {
   }
 
   private CatalogEntry createEntry(Change... changes) {
-    return new CatalogEntry(UUID.randomUUID(), image.state().version(), List.of(changes));
+    return new CatalogEntry(UUID.randomUUID(), 0, image.state().version(), List.of(changes));
   }
 
   private Outcome applyChanges(Change... changes) {
