@@ -96,6 +96,7 @@ final class ClusterStarter {
       }
       clock.sleep(POLL_INTERVAL);
       checkNoNodeExited(cluster, status);
+      status.nodes().forEach(ClusterStarter::checkNotForeign);
     }
   }
 
@@ -205,6 +206,14 @@ final class ClusterStarter {
       if (nodeStatus.state() == NodeState.DOWN) {
         checkNotExited(cluster.getNode(nodeStatus.nodeId()));
       }
+    }
+  }
+
+  private static void checkNotForeign(StatusReport.NodeStatus node) {
+    if (node.state() == NodeState.FOREIGN) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the data directories of %s and of the coordinators belong to different clusters".formatted(node.nodeId()));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.trivet.columnar.SqlState;
 import dev.trivet.catalog.Catalog;
 import java.util.Set;
 import dev.trivet.benchmark.Jdbc;
@@ -61,7 +62,7 @@ class ForeignDirectoryTest extends LoadFixture {
     commitLoad(1);
     List<Path> files = rollBackCatalog();
     executeSql("DROP TABLE t");
-    advanceCatalog();
+    advanceCatalog(cluster);
 
     startWorkersAndAssertKept(files);
     replaceDisks(COORDINATOR, directory.resolve("newest"));
@@ -101,7 +102,7 @@ class ForeignDirectoryTest extends LoadFixture {
     waitForExactlyTwoCopies();
     Set<String> sections = listStoredSections();
     rollBackCatalog();
-    advanceCatalog();
+    advanceCatalog(cluster);
 
     cluster.getWorkerIds().forEach(cluster::startNode);
     Catalog catalog = cluster.getCoordinator(COORDINATOR).getCatalog();
@@ -122,7 +123,7 @@ class ForeignDirectoryTest extends LoadFixture {
     Files.delete(listFiles(COORDINATOR, ".*/log_inprogress_0").getFirst());
     List<Path> files = listDataFiles();
     restartNode(COORDINATOR);
-    advanceCatalog();
+    advanceCatalog(cluster);
     startWorkersAndAssertKept(files);
   }
 
@@ -149,6 +150,36 @@ class ForeignDirectoryTest extends LoadFixture {
     assertThatThrownBy(() -> queryStrings("SELECT sum(i) FROM scattered"))
         .hasMessageContaining("no replica");
     assertThat(listFiles("worker-1", DATA_FILES)).containsExactlyInAnyOrderElementsOf(files);
+  }
+
+  /** The foreign log is the longer one, so that Raft would prefer it. */
+  @Test
+  void coordinatorOfAnotherClusterAbstainsAndKeepsItsLog() throws Exception {
+    String nodeId = "coordinator-2";
+    InProcessOptions options = InProcessOptions.ofWorkers(2).withCoordinatorCount(3).withTiming(InProcessOptions.QUICK_FAILURES);
+    Path otherDirectory = directory.resolve("other");
+    try (InProcessCluster other = InProcessCluster.start(otherDirectory, options)) {
+      advanceCatalog(other);
+      waitForHistoryFiles(other);
+    }
+    startClusterWithTable(options);
+    waitForHistoryFiles(cluster);
+    String logName = directory.relativize(listFiles(nodeId, ".*/log_.*").getFirst()).toString();
+    byte[] log = Files.readAllBytes(otherDirectory.resolve(logName));
+    replaceDisks(nodeId, otherDirectory.resolve(nodeId));
+
+    assertFails(SqlState.CANNOT_CONNECT_NOW, "abstains", () -> openSnapshot(nodeId));
+    commitLoad(0);
+    assertLoads(0);
+    assertThat(directory.resolve(logName)).hasBinaryContent(log);
+  }
+
+  private static void waitForHistoryFiles(InProcessCluster target) {
+    for (String nodeId : target.getCoordinatorIds()) {
+      InProcessCluster.waitUntil(
+          nodeId + " has saved its history",
+          () -> target.getNode(nodeId).getDisks().getFirst().exists("history"));
+    }
   }
 
   private void startWorkersAndAssertKept(List<Path> files) {
@@ -188,9 +219,9 @@ class ForeignDirectoryTest extends LoadFixture {
     return listDataFiles();
   }
 
-  private void advanceCatalog() {
+  private static void advanceCatalog(InProcessCluster target) {
     IntStream.range(0, 60)
-        .forEach(_ -> cluster.getCoordinator(COORDINATOR).getCatalog().commitChanges(List.of()));
+        .forEach(_ -> target.getCoordinator(COORDINATOR).getCatalog().commitChanges(List.of()));
   }
 
   private void replaceDisks(String nodeId, Path source) throws IOException {

@@ -65,6 +65,7 @@ final class RaftMember implements AutoCloseable {
   private final RaftServer.Division division;
   private final Elections elections;
   private final PeriodicTask peerPolls;
+  private final PeriodicTask historyWrites;
   private final ClientId clientId = ClientId.randomId();
   private volatile @Nullable String refusal;
 
@@ -94,12 +95,14 @@ final class RaftMember implements AutoCloseable {
     }
     elections = new Elections(transport, division, peerIds, electionTimeout);
     peerPolls = new PeriodicTask("restart-guard", electionTimeout.dividedBy(10), this::pollPeers);
+    historyWrites = new PeriodicTask("catalog-history", electionTimeout, () -> guard.recordHistory(stateMachine.getState().history()));
     rpc.serveMessages(server);
     transport.register(GetLogPosition.class, this::getLogPosition);
     transport.register(SubmitEntry.class, this::submitEntry);
     transport.register(ReadVersion.class, _ -> readVersion());
     transport.registerAction(ConfirmLeader.class, this::confirmLeader);
     peerPolls.start();
+    historyWrites.start();
   }
 
   CatalogStateMachine getStateMachine() {
@@ -138,6 +141,7 @@ final class RaftMember implements AutoCloseable {
   @Override
   public void close() throws IOException {
     peerPolls.close();
+    historyWrites.close();
     server.close();
   }
 
@@ -212,6 +216,7 @@ final class RaftMember implements AutoCloseable {
           SqlState.CANNOT_CONNECT_NOW,
           "the catalog log of " + transport.getNodeId() + " is closed");
     }
+    guard.checkHistory(request);
     guard.markPresent(request.nodeId());
 
     TermIndex logEnd = division.getRaftLog().getLastEntryTermIndex();

@@ -1,5 +1,9 @@
 package dev.trivet.catalog.raft;
 
+import java.util.HashSet;
+import java.util.Set;
+import dev.trivet.storage.HistoryFile;
+import dev.trivet.storage.CatalogHistory;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
@@ -26,6 +30,9 @@ import org.slf4j.LoggerFactory;
  * term and last entry. The maxima are its floor. From then on it acts as if it had voted in the
  * floor's term and stored the floor's entry: it follows no older leader, and supports no candidate,
  * itself included, whose log is behind. That is at least as strict as its lost state would be.
+ *
+ * <p>Raft takes two entries with one term and index to be equal, which holds only within one history.
+ * Members whose histories have diverged therefore do not answer each other, and both logs stay intact.
  */
 public final class RestartGuard {
   private static final Logger LOG = LoggerFactory.getLogger(RestartGuard.class);
@@ -46,19 +53,22 @@ public final class RestartGuard {
   }
 
   /** From a member that has just started. */
-  record GetLogPosition(String nodeId) implements Request<LogPosition> {}
+  record GetLogPosition(String nodeId, CatalogHistory history) implements Request<LogPosition> {}
 
   private final Transport transport;
   private final Disk disk;
+  private final HistoryFile historyFile;
   private final List<String> peerIds;
   private final Duration timeout;
   private final Map<String, LogPosition> positions = new HashMap<>();
   private final CompletableFuture<LogPosition> floor = new CompletableFuture<>();
+  private final Set<String> reportedForeignIds = new HashSet<>();
   private List<String> reportedMissingIds = List.of();
 
   RestartGuard(Transport transport, Disk disk, List<String> peerIds, Duration timeout) {
     this.transport = transport;
     this.disk = disk;
+    historyFile = new HistoryFile(List.of(disk));
     this.peerIds = peerIds;
     this.timeout = timeout;
   }
@@ -79,7 +89,7 @@ public final class RestartGuard {
     }
     List<String> askedIds = peerIds.stream().filter(id -> !positions.containsKey(id)).toList();
     transport
-        .callAll(askedIds, new GetLogPosition(transport.getNodeId()))
+        .callAll(askedIds, new GetLogPosition(transport.getNodeId(), historyFile.getHistory()))
         .forEach(this::awaitPosition);
     List<String> missingIds =
         askedIds.stream()
@@ -111,6 +121,25 @@ public final class RestartGuard {
             peer ->
                 floor.isDone()
                     || (lastEntry != null && peer.getLastEntry().compareTo(lastEntry) >= 0));
+  }
+
+  /** Saves the applied history, which a restarted member cannot derive without a leader. */
+  void recordHistory(CatalogHistory applied) {
+    if (!historyFile.getHistory().containsAll(applied)) {
+      historyFile.replaceHistory(applied);
+    }
+  }
+
+  /** Throws unless the history of one of the two members continues that of the other. */
+  void checkHistory(GetLogPosition request) {
+    CatalogHistory history = historyFile.getHistory();
+    if (!history.containsAll(request.history) && !request.history.containsAll(history)) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          ("the data directories of %s (cluster %d) and %s (cluster %d) have different catalog"
+                  + " histories; restore or empty the wrong one")
+              .formatted(request.nodeId, request.history.clusterId(), transport.getNodeId(), history.clusterId()));
+    }
   }
 
   /** Withdraws a declaration that {@code nodeId} is gone. */
@@ -145,6 +174,9 @@ public final class RestartGuard {
       markPresent(peerId);
     } catch (TrivetException e) {
       Futures.checkInterrupted();
+      if (e.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE && reportedForeignIds.add(peerId)) {
+        LOG.error(e.getMessage());
+      }
       LOG.debug("coordinator {} did not answer: {}", peerId, e.getMessage());
     }
   }
