@@ -2,7 +2,6 @@ package dev.trivet.node;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.storage.HistoryFile;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Transport;
@@ -13,6 +12,7 @@ import dev.trivet.node.NodeMessages.SetAddresses;
 import dev.trivet.node.NodeMessages.SetCaughtUp;
 import dev.trivet.node.NodeMessages.WorkerDescription;
 import dev.trivet.plan.Routing;
+import dev.trivet.storage.HistoryFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -86,7 +86,8 @@ public final class MembershipAgent implements AutoCloseable {
             transport
                 .call(
                     coordinatorId,
-                    new Heartbeat(description, clusterId, sequence, rates, caughtUp, idle, lastReply))
+                    new Heartbeat(
+                        description, clusterId, sequence, rates, caughtUp, idle, lastReply))
                 .thenAccept(reply -> acceptReply(coordinatorId, reply));
       }
     }

@@ -1,11 +1,11 @@
 package dev.trivet.storage;
 
-import dev.trivet.columnar.encoding.BatchCodec;
-import dev.trivet.columnar.TrivetException;
-import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.KeyHasher;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.Vector;
+import dev.trivet.columnar.encoding.BatchCodec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;

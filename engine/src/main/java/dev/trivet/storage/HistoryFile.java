@@ -85,7 +85,9 @@ public final class HistoryFile {
               .array();
       List<Boolean> results =
           Futures.awaitAll(
-              disks.stream().map(disk -> Futures.supplyAsync(() -> writeCopy(disk, bytes))).toList());
+              disks.stream()
+                  .map(disk -> Futures.supplyAsync(() -> writeCopy(disk, bytes)))
+                  .toList());
       if (results.contains(true)) {
         writtenHistory = current;
       }

@@ -53,13 +53,16 @@ final class LoadCompactor {
     int[] buckets = request.buckets();
     try {
       if (sealer.isSealed(loadId, buckets)) {
-        return sealer.seal(new SealLoad(loadId, request.layout(), request.bucketCount(), buckets, new long[0]));
+        return sealer.seal(
+            new SealLoad(loadId, request.layout(), request.bucketCount(), buckets, new long[0]));
       }
       long[] rowCounts = new Compaction(request).stageLoads();
       int[] filledBuckets =
           Arrays.stream(buckets).filter(bucket -> rowCounts[bucket] > 0).toArray();
       long[] filledCounts = Arrays.stream(filledBuckets).mapToLong(i -> rowCounts[i]).toArray();
-      return sealer.seal(new SealLoad(loadId, request.layout(), request.bucketCount(), filledBuckets, filledCounts));
+      return sealer.seal(
+          new SealLoad(
+              loadId, request.layout(), request.bucketCount(), filledBuckets, filledCounts));
     } finally {
       staging.closeLoad(loadId);
     }

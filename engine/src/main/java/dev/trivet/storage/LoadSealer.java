@@ -73,9 +73,7 @@ final class LoadSealer {
         cutRowGroups(request.buckets()[i], batches, inputs);
       }
       store.writeFile(
-          loadId,
-          account,
-          file -> domains.set(writeSections(request, load, inputs, file)));
+          loadId, account, file -> domains.set(writeSections(request, load, inputs, file)));
     }
     staging.closeLoad(loadId);
     return new SealedSections(
@@ -146,10 +144,7 @@ final class LoadSealer {
 
   /** Moves row groups from {@code unstarted} to {@code pending} while encoders are free. */
   private void startEncodings(
-      SealLoad request,
-      StagedLoad load,
-      Deque<RowGroupInput> unstarted,
-      Deque<Encoding> pending) {
+      SealLoad request, StagedLoad load, Deque<RowGroupInput> unstarted, Deque<Encoding> pending) {
     while (!unstarted.isEmpty()) {
       List<StagedBatch> batches = unstarted.element().batches;
       int rowCount = (int) countRows(batches);
@@ -161,14 +156,17 @@ final class LoadSealer {
         return;
       }
       RowGroupInput input = unstarted.remove();
-      pending.add(new Encoding(Futures.supplyAsync(() -> encodeRowGroup(request, load, input)), releaseSlot));
+      pending.add(
+          new Encoding(
+              Futures.supplyAsync(() -> encodeRowGroup(request, load, input)), releaseSlot));
     }
   }
 
   private EncodedRowGroup encodeRowGroup(SealLoad request, StagedLoad load, RowGroupInput input) {
     List<byte[]> batches = load.readBatches(input.batches);
     BucketPartitioner.checkBucket(request.layout(), batches, input.bucket, request.bucketCount());
-    return new RowGroupEncoder(request.layout(), batches, (int) countRows(input.batches)).encode(cpu);
+    return new RowGroupEncoder(request.layout(), batches, (int) countRows(input.batches))
+        .encode(cpu);
   }
 
   private static long countRows(List<StagedBatch> batches) {

@@ -1,7 +1,5 @@
 package dev.trivet.storage;
 
-import dev.trivet.storage.StorageMessages.ReleaseForeignFiles;
-import dev.trivet.storage.StorageMessages.RecordHistory;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -19,6 +17,8 @@ import dev.trivet.storage.StorageMessages.DeleteSections;
 import dev.trivet.storage.StorageMessages.DiscardStagedRows;
 import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StorageMessages.ListInventory;
+import dev.trivet.storage.StorageMessages.RecordHistory;
+import dev.trivet.storage.StorageMessages.ReleaseForeignFiles;
 import dev.trivet.storage.StorageMessages.SealLoad;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -84,8 +84,10 @@ public final class Storage implements AutoCloseable {
         DeleteSections.class,
         request -> rewriter.deleteSections(request.loadId(), request.buckets()));
     transport.register(
-        ListInventory.class, _ -> new Inventory(store.listLoads(), staging.listLoadIds(), historyFile.getHistory()));
-    transport.registerAction(RecordHistory.class, request -> historyFile.addEntries(request.history()));
+        ListInventory.class,
+        _ -> new Inventory(store.listLoads(), staging.listLoadIds(), historyFile.getHistory()));
+    transport.registerAction(
+        RecordHistory.class, request -> historyFile.addEntries(request.history()));
     transport.registerAction(ReleaseForeignFiles.class, this::releaseForeignFiles);
     Scrubber scrubber = new Scrubber(store, disks, Clock.getSystemClock());
     backgroundThreads =

@@ -9,9 +9,11 @@ public final class StorageMessages {
 
   /**
    * Sorts, encodes and syncs the staged rows of a load. Fails unless the worker staged exactly
-   * {@code rowCounts[i]} rows for {@code buckets[i]}, and each row's key belongs in its bucket. Idempotent.
+   * {@code rowCounts[i]} rows for {@code buckets[i]}, and each row's key belongs in its bucket.
+   * Idempotent.
    */
-  public record SealLoad(long loadId, TableLayout layout, int bucketCount, int[] buckets, long[] rowCounts)
+  public record SealLoad(
+      long loadId, TableLayout layout, int bucketCount, int[] buckets, long[] rowCounts)
       implements Request<SealedSections> {}
 
   /**
@@ -72,8 +74,11 @@ public final class StorageMessages {
   /** Durably adds committed entries to the worker's {@link HistoryFile}. */
   public record RecordHistory(CatalogHistory history) implements Request<Void> {}
 
-  /** Deletes loads of other histories, and has the worker forget all entries but {@code history}. */
-  public record ReleaseForeignFiles(List<Long> loadIds, CatalogHistory history) implements Request<Void> {}
+  /**
+   * Deletes loads of other histories, and has the worker forget all entries but {@code history}.
+   */
+  public record ReleaseForeignFiles(List<Long> loadIds, CatalogHistory history)
+      implements Request<Void> {}
 
   /** Lists what the worker stores, without disk I/O. */
   public record ListInventory() implements Request<Inventory> {}
@@ -85,7 +90,8 @@ public final class StorageMessages {
    * @param stagedLoadIds the loads with rows that are not sealed yet
    * @param history the catalog entries that the worker knows of
    */
-  public record Inventory(List<LoadInventory> loads, List<Long> stagedLoadIds, CatalogHistory history) {}
+  public record Inventory(
+      List<LoadInventory> loads, List<Long> stagedLoadIds, CatalogHistory history) {}
 
   /** The buckets in which a worker has an intact section of one load; possibly none. */
   public record LoadInventory(long loadId, BucketSet buckets) {}

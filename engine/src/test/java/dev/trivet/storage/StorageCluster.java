@@ -151,7 +151,8 @@ final class StorageCluster implements AutoCloseable {
   SealedSections sealLoad(String nodeId, LoadTarget target, WriteSummary summary) {
     int[] buckets = summary.getBuckets().stream().toArray();
     long[] rowCounts = Arrays.stream(summary.bucketRowCounts()).filter(n -> n > 0).toArray();
-    return call(nodeId, new SealLoad(target.loadId(), target.layout(), BUCKET_COUNT, buckets, rowCounts));
+    return call(
+        nodeId, new SealLoad(target.loadId(), target.layout(), BUCKET_COUNT, buckets, rowCounts));
   }
 
   StoredLoad loadRows(TableLayout layout, Batch rows) {

@@ -1,9 +1,9 @@
 package dev.trivet.catalog;
 
-import dev.trivet.storage.CatalogHistory;
 import dev.trivet.catalog.CatalogState.LabelCommit;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package dev.trivet.catalog;
 
-import dev.trivet.storage.CatalogHistory;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StoredLoad;
 import dev.trivet.storage.TableVersion;
@@ -128,7 +128,9 @@ public final class CatalogSnapshot implements AutoCloseable {
     return state.labels().containsKey(label);
   }
 
-  /** Returns running loads, recent loads, and the first load of every committed label, oldest first. */
+  /**
+   * Returns running loads, recent loads, and the first load of every committed label, oldest first.
+   */
   public List<LoadRecord> getLoadRecords() {
     return Stream.of(
             state.runningLoads().values().stream(),
@@ -137,7 +139,8 @@ public final class CatalogSnapshot implements AutoCloseable {
         .flatMap(Function.identity())
         .filter(load -> !load.compaction())
         .distinct()
-        .sorted(Comparator.comparingLong(LoadRecord::startMillis).thenComparingLong(LoadRecord::loadId))
+        .sorted(
+            Comparator.comparingLong(LoadRecord::startMillis).thenComparingLong(LoadRecord::loadId))
         .toList();
   }
 

@@ -1,11 +1,11 @@
 package dev.trivet.catalog;
 
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.SqlState;
-import java.util.Collection;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StoredLoad;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The whole catalog at one version. It is never modified.
  *
- * @param version the number of applied entries; a table's id is the version of the entry that reserved it
+ * @param version the number of applied entries; a table's id is the version of the entry that
+ *     reserved it
  * @param foreignNodeIds the workers that know of entries that {@code history} lacks
  * @param placement null until all workers have registered
  * @param replicaMaps the maps that loads refer to, by id
@@ -37,7 +38,17 @@ public record CatalogState(
     Map<String, LabelCommit> labels) {
   public static final CatalogState EMPTY =
       new CatalogState(
-          0, CatalogHistory.EMPTY, List.of(), null, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), List.of(), Map.of());
+          0,
+          CatalogHistory.EMPTY,
+          List.of(),
+          null,
+          Map.of(),
+          Map.of(),
+          Map.of(),
+          Map.of(),
+          Map.of(),
+          List.of(),
+          Map.of());
 
   /** The version that committed a label, its first load, and the tables of all its loads. */
   public record LabelCommit(long version, LoadRecord load, List<Long> tableIds) {
@@ -54,7 +65,9 @@ public record CatalogState(
 
   public CatalogState {
     // Snapshots of formats 1 and 2 have neither.
-    history = Objects.requireNonNullElseGet(history, () -> CatalogHistory.EMPTY.withEntry(CatalogHistory.NO_ID, version));
+    history =
+        Objects.requireNonNullElseGet(
+            history, () -> CatalogHistory.EMPTY.withEntry(CatalogHistory.NO_ID, version));
     foreignNodeIds = Objects.requireNonNullElse(foreignNodeIds, List.of());
   }
 
@@ -75,7 +88,8 @@ public record CatalogState(
   /** Throws if an answer might lack acknowledged rows, and a commit might fork the history. */
   public void checkNotBehind() {
     if (isBehind()) {
-      throw new TrivetException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, describeForeignNodes(foreignNodeIds));
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, describeForeignNodes(foreignNodeIds));
     }
   }
 

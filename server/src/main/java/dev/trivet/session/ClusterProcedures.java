@@ -1,8 +1,8 @@
 package dev.trivet.session;
 
-import dev.trivet.coordinator.maintenance.ForeignFiles;
 import dev.trivet.columnar.DataType;
 import dev.trivet.coordinator.maintenance.ClusterResizer;
+import dev.trivet.coordinator.maintenance.ForeignFiles;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.Futures;
 import dev.trivet.node.NodeFootprint;
@@ -63,7 +63,9 @@ record ClusterProcedures(StatementContext context) {
     switch (name) {
       case ADD_WORKERS -> resizer.addWorkers(bindNodeIds(call));
       case RETIRE_WORKERS -> resizer.retireWorkers(bindNodeIds(call));
-      case RELEASE_FOREIGN_FILES -> new ForeignFiles(services.catalog(), services.membership(), services.transport()).releaseFiles();
+      case RELEASE_FOREIGN_FILES ->
+          new ForeignFiles(services.catalog(), services.membership(), services.transport())
+              .releaseFiles();
       default -> resizer.splitBuckets();
     }
     return Result.ofTag("CALL");

@@ -128,7 +128,9 @@ record SystemTables(StatementContext context) implements CatalogSource {
         placement.isMember(nodeId) ? "member" : catalog.usesWorker(nodeId) ? "retiring" : "spare";
     return describeNode(worker.address(), "worker", worker.state())
         .setValue("membership", membership)
-        .setValue("has_foreign_files", worker.state() == NodeState.FOREIGN || catalog.foreignNodeIds().contains(nodeId))
+        .setValue(
+            "has_foreign_files",
+            worker.state() == NodeState.FOREIGN || catalog.foreignNodeIds().contains(nodeId))
         .setValue(
             "bucket_count",
             placement.replicas().stream().filter(ids -> ids.contains(nodeId)).count())

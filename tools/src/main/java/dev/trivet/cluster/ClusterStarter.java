@@ -213,7 +213,8 @@ final class ClusterStarter {
     if (node.state() == NodeState.FOREIGN) {
       throw new TrivetException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "the data directories of %s and of the coordinators belong to different clusters".formatted(node.nodeId()));
+          "the data directories of %s and of the coordinators belong to different clusters"
+              .formatted(node.nodeId()));
     }
   }
 

@@ -3,10 +3,9 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.trivet.columnar.SqlState;
-import dev.trivet.catalog.Catalog;
-import java.util.Set;
 import dev.trivet.benchmark.Jdbc;
+import dev.trivet.catalog.Catalog;
+import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Transaction;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +14,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,7 +98,8 @@ class ForeignDirectoryTest extends LoadFixture {
     commitLoad(0);
     backUpNodes(List.of(COORDINATOR));
     executeSql("CALL trivet." + procedure);
-    InProcessCluster.waitUntil("the load has moved", new ResizeClient(cluster.getUrl())::isBalanced);
+    InProcessCluster.waitUntil(
+        "the load has moved", new ResizeClient(cluster.getUrl())::isBalanced);
     waitForExactlyTwoCopies();
     Set<String> sections = listStoredSections();
     rollBackCatalog();
@@ -106,7 +107,8 @@ class ForeignDirectoryTest extends LoadFixture {
 
     cluster.getWorkerIds().forEach(cluster::startNode);
     Catalog catalog = cluster.getCoordinator(COORDINATOR).getCatalog();
-    InProcessCluster.waitUntil("all workers are recorded", () -> catalog.getLocalState().foreignNodeIds().size() == 3);
+    InProcessCluster.waitUntil(
+        "all workers are recorded", () -> catalog.getLocalState().foreignNodeIds().size() == 3);
     assertCommitIsRefused();
     assertThat(listStoredSections()).containsAll(sections);
   }
@@ -156,7 +158,10 @@ class ForeignDirectoryTest extends LoadFixture {
   @Test
   void coordinatorOfAnotherClusterAbstainsAndKeepsItsLog() throws Exception {
     String nodeId = "coordinator-2";
-    InProcessOptions options = InProcessOptions.ofWorkers(2).withCoordinatorCount(3).withTiming(InProcessOptions.QUICK_FAILURES);
+    InProcessOptions options =
+        InProcessOptions.ofWorkers(2)
+            .withCoordinatorCount(3)
+            .withTiming(InProcessOptions.QUICK_FAILURES);
     Path otherDirectory = directory.resolve("other");
     try (InProcessCluster other = InProcessCluster.start(otherDirectory, options)) {
       advanceCatalog(other);

@@ -40,7 +40,8 @@ record CatalogImage(CatalogState state, List<Outcome> outcomes) {
     long version = state.version() + 1;
     try {
       return appendOutcome(
-          state.applyEntry(entry.idOffset(), entry.changes()), new Outcome(entry.requestId(), version, null, ""));
+          state.applyEntry(entry.idOffset(), entry.changes()),
+          new Outcome(entry.requestId(), version, null, ""));
     } catch (RuntimeException e) {
       // A rejection is recorded too, or a delayed copy could succeed after the client saw it fail.
       TrivetException error = TrivetException.from(e);

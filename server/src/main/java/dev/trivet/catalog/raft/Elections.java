@@ -5,6 +5,7 @@ import dev.trivet.catalog.raft.RestartGuard.LogPosition;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Transport;
+import dev.trivet.storage.CatalogHistory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -105,7 +106,9 @@ final class Elections {
     try {
       return Optional.of(
           Futures.await(
-              transport.call(nodeId, new GetLogPosition(transport.getNodeId())), timeout));
+              transport.call(
+                  nodeId, new GetLogPosition(transport.getNodeId(), CatalogHistory.EMPTY)),
+              timeout));
     } catch (TrivetException _) {
       return Optional.empty();
     }

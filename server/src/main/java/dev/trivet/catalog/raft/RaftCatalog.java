@@ -1,6 +1,5 @@
 package dev.trivet.catalog.raft;
 
-import java.security.SecureRandom;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
@@ -15,6 +14,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -144,7 +144,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   private byte[] encodeEntry(List<? extends Change> changes) {
     byte[] entry =
         StoredFormat.encode(
-            new CatalogEntry(UUID.randomUUID(), idOffset, getLocalState().version(), List.copyOf(changes)));
+            new CatalogEntry(
+                UUID.randomUUID(), idOffset, getLocalState().version(), List.copyOf(changes)));
     if (entry.length > RaftSettings.MAX_ENTRY_BYTES) {
       throw new TrivetException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

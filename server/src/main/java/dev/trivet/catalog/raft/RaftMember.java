@@ -95,7 +95,11 @@ final class RaftMember implements AutoCloseable {
     }
     elections = new Elections(transport, division, peerIds, electionTimeout);
     peerPolls = new PeriodicTask("restart-guard", electionTimeout.dividedBy(10), this::pollPeers);
-    historyWrites = new PeriodicTask("catalog-history", electionTimeout, () -> guard.recordHistory(stateMachine.getState().history()));
+    historyWrites =
+        new PeriodicTask(
+            "catalog-history",
+            electionTimeout,
+            () -> guard.recordHistory(stateMachine.getState().history()));
     rpc.serveMessages(server);
     transport.register(GetLogPosition.class, this::getLogPosition);
     transport.register(SubmitEntry.class, this::submitEntry);

@@ -1,9 +1,5 @@
 package dev.trivet.catalog.raft;
 
-import java.util.HashSet;
-import java.util.Set;
-import dev.trivet.storage.HistoryFile;
-import dev.trivet.storage.CatalogHistory;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
@@ -11,10 +7,14 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
+import dev.trivet.storage.CatalogHistory;
+import dev.trivet.storage.HistoryFile;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -31,8 +31,9 @@ import org.slf4j.LoggerFactory;
  * floor's term and stored the floor's entry: it follows no older leader, and supports no candidate,
  * itself included, whose log is behind. That is at least as strict as its lost state would be.
  *
- * <p>Raft takes two entries with one term and index to be equal, which holds only within one history.
- * Members whose histories have diverged therefore do not answer each other, and both logs stay intact.
+ * <p>Raft takes two entries with one term and index to be equal, which holds only within one
+ * history. Members whose histories have diverged therefore do not answer each other, and both logs
+ * stay intact.
  */
 public final class RestartGuard {
   private static final Logger LOG = LoggerFactory.getLogger(RestartGuard.class);
@@ -138,7 +139,11 @@ public final class RestartGuard {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           ("the data directories of %s (cluster %d) and %s (cluster %d) have different catalog"
                   + " histories; restore or empty the wrong one")
-              .formatted(request.nodeId, request.history.clusterId(), transport.getNodeId(), history.clusterId()));
+              .formatted(
+                  request.nodeId,
+                  request.history.clusterId(),
+                  transport.getNodeId(),
+                  history.clusterId()));
     }
   }
 
@@ -174,7 +179,8 @@ public final class RestartGuard {
       markPresent(peerId);
     } catch (TrivetException e) {
       Futures.checkInterrupted();
-      if (e.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE && reportedForeignIds.add(peerId)) {
+      if (e.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
+          && reportedForeignIds.add(peerId)) {
         LOG.error(e.getMessage());
       }
       LOG.debug("coordinator {} did not answer: {}", peerId, e.getMessage());

@@ -1,11 +1,11 @@
 package dev.trivet.coordinator.maintenance;
 
-import dev.trivet.storage.CatalogHistory;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.BucketSet;
+import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StorageMessages.ListInventory;
 import java.util.ArrayList;
@@ -33,7 +33,8 @@ record ClusterInventory(
         workers.stream()
             .collect(Collectors.toMap(WorkerStatus::getNodeId, _ -> new ListInventory()));
     Map<String, Map<Long, BucketSet>> loadsByNode = new TreeMap<>();
-    Map<String, Inventory> replies = WorkerReplies.callWorkers(transport, membership, requests).responses();
+    Map<String, Inventory> replies =
+        WorkerReplies.callWorkers(transport, membership, requests).responses();
     replies.forEach((nodeId, inventory) -> loadsByNode.put(nodeId, indexLoads(inventory)));
     return new ClusterInventory(loadsByNode, replies);
   }

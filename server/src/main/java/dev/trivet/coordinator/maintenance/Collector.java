@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It deletes by a <em>horizon</em>: a state that was read from a quorum, and that no open
  * snapshot on any coordinator predates. A load that began by then and is neither running nor in a
- * table can never be in one again. The id of any other load is not in the horizon's history, and it is left alone.
+ * table can never be in one again. The id of any other load is not in the horizon's history, and it
+ * is left alone.
  */
 final class Collector {
   /** Asks a coordinator about its snapshots, and about the running loads that it began. */
@@ -129,7 +130,8 @@ final class Collector {
         .replies()
         .forEach(
             (nodeId, reply) -> {
-              List<Long> endedIds = reply.stagedLoadIds().stream().filter(id -> hasEnded(current, id)).toList();
+              List<Long> endedIds =
+                  reply.stagedLoadIds().stream().filter(id -> hasEnded(current, id)).toList();
               if (!endedIds.isEmpty()) {
                 requests.put(nodeId, new DiscardStagedRows(endedIds));
               }

@@ -148,11 +148,13 @@ final class Compactor {
       replicas.restoreCopies(placement);
       StoredLoad merged = replicas.getStoredLoad();
       List<Long> sourceIds = source.loads().stream().map(StoredLoad::loadId).toList();
-      long version = catalog.commitChanges(
-          List.of(
-              new Change.RequireEpoch(placement.epoch()),
-              new Change.RequireRunning(loadId),
-              new Change.CompactLoads(table.id(), sourceIds, merged, replicas.getReplicaMap())));
+      long version =
+          catalog.commitChanges(
+              List.of(
+                  new Change.RequireEpoch(placement.epoch()),
+                  new Change.RequireRunning(loadId),
+                  new Change.CompactLoads(
+                      table.id(), sourceIds, merged, replicas.getReplicaMap())));
       transactions.recordCommit(version, replicas.streamHolderIds());
     } finally {
       transactions.releaseLoad(loadId);

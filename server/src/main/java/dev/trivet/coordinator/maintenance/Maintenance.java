@@ -1,9 +1,5 @@
 package dev.trivet.coordinator.maintenance;
 
-import dev.trivet.storage.StorageMessages.RecordHistory;
-import java.util.Map;
-import dev.trivet.node.NodeState;
-import dev.trivet.storage.CatalogHistory;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
@@ -18,9 +14,13 @@ import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.node.Node;
+import dev.trivet.node.NodeState;
 import dev.trivet.node.PeriodicTask;
+import dev.trivet.storage.CatalogHistory;
+import dev.trivet.storage.StorageMessages.RecordHistory;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -168,7 +168,8 @@ public final class Maintenance implements AutoCloseable {
         new Repairer(
             catalog, membership, node.getTransport(), node.getClock(), node.getConfig().timing());
     private final Collector collector = new Collector(node, catalog, membership);
-    private final ForeignFiles foreignFiles = new ForeignFiles(catalog, membership, node.getTransport());
+    private final ForeignFiles foreignFiles =
+        new ForeignFiles(catalog, membership, node.getTransport());
     private @Nullable Inputs settledInputs;
     private int skippedRoundCount;
 
@@ -208,7 +209,10 @@ public final class Maintenance implements AutoCloseable {
         }
         distributeHistory(checked, inventory);
         boolean isCollected =
-            collector.collectGarbage(snapshot.getState(), inventory.excludeSections(checked.foreignNodeIds()), repairingIds);
+            collector.collectGarbage(
+                snapshot.getState(),
+                inventory.excludeSections(checked.foreignNodeIds()),
+                repairingIds);
         // Also during repair: a merge goes straight to the homes, and replaces many small copies.
         // With two workers away, a source may be unreadable.
         if (snapshot.getPlacement().replicas().stream()

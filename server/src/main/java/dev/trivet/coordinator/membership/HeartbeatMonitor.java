@@ -1,7 +1,5 @@
 package dev.trivet.coordinator.membership;
 
-import java.util.OptionalLong;
-import dev.trivet.storage.CatalogHistory;
 import dev.trivet.coordinator.membership.WorkerEntry.Phase;
 import dev.trivet.io.CongestionTimeout;
 import dev.trivet.io.Futures;
@@ -11,6 +9,7 @@ import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.HeartbeatReply;
 import dev.trivet.node.NodeMessages.WorkerDescription;
+import dev.trivet.storage.CatalogHistory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -224,7 +224,8 @@ final class HeartbeatMonitor implements Membership {
   }
 
   private void verifyCluster(WorkerEntry entry) {
-    if (entry.clusterId == CatalogHistory.NO_ID || clusterId.equals(OptionalLong.of(entry.clusterId))) {
+    if (entry.clusterId == CatalogHistory.NO_ID
+        || clusterId.equals(OptionalLong.of(entry.clusterId))) {
       entry.phase = Phase.CONNECTED;
       lastConnectTick = tick;
       onChange.run();

@@ -1,6 +1,5 @@
 package dev.trivet.coordinator.transaction;
 
-import java.util.stream.Stream;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
@@ -12,6 +11,7 @@ import dev.trivet.storage.WriteSummary;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -193,7 +193,8 @@ public final class Transaction implements AutoCloseable {
     try {
       if (!stagedChanges.isEmpty()) {
         long version = commitEntry();
-        transactions.recordCommit(version, loads.stream().filter(Load::isStaged).flatMap(Load::streamHolderIds));
+        transactions.recordCommit(
+            version, loads.stream().filter(Load::isStaged).flatMap(Load::streamHolderIds));
         loads.stream()
             .filter(Load::isStaged)
             .forEach(load -> transactions.releaseLoad(load.getRecord().loadId()));

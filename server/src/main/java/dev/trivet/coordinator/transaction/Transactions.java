@@ -1,28 +1,28 @@
 package dev.trivet.coordinator.transaction;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Map;
-import dev.trivet.storage.StorageMessages.RecordHistory;
-import dev.trivet.coordinator.membership.WorkerReplies;
-import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Transport;
+import dev.trivet.storage.StorageMessages.RecordHistory;
 import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts transactions on one coordinator, and knows which loads they still drive. */
@@ -97,8 +97,10 @@ public final class Transactions {
    */
   public void recordCommit(long version, Stream<String> nodeIds) {
     CatalogState state = catalog.getLocalState();
-    RecordHistory request = new RecordHistory(state.history().withEntry(catalog.getIdOffset(), version));
-    Map<String, RecordHistory> requests = nodeIds.distinct().collect(Collectors.toMap(nodeId -> nodeId, _ -> request));
+    RecordHistory request =
+        new RecordHistory(state.history().withEntry(catalog.getIdOffset(), version));
+    Map<String, RecordHistory> requests =
+        nodeIds.distinct().collect(Collectors.toMap(nodeId -> nodeId, _ -> request));
     state.foreignNodeIds().forEach(requests::remove);
     try {
       WorkerReplies.callWorkers(transport, membership, requests);

@@ -111,7 +111,8 @@ class HeartbeatMonitorTest {
   }
 
   private HeartbeatReply sendHeartbeat(WorkerDescription worker, HeartbeatReply lastReply) {
-    return monitor.acceptHeartbeat(new Heartbeat(worker, 0, ++sequence, null, true, false, lastReply));
+    return monitor.acceptHeartbeat(
+        new Heartbeat(worker, 0, ++sequence, null, true, false, lastReply));
   }
 
   private NodeState getState() {
