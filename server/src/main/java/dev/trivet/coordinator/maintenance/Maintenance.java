@@ -102,7 +102,11 @@ public final class Maintenance implements AutoCloseable {
     if (!catalog.isReady()) {
       catalog.openSnapshot().close();
     }
-    membership.setClusterId(catalog.getLocalState().history().clusterId());
+    long clusterId = catalog.getLocalState().history().clusterId();
+    // A follower may lack the id only because it has not yet received the first entry.
+    if (clusterId != CatalogHistory.NO_ID || catalog.isLeader()) {
+      membership.setClusterId(clusterId);
+    }
     if (catalog.isLeader()) {
       membership.awaitStableView();
       if (leadership == null) {
