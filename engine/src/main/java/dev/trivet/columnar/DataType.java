@@ -52,7 +52,7 @@ public record DataType(Kind kind, int precision, int scale) {
     REAL,
     /** A long: the bits of the double. */
     DOUBLE,
-    /** UTF-8 bytes without trailing spaces. Output adds the padding. */
+    /** UTF-8 bytes. Unless {@link DataType#storesPadding}, only output adds trailing spaces. */
     CHAR,
     /** UTF-8 bytes. */
     VARCHAR,
@@ -84,6 +84,11 @@ public record DataType(Kind kind, int precision, int scale) {
     return new DataType(Kind.DECIMAL, precision, scale);
   }
 
+  /** Returns the type of this family that has no length, precision or scale. */
+  public DataType withoutModifiers() {
+    return kind == Kind.DECIMAL ? NUMERIC : of(kind);
+  }
+
   /** Returns whether values are held in a {@link LongVector}. */
   public boolean isLong() {
     return switch (kind) {
@@ -105,6 +110,11 @@ public record DataType(Kind kind, int precision, int scale) {
     return kind == Kind.CHAR || kind == Kind.VARCHAR || kind == Kind.TEXT;
   }
 
+  /** Returns whether this is CHAR without a length, whose values each have their own padding. */
+  public boolean storesPadding() {
+    return kind == Kind.CHAR && precision == 0;
+  }
+
   /** Returns whether values are longs whose signed order is the SQL order. */
   public boolean isOrderedLong() {
     return isLong() && !isFloatingPoint();
@@ -112,13 +122,16 @@ public record DataType(Kind kind, int precision, int scale) {
 
   /** Returns whether equal values always have the same physical form; 0.0 and -0.0 do not. */
   public boolean isCanonical() {
-    return !isFloatingPoint() && kind != Kind.NUMERIC && kind != Kind.INTERVAL;
+    return !isFloatingPoint() && kind != Kind.NUMERIC && kind != Kind.INTERVAL && !storesPadding();
   }
 
   /** Returns whether both types give equal values the same key, so a join needs no cast. */
   public boolean isKeyCompatible(DataType other) {
     if (kind == Kind.DECIMAL && other.kind == Kind.DECIMAL) {
       return scale == other.scale && isLong() == other.isLong();
+    }
+    if (storesPadding() != other.storesPadding()) {
+      return false;
     }
     return kind == other.kind
         || (isInteger() && other.isInteger())

@@ -13,11 +13,27 @@ import org.jspecify.annotations.Nullable;
  * @param maximum the matching upper bound, never below {@code minimum}
  * @param values for a byte string type, all possible values in ascending order, or null if they are
  *     unknown or exceed {@link #MAX_VALUE_COUNT} or {@link #MAX_VALUE_BYTES}
+ * @param digits for a stored NUMERIC, the bounds of its digit counts, or null if they are unknown
  */
-public record Domain(boolean nullable, long minimum, long maximum, @Nullable List<Bytes> values) {
+public record Domain(
+    boolean nullable,
+    long minimum,
+    long maximum,
+    @Nullable List<Bytes> values,
+    @Nullable Digits digits) {
   public static final int MAX_VALUE_COUNT = 256;
   public static final int MAX_VALUE_BYTES = 8192;
-  public static final Domain ANY = new Domain(true, Long.MIN_VALUE, Long.MAX_VALUE, null);
+  public static final Domain ANY = new Domain(true, Long.MIN_VALUE, Long.MAX_VALUE, null, null);
+
+  /** The most digits before the decimal point, and the range of the digit counts after it. */
+  public record Digits(int integerDigits, int minScale, int maxScale) {
+    Digits union(Digits other) {
+      return new Digits(
+          Math.max(integerDigits, other.integerDigits),
+          Math.min(minScale, other.minScale),
+          Math.max(maxScale, other.maxScale));
+    }
+  }
 
   public Domain {
     if (minimum > maximum) {
@@ -26,7 +42,7 @@ public record Domain(boolean nullable, long minimum, long maximum, @Nullable Lis
   }
 
   public static Domain ofRange(boolean nullable, long minimum, long maximum) {
-    return new Domain(nullable, minimum, maximum, null);
+    return new Domain(nullable, minimum, maximum, null, null);
   }
 
   /** Returns the domain of distinct, ascending {@code values}, unbounded if there are too many. */
@@ -34,15 +50,26 @@ public record Domain(boolean nullable, long minimum, long maximum, @Nullable Lis
     boolean fits =
         values.size() <= MAX_VALUE_COUNT
             && values.stream().mapToLong(value -> value.data().length).sum() <= MAX_VALUE_BYTES;
-    return new Domain(nullable, Long.MIN_VALUE, Long.MAX_VALUE, fits ? values : null);
+    return new Domain(nullable, Long.MIN_VALUE, Long.MAX_VALUE, fits ? values : null, null);
   }
 
   public Domain withNullable(boolean newNullable) {
-    return new Domain(newNullable, minimum, maximum, values);
+    return new Domain(newNullable, minimum, maximum, values, digits);
+  }
+
+  public Domain withDigits(Digits newDigits) {
+    return new Domain(nullable, minimum, maximum, values, newDigits);
   }
 
   /** Returns a domain that contains this one and {@code other}. */
   public Domain union(Domain other) {
+    Domain union = mergeValues(other);
+    return digits == null || other.digits == null
+        ? union
+        : union.withDigits(digits.union(other.digits));
+  }
+
+  private Domain mergeValues(Domain other) {
     boolean anyNullable = nullable || other.nullable;
     if (values != null && other.values != null) {
       TreeSet<Bytes> merged = new TreeSet<>(values);

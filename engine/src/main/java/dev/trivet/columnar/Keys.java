@@ -28,11 +28,23 @@ public final class Keys {
         builder.appendNull();
       } else if (type.kind() == DataType.Kind.NUMERIC) {
         appendNormalizedNumeric((ByteStringVector) vector, row, builder);
+      } else if (type.storesPadding()) {
+        ByteStringVector strings = (ByteStringVector) vector;
+        builder.append(strings.data(), strings.getStart(row), getKeyEnd(type, strings, row));
       } else {
         builder.append(Interval.read((ByteStringVector) vector, row).encodeKey());
       }
     }
     return builder.build();
+  }
+
+  /** Returns the end offset of the bytes of a row that comparisons read. */
+  public static int getKeyEnd(DataType type, ByteStringVector strings, int row) {
+    int end = strings.getEnd(row);
+    while (type.storesPadding() && end > strings.getStart(row) && strings.data()[end - 1] == ' ') {
+      end--;
+    }
+    return end;
   }
 
   private static void appendNormalizedNumeric(
@@ -69,10 +81,10 @@ public final class Keys {
           ByteRanges.compare(
               a.data(),
               a.getStart(leftRow),
-              a.getEnd(leftRow),
+              getKeyEnd(type, a, leftRow),
               b.data(),
               b.getStart(rightRow),
-              b.getEnd(rightRow));
+              getKeyEnd(type, b, rightRow));
     };
   }
 }

@@ -47,6 +47,9 @@ final class CastCompiler {
         && (target.kind() == Kind.DOUBLE || target.kind() == Kind.NUMERIC)) {
       return new LongCastEvaluator(argument, source, target);
     }
+    if (source.kind() == Kind.NUMERIC && target.kind() == Kind.DECIMAL && target.isLong()) {
+      return new NumericCastEvaluator(argument, target);
+    }
     Implementation conversion = createConversion(source, target);
     return new RowEvaluator(conversion, List.of(cast.argument()), List.of(argument), target);
   }
@@ -57,6 +60,9 @@ final class CastCompiler {
       return true;
     }
     if (source.isString() && target.isString()) {
+      if (source.storesPadding() || target.storesPadding()) {
+        return source.kind() != Kind.CHAR;
+      }
       boolean fits =
           target.precision() == 0
               || (source.precision() > 0 && source.precision() <= target.precision());
@@ -91,6 +97,9 @@ final class CastCompiler {
   }
 
   private static Implementation createConversion(DataType source, DataType target) {
+    if (source.isString() && target.storesPadding()) {
+      return Implementation.ofObject(row -> row.formatValue(0, ZoneOffset.UTC));
+    }
     if (target.isString()) {
       return Implementation.ofObject(row -> Strings.truncate(formatValue(source, row), target));
     }
@@ -118,6 +127,9 @@ final class CastCompiler {
   private static String formatValue(DataType source, Arguments row) {
     if (source.kind() == Kind.BOOLEAN) {
       return String.valueOf(row.getLong(0) != 0);
+    }
+    if (source.storesPadding()) {
+      return Strings.trim(row.getString(0), " ", false, true);
     }
     return source.isString() ? row.getString(0) : row.formatValue(0, ZoneOffset.UTC);
   }

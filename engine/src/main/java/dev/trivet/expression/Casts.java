@@ -95,6 +95,21 @@ public final class Casts {
     return CommonTypes.find(construct, expressions);
   }
 
+  /** Returns whether {@link #findCommonType} succeeds. */
+  public static boolean haveCommonType(List<? extends Expression> expressions) {
+    List<DataType> types =
+        expressions.stream()
+            .map(Expression::type)
+            .filter(type -> type.kind() != Kind.UNKNOWN)
+            .toList();
+    return types.stream().allMatch(type -> CommonTypes.isSameCategory(types.getFirst(), type));
+  }
+
+  /** Returns the narrowest DECIMAL, or else NUMERIC, that holds all of these exact numbers. */
+  public static DataType findCommonDecimal(List<? extends Expression> expressions) {
+    return CommonTypes.findDecimal(expressions);
+  }
+
   /** Builds a conversion that is known to be allowed. A malformed literal fails at once. */
   static Expression convert(Expression argument, DataType type, ZoneId zone) {
     DataType source = argument.type();

@@ -74,10 +74,13 @@ final class CommonTypes {
     if (common.kind() == Kind.UNKNOWN) {
       return TEXT;
     }
-    if (isUniform) {
-      return common;
-    }
-    return common.kind() == Kind.DECIMAL ? findDecimal(expressions) : DataType.of(common.kind());
+    return isUniform ? common : common.withoutModifiers();
+  }
+
+  /** Like {@link #find}, but decimals take their largest scale, which changes their digits. */
+  static DataType findAligned(String construct, List<? extends Expression> expressions) {
+    DataType common = find(construct, expressions);
+    return common.equals(NUMERIC) ? findDecimal(expressions) : common;
   }
 
   /** Returns the narrowest DECIMAL, or else NUMERIC, that holds an exact number or a literal. */
@@ -109,7 +112,7 @@ final class CommonTypes {
     return Casts.convert(operand, type, zone);
   }
 
-  private static DataType findDecimal(List<? extends Expression> expressions) {
+  static DataType findDecimal(List<? extends Expression> expressions) {
     int integerDigits = 0;
     int scale = 0;
     for (Expression expression : expressions) {

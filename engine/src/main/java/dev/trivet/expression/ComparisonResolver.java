@@ -4,10 +4,11 @@ import static dev.trivet.columnar.DataType.BIGINT;
 import static dev.trivet.columnar.DataType.BOOLEAN;
 import static dev.trivet.columnar.DataType.DATE;
 import static dev.trivet.columnar.DataType.DOUBLE;
-import static dev.trivet.columnar.DataType.REAL;
 import static dev.trivet.columnar.DataType.TEXT;
 import static dev.trivet.columnar.Interval.MICROSECONDS_PER_DAY;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.plan.Expression;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Gives comparisons key-compatible operands. Where that is exact it converts a constant instead of
  * a column, so that the column stays usable for page skipping and as a join key.
  */
-final class ComparisonResolver {
+public final class ComparisonResolver {
   private ComparisonResolver() {}
 
   /** Resolves a comparison operator or {@code is_not_distinct_from}. */
@@ -58,11 +59,19 @@ final class ComparisonResolver {
         name, List.of(convertOperand(a, type, zone), convertOperand(b, type, zone)), BOOLEAN);
   }
 
-  /** Groups the equalities with constants by their other operand, and joins the rest with OR. */
   static Expression resolveIn(Expression argument, List<Expression> values, ZoneId zone) {
+    return resolveEqualsAny(argument, unifyList(argument, values, zone), zone);
+  }
+
+  /**
+   * Resolves {@code argument = ANY (values)}. It groups the equalities with constants by their
+   * other operand, and joins the rest with OR.
+   */
+  public static Expression resolveEqualsAny(
+      Expression argument, List<Expression> values, ZoneId zone) {
     Map<Expression, List<Constant>> lists = new LinkedHashMap<>();
     List<Expression> terms = new ArrayList<>();
-    for (Expression value : unifyList(argument, values, zone)) {
+    for (Expression value : values) {
       Expression equality = resolve("=", argument, value, zone);
       List<Expression> operands = Expressions.getChildren(equality);
       if (operands.get(1) instanceof Constant constant) {
@@ -80,16 +89,24 @@ final class ComparisonResolver {
     return terms.size() == 1 ? terms.getFirst() : new Or(List.copyOf(terms));
   }
 
-  /** PostgreSQL converts several constants to the common type, which matters for REAL. */
+  /** PostgreSQL converts several values that read no column to their type in common with argument. */
   private static List<Expression> unifyList(
       Expression argument, List<Expression> values, ZoneId zone) {
-    if (argument.type().kind() != Kind.REAL
-        || values.stream().filter(Constant.class::isInstance).count() < 2
-        || values.stream().anyMatch(value -> !Casts.isImplicit(value.type(), REAL))) {
+    Predicate<Expression> isUnified = value -> Expressions.findColumns(value).isEmpty();
+    List<Expression> operands =
+        Stream.concat(Stream.of(argument), values.stream().filter(isUnified)).toList();
+    if (operands.size() < 3 || !Casts.haveCommonType(operands)) {
       return values;
     }
+    DataType type = CommonTypes.find("IN", operands).withoutModifiers();
+    // A conversion between exact types changes no value, and would only widen the comparison.
     return values.stream()
-        .map(value -> value instanceof Constant ? Casts.convert(value, REAL, zone) : value)
+        .map(
+            value ->
+                isUnified.test(value)
+                        && !(NumericMath.isExact(type) && NumericMath.isExact(value.type()))
+                    ? Casts.convert(value, type, zone)
+                    : value)
         .toList();
   }
 
@@ -97,26 +114,30 @@ final class ComparisonResolver {
     DataType a = left.type();
     DataType b = right.type();
     if (a.isString()) {
-      // CHAR with VARCHAR ignores trailing spaces on both sides, but CHAR with TEXT does not.
-      boolean isPadded =
-          (a.kind() == Kind.CHAR || b.kind() == Kind.CHAR)
-              && a.kind() != Kind.TEXT
-              && b.kind() != Kind.TEXT;
-      return isPadded ? DataType.of(Kind.CHAR) : TEXT;
+      return findStringOperandType(a, b);
     }
     if (a.isKeyCompatible(b)) {
       return a;
     }
     return a.isFloatingPoint() || b.isFloatingPoint()
         ? DOUBLE
-        : CommonTypes.find("comparison", List.of(left, right));
+        : CommonTypes.findAligned("comparison", List.of(left, right));
+  }
+
+  /** CHAR with VARCHAR ignores trailing spaces on both sides, but CHAR with TEXT does not. */
+  static DataType findStringOperandType(DataType left, DataType right) {
+    List<Kind> kinds = List.of(left.kind(), right.kind());
+    return kinds.contains(Kind.CHAR) && !kinds.contains(Kind.TEXT) ? DataType.of(Kind.CHAR) : TEXT;
   }
 
   private static Expression convertOperand(Expression operand, DataType type, ZoneId zone) {
-    boolean needsTrim = type.kind() == Kind.CHAR && operand.type().kind() != Kind.CHAR;
-    return operand.type().isKeyCompatible(type) && !needsTrim
-        ? operand
-        : Casts.convert(operand, type, zone);
+    if (type.storesPadding()) {
+      // Strings are compared without the padding, which a CHAR with a length does not store.
+      return operand.type().kind() == Kind.CHAR && !operand.type().storesPadding()
+          ? operand
+          : Casts.convert(Casts.convert(operand, type, zone), TEXT, zone);
+    }
+    return operand.type().isKeyCompatible(type) ? operand : Casts.convert(operand, type, zone);
   }
 
   /** Compares in the type of {@code operand}, or returns null if the constant does not allow it. */

@@ -49,7 +49,7 @@ final class DecimalFunctions {
                     .computeObject(row -> function.apply(row.getDecimal(0))));
     registry
         .define("% mod", NUMERIC, NUMERIC, NUMERIC)
-        .withResultType(arguments -> CommonTypes.find("mod", arguments))
+        .withResultType(arguments -> CommonTypes.findAligned("mod", arguments))
         .computeObject(row -> computeRemainder(row.getDecimal(0), row.getDecimal(1)));
     registry
         .define("abs @", NUMERIC, NUMERIC)

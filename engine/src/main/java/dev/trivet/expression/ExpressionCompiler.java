@@ -112,6 +112,10 @@ public final class ExpressionCompiler {
     if (call.function().equals(PHYSICAL_VALUE_FUNCTION)) {
       return arguments.getFirst();
     }
+    boolean isGreatest = call.function().equals("greatest");
+    if ((isGreatest || call.function().equals("least")) && call.type().isOrderedLong()) {
+      return new LongExtremeEvaluator(isGreatest, arguments);
+    }
     boolean nullSafe = call.function().equals("is_not_distinct_from");
     Comparison comparison = nullSafe ? Comparison.EQUAL : Comparison.find(call.function());
     if (comparison != null) {

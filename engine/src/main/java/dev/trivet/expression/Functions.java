@@ -2,7 +2,6 @@ package dev.trivet.expression;
 
 import static dev.trivet.columnar.DataType.BOOLEAN;
 import static dev.trivet.columnar.DataType.DOUBLE;
-import static dev.trivet.columnar.DataType.INTEGER;
 import static dev.trivet.columnar.DataType.TEXT;
 
 import dev.trivet.columnar.DataType;
@@ -71,7 +70,7 @@ public final class Functions {
           OverloadResolver.resolve(
               name, unify(name.toUpperCase(Locale.ROOT), arguments, zone), zone);
       case "not" -> new Call(name, List.of(Casts.castToBoolean(first, "NOT")), BOOLEAN);
-      case "like", "ilike", "similar_to", "~", "~*" ->
+      case "like", "ilike", "similar_to", "~", "~*", "octet_length" ->
           OverloadResolver.resolve(name, restorePadding(arguments), zone);
       case "+", "-" ->
           arguments.size() == 1 && NumericMath.isExact(first.type())
@@ -119,20 +118,22 @@ public final class Functions {
     if (NumericMath.isExact(type) && right.type().isFloatingPoint()) {
       type = DOUBLE;
     }
+    if (type.isString()) {
+      DataType operandType = ComparisonResolver.findStringOperandType(type, right.type());
+      type = operandType.kind() == type.kind() ? type : operandType;
+    }
     return new Case(
         List.of(isEqual), List.of(Constant.ofNull(type)), Casts.convert(left, type, zone));
   }
 
-  /** Pattern matching sees the trailing spaces of a CHAR, which storage omits. */
+  /** Keeps the trailing spaces of a first argument of type CHAR, which a cast to TEXT drops. */
   private static List<Expression> restorePadding(List<Expression> arguments) {
     DataType type = arguments.getFirst().type();
-    if (type.kind() != Kind.CHAR || type.precision() == 0) {
+    if (type.kind() != Kind.CHAR) {
       return arguments;
     }
     List<Expression> padded = new ArrayList<>(arguments);
-    padded.set(
-        0,
-        resolve("rpad", List.of(arguments.getFirst(), Constant.ofLong(INTEGER, type.precision()))));
+    padded.set(0, resolve("format_text", List.of(arguments.getFirst())));
     return padded;
   }
 

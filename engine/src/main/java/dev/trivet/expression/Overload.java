@@ -51,7 +51,7 @@ record Overload(
     return switch (parameter.kind()) {
       case UNKNOWN -> argument.kind() != Kind.UNKNOWN;
       case NUMERIC -> argument.kind() == Kind.NUMERIC || argument.kind() == Kind.DECIMAL;
-      case TEXT -> argument.isString();
+      case TEXT -> argument.isKeyCompatible(parameter);
       default -> argument.kind() == parameter.kind();
     };
   }

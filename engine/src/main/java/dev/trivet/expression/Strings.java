@@ -44,7 +44,10 @@ final class Strings {
 
   /** Applies an explicit cast to a string type, which truncates silently. */
   static String truncate(String text, DataType type) {
-    String kept = type.precision() == 0 ? text : slice(text, 0, type.precision());
+    if (type.precision() == 0) {
+      return text;
+    }
+    String kept = slice(text, 0, type.precision());
     return type.kind() == Kind.CHAR ? trim(kept, " ", false, true) : kept;
   }
 
@@ -62,7 +65,7 @@ final class Strings {
             SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type);
       }
     }
-    return type.kind() == Kind.CHAR ? trimmedEnd : limit;
+    return type.kind() == Kind.CHAR && !type.storesPadding() ? trimmedEnd : limit;
   }
 
   /** Returns the offset after {@code count} UTF-8 characters, or {@code end} if there are fewer. */

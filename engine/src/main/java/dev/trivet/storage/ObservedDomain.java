@@ -1,5 +1,7 @@
 package dev.trivet.storage;
 
+import dev.trivet.columnar.Decimals;
+import java.math.BigDecimal;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType;
@@ -40,6 +42,9 @@ public record ObservedDomain(Domain domain, boolean hasValues) {
           case LongVector longs -> type.isOrderedLong() ? findRange(longs, rowCount) : Domain.ANY;
           case ByteStringVector strings -> findValues(strings, rowCount);
         };
+    if (type.equals(DataType.NUMERIC)) {
+      domain = domain.withDigits(findDigits(vector, rowCount));
+    }
     return new ObservedDomain(domain.withNullable(nullCount > 0), true);
   }
 
@@ -82,6 +87,21 @@ public record ObservedDomain(Domain domain, boolean hasValues) {
       }
     }
     return Domain.ofRange(false, minimum, maximum);
+  }
+
+  private static Domain.Digits findDigits(Vector numerics, int rowCount) {
+    int integerDigits = 0;
+    int minScale = Integer.MAX_VALUE;
+    int maxScale = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (!numerics.isNull(row)) {
+        BigDecimal value = Decimals.read(DataType.NUMERIC, numerics, row);
+        integerDigits = Math.max(integerDigits, value.precision() - value.scale());
+        minScale = Math.min(minScale, value.scale());
+        maxScale = Math.max(maxScale, value.scale());
+      }
+    }
+    return new Domain.Digits(integerDigits, minScale, maxScale);
   }
 
   private static Domain findValues(ByteStringVector strings, int rowCount) {

@@ -128,7 +128,7 @@ final class MessageWriter implements Client {
           .writeShort(0)
           .writeInt(column.pgType().getOid())
           .writeShort(column.pgType().getLength())
-          .writeInt(PgType.getModifier(column.type()))
+          .writeInt(column.typeModifier())
           .writeShort(format.binary()[i] ? 1 : 0);
     }
     output.endMessage();

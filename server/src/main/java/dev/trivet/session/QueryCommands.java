@@ -32,13 +32,13 @@ record QueryCommands(StatementContext context, QueryRecord record) {
 
   static List<ResultColumn> getColumns(BoundQuery query) {
     return IntStream.range(0, query.names().size())
-        .mapToObj(i -> ResultColumn.of(query.names().get(i), query.resultColumns().get(i).type()))
+        .mapToObj(i -> ResultColumn.of(query.names().get(i), query.resultColumns().get(i).type(), query.declaredTypes().get(i)))
         .toList();
   }
 
   static List<ResultColumn> getExplainColumns(Statement.Explain explain) {
     return List.of(
-        new ResultColumn("QUERY PLAN", DataType.TEXT, explain.json() ? PgType.JSON : PgType.TEXT));
+        new ResultColumn("QUERY PLAN", DataType.TEXT, explain.json() ? PgType.JSON : PgType.TEXT, -1));
   }
 
   Result select(Query query) {
@@ -131,7 +131,7 @@ record QueryCommands(StatementContext context, QueryRecord record) {
       case Statement.Select select -> binder.bindQuery(select.query());
       case Statement.Insert insert when !explain.analyze() -> binder.bindInsert(insert).query();
       case Statement.CreateTableAs create when !explain.analyze() ->
-          binder.bindQuery(create.query());
+          binder.bindStoredQuery(create.query());
       default ->
           throw new TrivetException(
               SqlState.FEATURE_NOT_SUPPORTED,

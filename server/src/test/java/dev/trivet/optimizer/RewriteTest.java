@@ -123,6 +123,31 @@ class RewriteTest {
   }
 
   @Test
+  void computesMixedScalesInLongs() {
+    OptimizedPlan plan =
+        PLANNER.plan(
+            """
+            SELECT coalesce(refund_amount, 0), sum(CASE WHEN quantity > 1 THEN unit_price ELSE 0 END),
+              sum(unit_price - coalesce(tax_amount, 0)), max(greatest(unit_price, 0))
+            FROM sales LEFT JOIN returns USING (basket_id, line_number)
+            WHERE coalesce(tax_amount, 0) > 1 GROUP BY 1""");
+    assertThat(printFilter(plan, "sales")).isEqualToIgnoringCase("coalesce(tax_amount, 0.00) > 1.00");
+    Aggregate first = findNodes(plan, Aggregate.class).getLast();
+    assertThat(first.input().outputs()).isNotEmpty().allMatch(column -> column.type().isLong());
+  }
+
+  @Test
+  void omitsDisplayScaleThatNoResultShows() {
+    OptimizedPlan plan =
+        PLANNER.plan(
+            "SELECT store_id FROM sales GROUP BY 1 HAVING sum(coalesce(unit_price, 0)) > 5");
+    assertThat(findNodes(plan, Aggregate.class))
+        .flatExtracting(Aggregate::calls)
+        .extracting(AggregateCall::function)
+        .containsOnly("sum");
+  }
+
+  @Test
   void computesInLongsOnlyWhereDomainsProveTheFit() {
     assertThat(
             findNodes(

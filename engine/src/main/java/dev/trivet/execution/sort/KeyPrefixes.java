@@ -1,5 +1,6 @@
 package dev.trivet.execution.sort;
 
+import dev.trivet.columnar.Keys;
 import dev.trivet.columnar.ByteRanges;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
@@ -25,7 +26,7 @@ public final class KeyPrefixes {
     ByteStringVector strings = (ByteStringVector) vector;
     byte[] data = strings.data();
     int start = strings.getStart(row) + offset;
-    int length = strings.getEnd(row) - start;
+    int length = Keys.getKeyEnd(type, strings, row) - start;
     return switch (type.kind()) {
       case DECIMAL -> {
         if (length <= Long.BYTES) {

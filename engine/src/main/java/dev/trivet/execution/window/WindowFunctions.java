@@ -4,6 +4,8 @@ import static dev.trivet.columnar.DataType.BIGINT;
 import static dev.trivet.columnar.DataType.DOUBLE;
 import static dev.trivet.columnar.DataType.INTEGER;
 
+import dev.trivet.plan.Column;
+import dev.trivet.expression.Casts;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.columnar.SqlState;
@@ -85,6 +87,15 @@ public final class WindowFunctions {
       return null;
     }
     DataType type = Signature.resolveUnknown(types.getFirst());
+    if (count == 3) {
+      List<Column> results =
+          List.of(
+              new Column(0, "value", types.getFirst()), new Column(1, "default", types.getLast()));
+      if (!Casts.haveCommonType(results)) {
+        return null;
+      }
+      type = Casts.findCommonType(name, results);
+    }
     return new Signature(name, List.of(type, INTEGER, type).subList(0, count), type);
   }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Computes wide DECIMAL expressions in longs wherever the columns' domains prove that they fit. */
 final class ExpressionNarrowing {
   private static final Set<String> ARITHMETIC = Set.of("+", "-", "*");
-  private static final Set<String> COMPARISONS =
+  static final Set<String> COMPARISONS =
       Set.of("=", "<>", "<", "<=", ">", ">=", "is_not_distinct_from");
 
   private final Map<Column, Domain> domains;
@@ -141,7 +141,7 @@ final class ExpressionNarrowing {
     return expression.type().equals(type) ? expression : new Cast(expression, type);
   }
 
-  private static boolean isFixedPoint(DataType type) {
+  static boolean isFixedPoint(DataType type) {
     return type.isInteger() || type.kind() == DataType.Kind.DECIMAL;
   }
 

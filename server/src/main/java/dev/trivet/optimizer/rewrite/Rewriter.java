@@ -27,6 +27,7 @@ public final class Rewriter {
     plan = ColumnPruner.prune(plan, resultColumns);
     plan = PlanNodes.transformBottomUp(plan, new DistinctAggregates(allocator)::rewrite);
     plan = PlanNodes.transformBottomUp(plan, new AggregateSimplifier(allocator)::rewrite);
+    plan = new NumericSplitting(allocator).splitPlan(plan);
     plan = new DecimalNarrowing(allocator, tableRowCounts).narrowPlan(plan);
     return ColumnPruner.prune(plan, resultColumns);
   }

@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.expression.Casts;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.plan.Expression;
@@ -37,13 +38,22 @@ final class ArrayBinder {
 
   List<Expression> bindElements(SqlExpression array) {
     if (array instanceof SqlExpression.ArrayValue value) {
-      return expressions.bindAll(value.elements());
+      List<Expression> elements = expressions.bindAll(value.elements());
+      DataType type = Casts.findCommonType("ARRAY", elements);
+      return elements.stream()
+          .map(element -> context.getTyping().castImplicitly(element, type))
+          .toList();
     }
     if (array instanceof SqlExpression.TypeCast cast && cast.type().array()) {
       TypeName name = cast.type();
       DataType type =
           TypeNames.resolve(new TypeName(name.name(), name.modifiers(), false, name.position()));
-      return bindElements(cast.operand()).stream()
+      // A cast of ARRAY[...] applies to each element, which need not have a common type.
+      List<Expression> elements =
+          cast.operand() instanceof SqlExpression.ArrayValue value
+              ? expressions.bindAll(value.elements())
+              : bindElements(cast.operand());
+      return elements.stream()
           .map(element -> context.getTyping().castExplicitly(element, type))
           .toList();
     }

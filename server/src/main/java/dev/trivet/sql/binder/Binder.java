@@ -1,5 +1,9 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.sql.planner.PlanBuilder;
+import dev.trivet.plan.Column;
+import java.util.ArrayList;
+import java.util.List;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
@@ -41,6 +45,28 @@ public final class Binder {
     return createBoundQuery(root, relation, () -> createGuardedBinder().bindQuery(query));
   }
 
+  /** Binds the query of CREATE TABLE AS, whose result columns have their declared types. */
+  public BoundQuery bindStoredQuery(Query query) {
+    BoundQuery bound = bindQuery(query);
+    return castResults(query, bound, bound.declaredTypes());
+  }
+
+  private BoundQuery castResults(Query query, BoundQuery bound, List<DataType> types) {
+    List<Expression> values = new ArrayList<>();
+    for (DataType type : types) {
+      values.add(context.getTyping().castImplicitly(bound.resultColumns().get(values.size()), type));
+    }
+    PlanBuilder builder = new PlanBuilder(context.getPlans(), bound.root());
+    List<Column> columns = builder.addDistinctColumns(values, bound.names());
+    return createBoundQuery(
+        builder.getPlan(),
+        Relation.of(builder.getPlan(), columns, bound.names()),
+        () -> {
+          Binder guarded = createGuardedBinder();
+          return guarded.castResults(query, guarded.bindQuery(query), types);
+        });
+  }
+
   public BoundInsert bindInsert(Statement.Insert insert) {
     Table table = resolveTable(insert.table());
     Relation rows = new InsertBinder(context, table, insert).bindRows();
@@ -51,7 +77,8 @@ public final class Binder {
   }
 
   public List<DataType> getViewTypes(View view) {
-    return Column.getTypes(new RelationBinder(context).bindView(view).columns());
+    Relation rows = new RelationBinder(context).bindView(view);
+    return DeclaredTypes.deriveTypes(rows.plan(), rows.columns(), context.getTyping());
   }
 
   /** Returns the stored table that a statement changes. */
@@ -95,6 +122,7 @@ public final class Binder {
     return new BoundQuery(
         root,
         relation.columns(),
+        DeclaredTypes.deriveTypes(root, relation.columns(), context.getTyping()),
         relation.names(),
         context.getPlans().getAllocator(),
         Set.copyOf(context.getRelationNames()),

@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.columnar.DataType;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.PlanNode;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param root a Sort at the root, or directly under a root Project, gives the result's order
  * @param resultColumns the client's columns: distinct outputs of {@code root}
+ * @param declaredTypes the type of each result column in PostgreSQL, which omits inferred modifiers
  * @param names the client's name for each result column
  * @param relationNames the tables and views that the text names directly, on which a view depends
  * @param guardedQuery if a subquery of {@code root} can raise an error on a row that no outer row
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record BoundQuery(
     PlanNode root,
     List<Column> resultColumns,
+    List<DataType> declaredTypes,
     List<String> names,
     ColumnAllocator allocator,
     Set<String> relationNames,

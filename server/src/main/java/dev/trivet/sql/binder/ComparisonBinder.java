@@ -116,7 +116,7 @@ final class ComparisonBinder {
       List<Expression> elements = arrays.bindElements(quantified.source());
       any =
           operator.equals("=") && operand.size() == 1 && !elements.isEmpty()
-              ? typing.resolveIn(operand.getFirst(), elements)
+              ? typing.resolveEqualsAny(operand.getFirst(), elements)
               : combineDisjuncts(
                   elements.stream()
                       .map(element -> comparator.compare(operand, List.of(element)))

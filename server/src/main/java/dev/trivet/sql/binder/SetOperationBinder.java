@@ -1,5 +1,7 @@
 package dev.trivet.sql.binder;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.Casts;
@@ -34,6 +36,33 @@ final class SetOperationBinder {
         operation.operands().stream()
             .map(body -> queries.bindQuery(Query.of(body), scope))
             .toList();
+    List<Relation> prefix = new ArrayList<>();
+    Set<List<DataType>> seenTypes = new HashSet<>();
+    for (Relation operand : operands) {
+      if (seenTypes.add(findColumnTypes(operation, List.of(operand)))
+          && prefix.size() > 1
+          && convertsValues(operation, prefix, operand)) {
+        prefix = new ArrayList<>(List.of(combineOperands(operation, prefix)));
+      }
+      prefix.add(operand);
+    }
+    return combineOperands(operation, prefix);
+  }
+
+  /**
+   * PostgreSQL resolves a chain from the left, so {@code prefix} takes its own common types before
+   * those of {@code next}: of 0.1, a REAL and a DOUBLE PRECISION, 0.1 is first rounded to REAL.
+   */
+  private static boolean convertsValues(
+      SetOperation operation, List<Relation> prefix, Relation next) {
+    List<DataType> sources = findColumnTypes(operation, prefix);
+    List<DataType> targets = findColumnTypes(operation, Plans.concatenate(prefix, List.of(next)));
+    return IntStream.range(0, sources.size())
+        .filter(index -> !sources.get(index).isString())
+        .anyMatch(index -> sources.get(index).kind() != targets.get(index).kind());
+  }
+
+  private Relation combineOperands(SetOperation operation, List<Relation> operands) {
     List<DataType> types = findColumnTypes(operation, operands);
     List<Relation> converted =
         operands.stream().map(operand -> castColumns(operand, types)).toList();

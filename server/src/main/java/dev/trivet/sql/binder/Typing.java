@@ -1,5 +1,9 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.expression.ComparisonResolver;
+import java.util.IdentityHashMap;
+import java.util.Collections;
+import java.util.Set;
 import dev.trivet.columnar.DataType;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.Functions;
@@ -12,6 +16,10 @@ import java.util.List;
 final class Typing {
   private final ZoneId zone;
   private final Parameters parameters;
+
+  /** By identity, because {@code 1.5::numeric(2,1)} is folded to a constant that equals 1.5. */
+  private final Set<Expression> declaredConstants =
+      Collections.newSetFromMap(new IdentityHashMap<>());
 
   Typing(ZoneId zone, Parameters parameters) {
     this.zone = zone;
@@ -27,11 +35,20 @@ final class Typing {
   }
 
   Expression resolveCall(String name, List<Expression> arguments) {
-    return parameters.inferTypes(Functions.resolve(name, arguments, zone));
+    Expression call = parameters.inferTypes(Functions.resolve(name, arguments, zone));
+    if (name.equals("nullif") && call instanceof Expression.Case choice) {
+      // Unlike the NULL of a CASE, this one keeps the modifiers of the other branch.
+      declaredConstants.addAll(choice.results());
+    }
+    return call;
   }
 
   Expression resolveIn(Expression argument, List<Expression> values) {
     return parameters.inferTypes(Functions.resolveIn(argument, values, zone));
+  }
+
+  Expression resolveEqualsAny(Expression argument, List<Expression> elements) {
+    return parameters.inferTypes(ComparisonResolver.resolveEqualsAny(argument, elements, zone));
   }
 
   Expression resolveCase(
@@ -40,7 +57,21 @@ final class Typing {
   }
 
   Expression castExplicitly(Expression argument, DataType type) {
-    return parameters.inferTypes(Casts.castExplicitly(argument, type, zone));
+    Expression result = parameters.inferTypes(Casts.castExplicitly(argument, type, zone));
+    if (type.precision() == 0 || result instanceof Expression.Cast) {
+      return result;
+    }
+    if (result instanceof Constant) {
+      declaredConstants.add(result);
+      return result;
+    }
+    // The cast changes no value, but it declares the modifiers: see DeclaredTypes.
+    return new Expression.Cast(result, type);
+  }
+
+  /** Returns whether the statement declares the modifiers of the type of {@code constant}. */
+  boolean hasDeclaredType(Constant constant) {
+    return declaredConstants.contains(constant);
   }
 
   Expression castImplicitly(Expression argument, DataType type) {
