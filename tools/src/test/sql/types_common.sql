@@ -79,3 +79,10 @@ SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attreli
 --> first_state|character varying
 --> max_code|bpchar
 --> filled|bpchar
+SELECT count(*), pg_typeof(max(x)), 1 = ANY (NULL::int[]) FROM unnest(NULL::bigint[]) x;
+--> 0|bigint|NULL
+CREATE TABLE typed_elements AS SELECT x, +price signed FROM typed, unnest('{1}'::numeric(2,1)[]) x WHERE id = 1;
+INSERT INTO typed_elements VALUES (0.149, 0.149);
+SELECT * FROM typed_elements ORDER BY x;
+--> 0.149|0.149
+--> 1.0|1.50

@@ -63,9 +63,6 @@ final class ArithmeticResolver {
 
   /** Resolves unary plus or minus on an exact number. */
   static Expression resolveSign(String name, Expression operand) {
-    if (name.equals("+")) {
-      return operand;
-    }
     Constant zero = Constants.ofDecimal(operand.type(), BigDecimal.ZERO);
     return new Call(name, List.of(zero, operand), operand.type());
   }

@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import java.util.function.BiFunction;
 import dev.trivet.expression.Casts;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
@@ -24,6 +25,19 @@ final class ArrayBinder {
   private final BindContext context;
   private final ExpressionBinder expressions;
 
+  /** A NULL array has no elements. */
+  record BoundArray(DataType elementType, List<Expression> elements, boolean isNull) {
+    BoundArray castElements(DataType type, BiFunction<Expression, DataType, Expression> cast) {
+      return new BoundArray(
+          type, elements.stream().map(element -> cast.apply(element, type)).toList(), isNull);
+    }
+
+    /** Under ANY and ALL, a NULL array acts as one NULL element. */
+    List<Expression> getComparedValues() {
+      return isNull ? List.of(Constant.ofNull(elementType)) : elements;
+    }
+  }
+
   ArrayBinder(BindContext context, ExpressionBinder expressions) {
     this.context = context;
     this.expressions = expressions;
@@ -36,35 +50,39 @@ final class ArrayBinder {
     return context.isCatalogRead() && array instanceof SqlExpression.ColumnName;
   }
 
-  List<Expression> bindElements(SqlExpression array) {
+  BoundArray bindArray(SqlExpression array) {
+    Typing typing = context.getTyping();
     if (array instanceof SqlExpression.ArrayValue value) {
-      List<Expression> elements = expressions.bindAll(value.elements());
-      DataType type = Casts.findCommonType("ARRAY", elements);
-      return elements.stream()
-          .map(element -> context.getTyping().castImplicitly(element, type))
-          .toList();
+      BoundArray written = bindConstructor(value);
+      return written.castElements(
+          Casts.findCommonType("ARRAY", written.elements()), typing::castImplicitly);
     }
     if (array instanceof SqlExpression.TypeCast cast && cast.type().array()) {
       TypeName name = cast.type();
       DataType type =
           TypeNames.resolve(new TypeName(name.name(), name.modifiers(), false, name.position()));
       // A cast of ARRAY[...] applies to each element, which need not have a common type.
-      List<Expression> elements =
+      BoundArray operand =
           cast.operand() instanceof SqlExpression.ArrayValue value
-              ? expressions.bindAll(value.elements())
-              : bindElements(cast.operand());
-      return elements.stream()
-          .map(element -> context.getTyping().castExplicitly(element, type))
-          .toList();
+              ? bindConstructor(value)
+              : bindArray(cast.operand());
+      return operand.castElements(type, typing::castExplicitly);
     }
     Expression value = Parameters.replaceWithNulls(expressions.bind(array));
     if (!(expressions.resolveUntyped(value) instanceof Constant text && text.type().isString())) {
       throw SqlException.unsupported(
           "an array that is not a constant or ARRAY[...]", array.position());
     }
-    return text.bytesValue() == null
-        ? List.of(Constant.ofNull(DataType.UNKNOWN))
-        : parseLiteral(text.bytesValue().toString().strip(), array.position());
+    return new BoundArray(
+        DataType.UNKNOWN,
+        text.bytesValue() == null
+            ? List.of()
+            : parseLiteral(text.bytesValue().toString().strip(), array.position()),
+        text.isNull());
+  }
+
+  private BoundArray bindConstructor(SqlExpression.ArrayValue value) {
+    return new BoundArray(DataType.UNKNOWN, expressions.bindAll(value.elements()), false);
   }
 
   private static List<Expression> parseLiteral(String text, int position) {

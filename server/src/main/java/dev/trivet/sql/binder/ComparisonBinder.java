@@ -113,7 +113,7 @@ final class ComparisonBinder {
                   "array_contains",
                   Plans.concatenate(List.of(expressions.bind(quantified.source())), operand));
     } else {
-      List<Expression> elements = arrays.bindElements(quantified.source());
+      List<Expression> elements = arrays.bindArray(quantified.source()).getComparedValues();
       any =
           operator.equals("=") && operand.size() == 1 && !elements.isEmpty()
               ? typing.resolveEqualsAny(operand.getFirst(), elements)

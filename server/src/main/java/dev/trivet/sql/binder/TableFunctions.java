@@ -86,7 +86,9 @@ final class TableFunctions {
   private Relation bindUnnest(SqlExpression array) {
     ArrayBinder arrays = new ArrayBinder(context, expressions);
     if (!arrays.isCatalogColumn(array)) {
-      return listValues(arrays.bindElements(array));
+      ArrayBinder.BoundArray bound = arrays.bindArray(array);
+      DataType type = bound.elementType().withoutModifiers();
+      return listValues(bound.elements(), type.equals(DataType.UNKNOWN) ? DataType.TEXT : type);
     }
     CatalogArrays catalog = new CatalogArrays(context, "unnest", array.position());
     Expression column = expressions.bind(array);
