@@ -86,3 +86,5 @@ INSERT INTO typed_elements VALUES (0.149, 0.149);
 SELECT * FROM typed_elements ORDER BY x;
 --> 0.149|0.149
 --> 1.0|1.50
+SELECT nullif(16777217, ratio) FROM typed WHERE id = 1;
+--> 16777217

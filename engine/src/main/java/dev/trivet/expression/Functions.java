@@ -112,7 +112,7 @@ public final class Functions {
     Expression isEqual = resolve("=", List.of(left, right), zone);
     DataType type = left.type();
     if (type.kind() == Kind.UNKNOWN
-        || (type.isInteger() && CommonTypes.isNumber(right.type()) && !right.type().isInteger())) {
+        || (type.isInteger() && NumericMath.isExact(right.type()) && !right.type().isInteger())) {
       type = CommonTypes.find("NULLIF", List.of(left, right));
     }
     if (NumericMath.isExact(type) && right.type().isFloatingPoint()) {
