@@ -7,8 +7,6 @@ import static dev.trivet.columnar.DataType.DOUBLE;
 import static dev.trivet.columnar.DataType.TEXT;
 import static dev.trivet.columnar.Interval.MICROSECONDS_PER_DAY;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.plan.Expression;
@@ -25,6 +23,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +89,9 @@ public final class ComparisonResolver {
     return terms.size() == 1 ? terms.getFirst() : new Or(List.copyOf(terms));
   }
 
-  /** PostgreSQL converts several values that read no column to their type in common with argument. */
+  /**
+   * PostgreSQL converts several values that read no column to their type in common with argument.
+   */
   private static List<Expression> unifyList(
       Expression argument, List<Expression> values, ZoneId zone) {
     Predicate<Expression> isUnified = value -> Expressions.findColumns(value).isEmpty();

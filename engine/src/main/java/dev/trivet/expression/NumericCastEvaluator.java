@@ -7,7 +7,9 @@ import dev.trivet.columnar.Decimals;
 import dev.trivet.columnar.LongVectorBuilder;
 import dev.trivet.columnar.Vector;
 
-/** Casts NUMERIC to a long DECIMAL. Only a value that is rounded or overflows needs a BigDecimal. */
+/**
+ * Casts NUMERIC to a long DECIMAL. Only a value that is rounded or overflows needs a BigDecimal.
+ */
 final class NumericCastEvaluator implements CompiledExpression {
   private final CompiledExpression argument;
   private final DataType target;

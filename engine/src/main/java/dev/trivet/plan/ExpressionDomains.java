@@ -78,7 +78,8 @@ final class ExpressionDomains {
     Domain input = infer(cast.argument());
     boolean isUnlimitedString =
         cast.type().equals(DataType.TEXT) || cast.type().equals(DataType.VARCHAR);
-    if (source.equals(cast.type()) || (source.isKeyCompatible(DataType.TEXT) && isUnlimitedString)) {
+    if (source.equals(cast.type())
+        || (source.isKeyCompatible(DataType.TEXT) && isUnlimitedString)) {
       return input;
     }
     return toDomain(cast.type(), input.nullable(), getBounds(source, input));

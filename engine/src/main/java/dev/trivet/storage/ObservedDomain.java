@@ -1,15 +1,15 @@
 package dev.trivet.storage;
 
-import dev.trivet.columnar.Decimals;
-import java.math.BigDecimal;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Decimals;
 import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.DictionaryBuilder;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

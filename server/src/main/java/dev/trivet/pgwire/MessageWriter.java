@@ -8,7 +8,6 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.copy.ValueCodec;
 import dev.trivet.expression.TextFormat;
 import dev.trivet.pgcatalog.ParameterType;
-import dev.trivet.pgcatalog.PgType;
 import dev.trivet.session.Client;
 import dev.trivet.session.ResultColumn;
 import dev.trivet.session.RowFormat;

@@ -32,13 +32,19 @@ record QueryCommands(StatementContext context, QueryRecord record) {
 
   static List<ResultColumn> getColumns(BoundQuery query) {
     return IntStream.range(0, query.names().size())
-        .mapToObj(i -> ResultColumn.of(query.names().get(i), query.resultColumns().get(i).type(), query.declaredTypes().get(i)))
+        .mapToObj(
+            i ->
+                ResultColumn.of(
+                    query.names().get(i),
+                    query.resultColumns().get(i).type(),
+                    query.declaredTypes().get(i)))
         .toList();
   }
 
   static List<ResultColumn> getExplainColumns(Statement.Explain explain) {
     return List.of(
-        new ResultColumn("QUERY PLAN", DataType.TEXT, explain.json() ? PgType.JSON : PgType.TEXT, -1));
+        new ResultColumn(
+            "QUERY PLAN", DataType.TEXT, explain.json() ? PgType.JSON : PgType.TEXT, -1));
   }
 
   Result select(Query query) {

@@ -131,7 +131,8 @@ class RewriteTest {
               sum(unit_price - coalesce(tax_amount, 0)), max(greatest(unit_price, 0))
             FROM sales LEFT JOIN returns USING (basket_id, line_number)
             WHERE coalesce(tax_amount, 0) > 1 GROUP BY 1""");
-    assertThat(printFilter(plan, "sales")).isEqualToIgnoringCase("coalesce(tax_amount, 0.00) > 1.00");
+    assertThat(printFilter(plan, "sales"))
+        .isEqualToIgnoringCase("coalesce(tax_amount, 0.00) > 1.00");
     Aggregate first = findNodes(plan, Aggregate.class).getLast();
     assertThat(first.input().outputs()).isNotEmpty().allMatch(column -> column.type().isLong());
   }

@@ -1,11 +1,11 @@
 package dev.trivet.execution.sort;
 
-import dev.trivet.columnar.Keys;
 import dev.trivet.columnar.ByteRanges;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Decimals;
 import dev.trivet.columnar.Interval;
+import dev.trivet.columnar.Keys;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import java.nio.ByteBuffer;

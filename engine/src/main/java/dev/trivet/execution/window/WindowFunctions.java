@@ -4,14 +4,14 @@ import static dev.trivet.columnar.DataType.BIGINT;
 import static dev.trivet.columnar.DataType.DOUBLE;
 import static dev.trivet.columnar.DataType.INTEGER;
 
-import dev.trivet.plan.Column;
-import dev.trivet.expression.Casts;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.aggregation.AggregateFunctions;
 import dev.trivet.execution.aggregation.Signature;
+import dev.trivet.expression.Casts;
+import dev.trivet.plan.Column;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

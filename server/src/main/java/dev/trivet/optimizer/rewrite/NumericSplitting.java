@@ -2,16 +2,13 @@ package dev.trivet.optimizer.rewrite;
 
 import static dev.trivet.optimizer.rewrite.ExpressionSplitting.isNumeric;
 
-import dev.trivet.plan.Expressions;
-import dev.trivet.plan.Plans;
-import java.util.HashSet;
-import java.util.Set;
 import dev.trivet.columnar.DataType;
 import dev.trivet.optimizer.rewrite.SplitNumeric.Alternatives;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Expand;
@@ -23,18 +20,22 @@ import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.PlanNode.Window;
+import dev.trivet.plan.Plans;
 import dev.trivet.plan.SortKey;
 import dev.trivet.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
  * Carries each NUMERIC column that is computed from fixed-point values, such as {@code
  * coalesce(price, 0)}, as a DECIMAL column and a column of display scales. Comparisons, keys and
- * sums then use fixed-point kernels, and {@link ColumnPruner} drops the scales that no result shows.
+ * sums then use fixed-point kernels, and {@link ColumnPruner} drops the scales that no result
+ * shows.
  */
 final class NumericSplitting {
   private final ColumnAllocator allocator;

@@ -1,16 +1,16 @@
 package dev.trivet.optimizer.rewrite;
 
-import dev.trivet.plan.PlanNode.ScanColumn;
-import dev.trivet.expression.NumericMath;
-import dev.trivet.columnar.Domain;
-import java.util.Optional;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Domain;
 import dev.trivet.expression.Casts;
+import dev.trivet.expression.NumericMath;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.PlanNode.ScanColumn;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

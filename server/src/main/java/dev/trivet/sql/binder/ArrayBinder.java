@@ -1,9 +1,8 @@
 package dev.trivet.sql.binder;
 
-import java.util.function.BiFunction;
-import dev.trivet.expression.Casts;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.expression.Casts;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.sql.SqlException;
@@ -11,6 +10,7 @@ import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

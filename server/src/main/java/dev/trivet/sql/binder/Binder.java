@@ -1,9 +1,5 @@
 package dev.trivet.sql.binder;
 
-import dev.trivet.sql.planner.PlanBuilder;
-import dev.trivet.plan.Column;
-import java.util.ArrayList;
-import java.util.List;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
@@ -17,8 +13,10 @@ import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.planner.ErrorDeferral;
+import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.PlanContext;
 import dev.trivet.sql.planner.PlanProperties;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -54,7 +52,8 @@ public final class Binder {
   private BoundQuery castResults(Query query, BoundQuery bound, List<DataType> types) {
     List<Expression> values = new ArrayList<>();
     for (DataType type : types) {
-      values.add(context.getTyping().castImplicitly(bound.resultColumns().get(values.size()), type));
+      values.add(
+          context.getTyping().castImplicitly(bound.resultColumns().get(values.size()), type));
     }
     PlanBuilder builder = new PlanBuilder(context.getPlans(), bound.root());
     List<Column> columns = builder.addDistinctColumns(values, bound.names());

@@ -53,9 +53,7 @@ final class DeclaredTypes {
       for (List<? extends Expression> row : rows) {
         Expression value = row.get(index);
         boolean isOmittedGroupingKey =
-            areGroupingSets
-                && value instanceof Expression.Constant constant
-                && constant.isNull();
+            areGroupingSets && value instanceof Expression.Constant constant && constant.isNull();
         isDeclared &= isOmittedGroupingKey || isDeclared(value);
       }
       if (isDeclared) {

@@ -1,7 +1,5 @@
 package dev.trivet.sql.binder;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.Casts;
@@ -18,8 +16,10 @@ import dev.trivet.sql.planner.Conditions;
 import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Binds UNION, INTERSECT and EXCEPT. */

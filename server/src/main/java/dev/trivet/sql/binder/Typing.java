@@ -1,16 +1,16 @@
 package dev.trivet.sql.binder;
 
-import dev.trivet.expression.ComparisonResolver;
-import java.util.IdentityHashMap;
-import java.util.Collections;
-import java.util.Set;
 import dev.trivet.columnar.DataType;
 import dev.trivet.expression.Casts;
+import dev.trivet.expression.ComparisonResolver;
 import dev.trivet.expression.Functions;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import java.time.ZoneId;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 
 /** Resolves calls and casts in the session's time zone, and infers parameter types from them. */
 final class Typing {
