@@ -12,6 +12,8 @@ A catalog cannot tell that it was restored, so the evidence has to be on the wor
 
 ## Options
 
+Only the chosen options were built.
+
 | Option | Verdict |
 |---|---|
 | A cluster UUID in `node.toml` | Not enough: a restored cluster has the same one. |
@@ -30,6 +32,11 @@ Keeping all such files would need an operator after each power loss. Instead the
 the commit's entry before the client's reply. That costs one round trip, and one small file and its
 directory are synced on each disk; concurrent commits share the write. The leader sends the history to
 the other workers in its rounds, without waiting.
+
+100 single-row `INSERT`s on the default local cluster took 52, 48, 28 and 25 ms each at 7026cb3, and
+76, 50, 34 and 38 ms afterwards, in alternating runs. The machine was overloaded (a load average of
+70 on 32 cores), and the difference includes the catalog's new directory syncs, so it is not this
+change's cost alone. Overwriting two slots in place would save the directory sync; that is untried.
 
 ## What a cluster does with the evidence
 
