@@ -40,6 +40,7 @@ enum DateField {
   DOY(""),
   ISOYEAR(""),
   EPOCH(""),
+  JULIAN("j jd"),
   TIMEZONE(""),
   TIMEZONE_HOUR(""),
   TIMEZONE_MINUTE("");

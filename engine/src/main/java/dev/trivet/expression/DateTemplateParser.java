@@ -1,162 +1,202 @@
 package dev.trivet.expression;
 
-import static dev.trivet.columnar.DataType.DATE;
-import static dev.trivet.expression.DateTimes.MICROSECONDS_PER_SECOND;
-
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.DateTemplate.Item;
 import java.time.DayOfWeek;
-import java.time.LocalDate;
 import java.time.Month;
-import java.time.Year;
-import java.time.YearMonth;
-import java.time.ZoneId;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Reads the fields of one text for {@code to_date} and {@code to_timestamp}. */
 final class DateTemplateParser {
-  private static final Set<String> NAME_KEYWORDS =
-      Set.of("", "MONTH", "MON", "DAY", "DY", "AM", "PM", "BC", "AD");
+  private static final Pattern NON_NUMERIC_KEYWORD =
+      Pattern.compile("MON(TH)?|DA?Y|RM|[ABP].*|FX|TZH?|OF");
+  private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
+  private static final Pattern GROUPED_YEAR = Pattern.compile("([0-9]{1,6}),([0-9]{1,3})");
 
   private final String text;
-  private final Map<String, Integer> fields = new HashMap<>();
+  private final DateTemplateFields fields;
   private int offset;
+  private boolean isExact;
 
-  DateTemplateParser(String text, DateTemplate template) {
+  /** The separators consumed since the last field, less those in the template. */
+  private int surplusCount;
+
+  private DateTemplateParser(String text) {
     this.text = text;
-    List<DateTemplate.Item> items = template.items();
+    fields = new DateTemplateFields(text);
+  }
+
+  static DateTemplateFields parseFields(String text, DateTemplate template) {
+    DateTemplateParser parser = new DateTemplateParser(text);
+    parser.readItems(template.items());
+    return parser.fields;
+  }
+
+  private void readItems(List<Item> items) {
     for (int index = 0; index < items.size() && offset < text.length(); index++) {
-      DateTemplate.Item item = items.get(index);
+      Item item = items.get(index);
+      isExact |= item.keyword().equals("FX");
+      if (index == 0 || !item.keyword().isEmpty()) {
+        skipOptionalSpaces();
+      }
       if (item.keyword().isEmpty()) {
-        skipLiteral(item.text());
-      } else {
-        boolean precedesNumber =
-            index + 1 < items.size() && !NAME_KEYWORDS.contains(items.get(index + 1).keyword());
-        readField(item.keyword(), precedesNumber && !item.compact() && item.ordinal().isEmpty());
+        skipLiteral(item);
+        continue;
+      }
+      boolean precedesNumber = index + 1 < items.size() && isNumeric(items.get(index + 1));
+      fields.checkCalendar(item.keyword());
+      readField(item.keyword(), precedesNumber && !item.compact() && item.ordinal().isEmpty());
+      if (isNumeric(item) && !item.keyword().equals("TZM")) {
         offset = Math.min(text.length(), offset + item.ordinal().length());
       }
+      surplusCount = 0;
+      skipOptionalSpaces();
     }
   }
 
-  LocalDate getDate() {
-    int civilYear = fields.getOrDefault("YYYY", 0);
-    int year = fields.getOrDefault("BC", 0) == 1 ? 1 - civilYear : civilYear;
-    if (fields.containsKey("J")) {
-      return LocalDate.ofEpochDay(
-          getField("J", 0, Integer.MAX_VALUE) + TypeRanges.getMinimum(DATE));
-    }
-    if (fields.containsKey("IW")) {
-      LocalDate firstMonday = LocalDate.of(year, 1, 4).with(DayOfWeek.MONDAY);
-      return firstMonday.plusWeeks(getField("IW", 1, 53) - 1L).plusDays(getField("ID", 1, 7) - 1L);
-    }
-    if (fields.containsKey("DDD")) {
-      return LocalDate.ofYearDay(year, getField("DDD", 1, Year.of(year).length()));
-    }
-    YearMonth month = YearMonth.of(year, getField("MM", 1, 12));
-    return month.atDay(getField("DD", 1, month.lengthOfMonth()));
+  private static boolean isNumeric(Item item) {
+    return item.keyword().isEmpty()
+        ? item.text().charAt(0) >= '0' && item.text().charAt(0) <= '9'
+        : !NON_NUMERIC_KEYWORD.matcher(item.keyword()).matches();
   }
 
-  long getInstant(ZoneId sessionZone) {
-    int hour = getField("HH24", 0, 23);
-    if (fields.containsKey("HH")) {
-      hour = getField("HH", 1, 12) % 12 + 12 * fields.getOrDefault("PM", 0);
-    }
-    long microseconds =
-        getField("SS", 0, 59) * MICROSECONDS_PER_SECOND + getField("US", 0, 999_999);
-    long local =
-        DateTimes.combine(
-            getDate(), DateTimes.combineTime(hour, getField("MI", 0, 59), microseconds));
-    if (!fields.containsKey("TZH")) {
-      return TimeZones.convertToInstant(local, sessionZone);
-    }
-    long zoneOffset = DateTimes.combineTime(getField("TZH", 0, 15), getField("TZM", 0, 59), 0);
-    return local - fields.getOrDefault("sign", 1) * zoneOffset;
+  private void skipOptionalSpaces() {
+    surplusCount += isExact ? 0 : skipSpaces();
   }
 
-  /** Returns a field within its range; an absent field is {@code minimum}. */
-  private int getField(String keyword, int minimum, int maximum) {
-    int value = fields.getOrDefault(keyword, minimum);
-    if (value < minimum || value > maximum) {
-      throw DateTimeParser.createFieldOverflow(text);
+  private int skipSpaces() {
+    int start = offset;
+    while (offset < text.length() && " \t\n\013\f\r".indexOf(text.charAt(offset)) >= 0) {
+      offset++;
     }
-    return value;
+    return offset - start;
   }
 
-  /** A separator in the template matches any separator or nothing; a letter matches anything. */
-  private void skipLiteral(String literal) {
-    for (int index = 0; index < literal.length() && offset < text.length(); index++) {
-      if (Character.isLetterOrDigit(literal.charAt(index))
-          || !Character.isLetterOrDigit(text.charAt(offset))) {
-        offset++;
-      }
+  /** A separator in the template matches any separator or nothing; other text matches anything. */
+  private void skipLiteral(Item item) {
+    if (offset == text.length()) {
+      return;
+    }
+    int character = text.codePointAt(offset);
+    if (isExact || (item.separator() ? DateTemplate.isSeparator(character) : surplusCount <= 0)) {
+      offset += Character.charCount(character);
+    } else {
+      surplusCount--;
     }
   }
 
   private void readField(String keyword, boolean fixedWidth) {
-    while (offset < text.length() && text.charAt(offset) == ' ') {
-      offset++;
-    }
+    int start = offset;
     switch (keyword) {
-      case "MONTH", "MON" -> fields.put("MM", readName(keyword, Month.values()) + 1);
-      case "DAY", "DY" -> readName(keyword, DayOfWeek.values());
-      case "AM", "PM" -> fields.put("PM", readName(keyword, new String[] {"AM", "PM"}));
-      case "BC", "AD" -> fields.put("BC", readName(keyword, new String[] {"AD", "BC"}));
-      case "YYYY", "IYYY" -> fields.put("YYYY", readNumber(keyword, fixedWidth, 4));
-      case "YY" -> {
-        int year = readNumber(keyword, fixedWidth, 2);
-        fields.put("YYYY", year < 100 ? DateTimeParser.expandYear(year) : year);
+      case "FX" -> {}
+      case "TZ", "OF" ->
+          throw Errors.createUnsupported("reading the template field \"" + keyword + "\"");
+      case "MONTH", "MON" -> fields.setField("MM", readName(keyword, List.of(Month.values())) + 1);
+      case "RM" -> fields.setField("MM", readName(keyword, DateTemplate.ROMAN_MONTHS) + 1);
+      case "DAY", "DY" ->
+          fields.setField("D", (readName(keyword, List.of(DayOfWeek.values())) + 1) % 7 + 1);
+      case "AM", "PM" -> fields.setField("PM", readName(keyword, List.of("AM", "PM")));
+      case "A.M.", "P.M." -> fields.setField("PM", readName(keyword, List.of("A.M.", "P.M.")));
+      case "BC", "AD" -> fields.setField("BC", readName(keyword, List.of("AD", "BC")));
+      case "B.C.", "A.D." -> fields.setField("BC", readName(keyword, List.of("A.D.", "B.C.")));
+      case "Y,YYY" -> {
+        Matcher groups = readPattern(keyword, GROUPED_YEAR, text.length());
+        int year = Integer.parseInt(groups.group(1)) * 1000 + Integer.parseInt(groups.group(2));
+        fields.setField("YYYY", year);
+        fields.replaceYear(year, 4);
       }
-      case "HH", "HH12" -> fields.put("HH", readNumber(keyword, fixedWidth, 2));
-      case "MM", "DD", "HH24", "MI", "SS", "IW", "TZM" ->
-          fields.put(keyword, readNumber(keyword, fixedWidth, 2));
-      case "DDD" -> fields.put(keyword, readNumber(keyword, fixedWidth, 3));
-      case "J" -> fields.put(keyword, readNumber(keyword, fixedWidth, 7));
-      case "ID", "D", "Q" -> fields.put(keyword, readNumber(keyword, fixedWidth, 1));
-      case "MS", "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> {
-        int start = offset;
-        int value = readNumber(keyword, true, keyword.equals("MS") ? 3 : 6);
-        fields.put("US", value * (int) NumericMath.getPowerOfTen(6 - (offset - start)));
+      case "YYYY", "YYY", "YY", "Y", "IYYY", "IYY", "IY", "I" -> {
+        int year = readNumber(keyword, fixedWidth, keyword.length());
+        boolean isPartial = keyword.length() < 4 && offset - start < 4;
+        fields.setField("YYYY", year);
+        fields.replaceYear(isPartial ? expandYear(year) : year, keyword.length());
+      }
+      case "HH", "HH12" -> fields.setClockHour(readNumber(keyword, fixedWidth, 2));
+      case "HH24", "TZM" -> fields.setField(keyword, readNumber(keyword, fixedWidth, 2));
+      case "SSSSS" -> fields.setField("SSSS", readNumber(keyword, fixedWidth, 5));
+      case "IDDD" -> fields.setField("DDD", readNumber(keyword, fixedWidth, 3));
+      case "IW" -> fields.setField("WW", readNumber(keyword, fixedWidth, 2));
+      case "ID" -> fields.setField("D", Math.min(readNumber(keyword, fixedWidth, 1), 7) % 7 + 1);
+      case "MS" -> fields.setField(keyword, readFraction(keyword, fixedWidth, 3, 3));
+      case "US" -> fields.setField(keyword, readFraction(keyword, fixedWidth, 6, 6));
+      case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> {
+        int precision = keyword.charAt(2) - '0';
+        fields.setField("FF", precision);
+        fields.setField("US", readFraction(keyword, fixedWidth, precision, 6));
       }
       case "TZH" -> {
-        offset += text.startsWith("+", offset) || text.startsWith("-", offset) ? 1 : 0;
-        fields.put("sign", text.startsWith("-", offset - 1) ? -1 : 1);
-        fields.put(keyword, readNumber(keyword, fixedWidth, 2));
+        // A minus sign may have been consumed as a surplus separator.
+        boolean hasSign = offset < text.length() && "+- ".indexOf(text.charAt(offset)) >= 0;
+        offset += hasSign ? 1 : 0;
+        fields.setField(
+            "sign", (hasSign || surplusCount > 0) && text.startsWith("-", offset - 1) ? -1 : 1);
+        fields.setField(keyword, readNumber(keyword, fixedWidth, 2));
       }
-      default -> throw Errors.createUnsupported("reading the template field \"" + keyword + "\"");
+      default -> fields.setField(keyword, readNumber(keyword, fixedWidth, keyword.length()));
     }
   }
 
-  private int readName(String keyword, Object[] names) {
+  /** Returns the year nearest to 2020 that ends in up to three given digits. */
+  private static int expandYear(int digits) {
+    return digits < 100 ? DateTimeParser.expandYear(digits) : digits + (digits < 520 ? 2000 : 1000);
+  }
+
+  /** Returns the index of the longest name that follows. */
+  private int readName(String keyword, List<?> names) {
     boolean isAbbreviated = keyword.equals("MON") || keyword.equals("DY");
-    for (int index = 0; index < names.length; index++) {
-      String name = names[index].toString();
+    int matchIndex = -1;
+    int matchLength = 0;
+    for (int index = 0; index < names.size(); index++) {
+      String name = names.get(index).toString();
       int length = isAbbreviated ? 3 : name.length();
-      if (text.regionMatches(true, offset, name, 0, length)) {
-        offset += length;
-        return index;
+      if (length > matchLength && text.regionMatches(true, offset, name, 0, length)) {
+        matchIndex = index;
+        matchLength = length;
       }
     }
-    throw createInvalidValue(keyword);
+    if (matchIndex < 0) {
+      throw createInvalidValue(keyword, offset);
+    }
+    offset += matchLength;
+    return matchIndex;
+  }
+
+  private int readFraction(String keyword, boolean fixedWidth, int width, int scale) {
+    int start = offset;
+    int value = readNumber(keyword, fixedWidth, width);
+    return value * (int) NumericMath.getPowerOfTen(Math.max(0, scale - (offset - start)));
   }
 
   private int readNumber(String keyword, boolean fixedWidth, int width) {
+    skipSpaces();
     int start = offset;
-    int limit = Math.min(text.length(), start + (fixedWidth ? width : 9));
-    while (offset < limit && text.charAt(offset) >= '0' && text.charAt(offset) <= '9') {
-      offset++;
+    readPattern(
+        keyword, INTEGER, fixedWidth ? Math.min(text.length(), start + width) : text.length());
+    if (fixedWidth && offset < start + width) {
+      throw createInvalidValue(keyword, start);
     }
-    if (offset == start) {
-      throw createInvalidValue(keyword);
+    try {
+      return Integer.parseInt(text, start, offset, 10);
+    } catch (NumberFormatException _) {
+      throw DateTimeParser.createFieldOverflow(text);
     }
-    return Integer.parseInt(text, start, offset, 10);
   }
 
-  private TrivetException createInvalidValue(String keyword) {
+  private Matcher readPattern(String keyword, Pattern pattern, int limit) {
+    Matcher matcher = pattern.matcher(text).region(offset, limit);
+    if (!matcher.lookingAt()) {
+      throw createInvalidValue(keyword, offset);
+    }
+    offset = matcher.end();
+    return matcher;
+  }
+
+  private TrivetException createInvalidValue(String keyword, int start) {
     return new TrivetException(
         SqlState.INVALID_DATETIME_FORMAT,
-        "invalid value \"" + text.substring(offset) + "\" for \"" + keyword + "\"");
+        "invalid value \"" + text.substring(start) + "\" for \"" + keyword + "\"");
   }
 }

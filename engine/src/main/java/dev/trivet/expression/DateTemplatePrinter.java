@@ -8,20 +8,16 @@ import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.columnar.Interval;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.temporal.ChronoUnit;
-import java.util.List;
-import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Formats a timestamp or an interval for {@code to_char}. */
 final class DateTemplatePrinter {
   private static final int NAME_WIDTH = 9;
-  private static final List<String> ROMAN_MONTHS =
-      List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
+  private static final Set<String> CALENDAR_KEYWORDS =
+      Set.of("Q", "J", "RM", "Y,YYY", "TZ", "TZH", "TZM", "OF");
 
   private final Arguments row;
   private final @Nullable Interval interval;
@@ -45,27 +41,37 @@ final class DateTemplatePrinter {
 
   private String formatItem(DateTemplate.Item item) {
     String keyword = item.keyword();
+    if (interval != null && CALENDAR_KEYWORDS.contains(keyword)) {
+      throw Errors.createUnsupported("the template field \"" + keyword + "\" for an interval");
+    }
     return switch (keyword) {
       case "" -> item.text();
       case "AM", "PM" -> formatName(item, getField(DateField.HOUR) % 24 < 12 ? "AM" : "PM", 0);
       case "A.M.", "P.M." ->
           formatName(item, getField(DateField.HOUR) % 24 < 12 ? "A.M." : "P.M.", 0);
       case "BC", "AD" -> formatName(item, getDate().getYear() > 0 ? "AD" : "BC", 0);
+      case "B.C.", "A.D." -> formatName(item, getDate().getYear() > 0 ? "A.D." : "B.C.", 0);
+      case "FX" -> "";
       case "MONTH" -> formatName(item, getDate().getMonth().name(), NAME_WIDTH);
       case "MON" -> formatName(item, getDate().getMonth().name().substring(0, 3), 0);
       case "DAY" -> formatName(item, getDate().getDayOfWeek().name(), NAME_WIDTH);
       case "DY" -> formatName(item, getDate().getDayOfWeek().name().substring(0, 3), 0);
-      case "RM" -> formatName(item, ROMAN_MONTHS.get(getDate().getMonthValue() - 1), 4);
+      case "RM" ->
+          formatName(item, DateTemplate.ROMAN_MONTHS.get(getDate().getMonthValue() - 1), 4);
       case "TZ" -> formatName(item, getZoneName(), 0);
       case "OF" -> DateTimePrinter.formatOffset(getOffsetSeconds());
       case "TZH" -> DateTimePrinter.formatOffset(getOffsetSeconds()).substring(0, 3);
+      case "TZM" -> Strings.padWithZeros(Math.abs(getOffsetSeconds()) / 60 % 60, 2);
       case "Y,YYY" ->
-          getYear(DateField.YEAR) / 1000
-              + ","
-              + Strings.padWithZeros(getYear(DateField.YEAR) % 1000, 3);
-      case "MS" -> formatFraction(3);
-      case "US" -> formatFraction(6);
-      case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> formatFraction(keyword.charAt(2) - '0');
+          appendOrdinal(
+              item,
+              getYear(DateField.YEAR) / 1000
+                  + ","
+                  + Strings.padWithZeros(getYear(DateField.YEAR) % 1000, 3));
+      case "MS" -> appendOrdinal(item, formatFraction(3));
+      case "US" -> appendOrdinal(item, formatFraction(6));
+      case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" ->
+          appendOrdinal(item, formatFraction(keyword.charAt(2) - '0'));
       default -> formatNumber(item, getNumber(keyword));
     };
   }
@@ -96,7 +102,6 @@ final class DateTemplatePrinter {
       case "CC" -> getField(DateField.CENTURY);
       case "Q" -> getField(DateField.QUARTER);
       case "J" -> getDate().toEpochDay() - TypeRanges.getMinimum(DATE);
-      case "TZM" -> Math.abs(getOffsetSeconds()) / 60 % 60;
       default -> throw new IllegalArgumentException("unknown template keyword " + keyword);
     };
   }
@@ -104,20 +109,20 @@ final class DateTemplatePrinter {
   private static String formatNumber(DateTemplate.Item item, long value) {
     int width =
         switch (item.keyword()) {
-          case "HH24", "HH12", "TZM" -> 2;
+          case "HH24", "HH12" -> 2;
           case "SSSS", "SSSSS", "ID" -> 1;
           case "IDDD" -> 3;
           // Only DD counts a minus sign toward its width.
           case "DD" -> value < 0 ? 1 : 2;
           default -> item.keyword().length();
         };
-    String digits = Strings.padWithZeros(value, item.compact() ? 1 : width);
-    if (item.ordinal().isEmpty()) {
-      return digits;
-    }
-    long last = Math.abs(value) % 100 / 10 == 1 ? 0 : Math.abs(value) % 10;
-    String suffix = last == 1 ? "st" : last == 2 ? "nd" : last == 3 ? "rd" : "th";
-    return digits + Strings.changeCase(suffix, item.ordinal().equals("TH"));
+    return appendOrdinal(item, Strings.padWithZeros(value, item.compact() ? 1 : width));
+  }
+
+  private static String appendOrdinal(DateTemplate.Item item, String digits) {
+    return item.ordinal().isEmpty()
+        ? digits
+        : digits + NumberTemplatePrinter.getOrdinalSuffix(digits, item.ordinal().equals("TH"));
   }
 
   /** Gives an upper-case name the case of its keyword. */
@@ -159,15 +164,8 @@ final class DateTemplatePrinter {
   }
 
   private String getZoneName() {
-    if (row.getType(0).kind() != Kind.TIMESTAMPTZ) {
-      return "";
-    }
-    if (row.getZone() instanceof ZoneOffset offset) {
-      return offset.equals(ZoneOffset.UTC)
-          ? "UTC"
-          : DateTimePrinter.formatOffset(getOffsetSeconds());
-    }
-    Instant instant = Instant.EPOCH.plus(row.getLong(0), ChronoUnit.MICROS);
-    return DateTimeFormatter.ofPattern("zzz", Locale.US).format(instant.atZone(row.getZone()));
+    return row.getType(0).kind() == Kind.TIMESTAMPTZ
+        ? ZoneAbbreviations.getAbbreviation(row.getZone(), row.getLong(0))
+        : "";
   }
 }

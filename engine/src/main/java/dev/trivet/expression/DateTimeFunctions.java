@@ -19,7 +19,10 @@ import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -71,14 +74,20 @@ final class DateTimeFunctions {
           .define("date_bin", type, INTERVAL, type, type)
           .computeLong(DateTimeFunctions::findBin);
     }
-    registry
-        .define("timezone", TIMESTAMP, TEXT, TIMESTAMPTZ)
-        .computeLong(
-            row -> TimeZones.convertToLocal(row.getLong(1), row.getParsed(0, TimeZones::parse)));
-    registry
-        .define("timezone", TIMESTAMPTZ, TEXT, TIMESTAMP)
-        .computeLong(
-            row -> TimeZones.convertToInstant(row.getLong(1), row.getParsed(0, TimeZones::parse)));
+    for (DataType zoneType : List.of(TEXT, INTERVAL)) {
+      registry
+          .define("timezone", TIMESTAMP, zoneType, TIMESTAMPTZ)
+          .computeLong(row -> TimeZones.convertToLocal(row.getLong(1), getZoneArgument(row)));
+      registry
+          .define("timezone", TIMESTAMPTZ, zoneType, TIMESTAMP)
+          .computeLong(row -> TimeZones.convertToInstant(row.getLong(1), getZoneArgument(row)));
+    }
+  }
+
+  private static ZoneId getZoneArgument(Arguments row) {
+    return row.getType(0).kind() == Kind.INTERVAL
+        ? TimeZones.convertToOffset(row.getInterval(0))
+        : row.getParsed(0, TimeZones::parse);
   }
 
   private static void registerIntervalOperators(FunctionRegistry registry) {
@@ -103,6 +112,12 @@ final class DateTimeFunctions {
             row ->
                 Intervals.scale(
                     row.getInterval(0), field -> FloatFunctions.divide(field, row.getDouble(1))));
+    registry
+        .define(IntervalQualifier.FUNCTION, INTERVAL, INTERVAL, TEXT, INTEGER)
+        .computeObject(
+            row ->
+                new IntervalQualifier(row.getString(1), row.getInt(2))
+                    .restrictValue(row.getInterval(0)));
     Map.<String, UnaryOperator<Interval>>of(
             "-", Intervals::negate,
             "justify_hours", Intervals::justifyHours,
@@ -152,6 +167,9 @@ final class DateTimeFunctions {
   }
 
   private static void registerConstructors(FunctionRegistry registry) {
+    registry
+        .define("clock_timestamp", TIMESTAMPTZ)
+        .computeLong(_ -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     registry
         .define("make_date", DATE, INTEGER, INTEGER, INTEGER)
         .computeLong(row -> makeDate(row).toEpochDay());

@@ -35,6 +35,12 @@ final class DateTimeParser {
               "(?<day>[0-9]{1,2})[ -]+(?<month>[a-z]{3,9})[ ,-]+(?<year>[0-9]{2,7})")
           .map(date -> Pattern.compile(date + TIME_AND_ZONE))
           .toList();
+
+  /** A field such as {@code T10}, which has the syntax of a POSIX zone but is none. */
+  private static final Pattern LABELLED_FIELD =
+      Pattern.compile(
+          "(?!ut|gb|nz|w-su)([a-z]{1,2}|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|mon|tue|wed|thu|fri|sat|sun|dst)[+0-9-]");
+
   private static final Set<String> UNSUPPORTED_VALUES =
       Set.of("infinity", "-infinity", "now", "today", "tomorrow", "yesterday");
 
@@ -126,11 +132,22 @@ final class DateTimeParser {
     if (name == null) {
       return sessionZone;
     }
+    if (!Character.isLetter(name.charAt(0))) {
+      ZoneOffset offset = TimeZones.findIsoOffset(name, text);
+      if (offset == null) {
+        throw Errors.createInvalidText(type, text);
+      }
+      return offset;
+    }
+    if (LABELLED_FIELD.matcher(name).lookingAt()) {
+      throw Errors.createUnsupported("the date/time field \"" + name + "\"");
+    }
     try {
-      ZoneOffset offset = Character.isLetter(name.charAt(0)) ? null : TimeZones.findIsoOffset(name);
-      return offset == null ? TimeZones.parse(name) : offset;
+      return TimeZones.parse(name);
     } catch (TrivetException exception) {
-      throw name.contains("/") ? exception : Errors.createInvalidText(type, text);
+      throw name.contains("/") || exception.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
+          ? exception
+          : Errors.createInvalidText(type, text);
     }
   }
 }

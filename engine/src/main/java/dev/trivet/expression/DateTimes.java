@@ -54,6 +54,12 @@ final class DateTimes {
         Math.multiplyExact(hours * 60 + minutes, MICROSECONDS_PER_MINUTE), microseconds);
   }
 
+  /** Rounds half away from zero, to {@code precision} fractional digits of a second. */
+  static long roundSeconds(long microseconds, int precision) {
+    long unit = NumericMath.getPowerOfTen(6 - Math.clamp(precision, 0, 6));
+    return Math.addExact(microseconds, Long.signum(microseconds) * (unit / 2)) / unit * unit;
+  }
+
   static long combine(LocalDate date, long timeOfDay) {
     return Math.addExact(Math.multiplyExact(date.toEpochDay(), MICROSECONDS_PER_DAY), timeOfDay);
   }

@@ -27,7 +27,8 @@ public final class ExpressionProperties {
 
   /** Returns whether two evaluations on the same row may differ, as for {@code random()}. */
   public static boolean isVolatile(Expression expression) {
-    return (expression instanceof Call call && call.function().equals("random"))
+    return (expression instanceof Call call
+            && (call.function().equals("random") || call.function().equals("clock_timestamp")))
         || Expressions.getChildren(expression).stream().anyMatch(ExpressionProperties::isVolatile);
   }
 

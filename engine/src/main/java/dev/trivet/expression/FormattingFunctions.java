@@ -6,6 +6,7 @@ import static dev.trivet.columnar.DataType.DOUBLE;
 import static dev.trivet.columnar.DataType.INTEGER;
 import static dev.trivet.columnar.DataType.INTERVAL;
 import static dev.trivet.columnar.DataType.NUMERIC;
+import static dev.trivet.columnar.DataType.REAL;
 import static dev.trivet.columnar.DataType.TEXT;
 import static dev.trivet.columnar.DataType.TIMESTAMP;
 import static dev.trivet.columnar.DataType.TIMESTAMPTZ;
@@ -15,6 +16,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,7 +26,29 @@ import org.jspecify.annotations.Nullable;
 final class FormattingFunctions {
   private static final Overload.Trait ZONED = Overload.Trait.ZONED;
   private static final Overload.Trait VARIADIC = Overload.Trait.VARIADIC;
-  private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_$]*");
+  private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
+
+  /** PostgreSQL's keywords, except those that it accepts as a name everywhere. */
+  private static final Set<String> KEYWORDS =
+      Set.of(
+          """
+          all analyse analyze and any array as asc asymmetric authorization between bigint binary
+          bit boolean both case cast char character check coalesce collate collation column
+          concurrently constraint create cross current_catalog current_date current_role
+          current_schema current_time current_timestamp current_user dec decimal default
+          deferrable desc distinct do else end except exists extract false fetch float for foreign
+          freeze from full grant greatest group grouping having ilike in initially inner inout int
+          integer intersect interval into is isnull join lateral leading least left like limit
+          localtime localtimestamp national natural nchar none normalize not notnull null nullif
+          numeric offset on only or order out outer overlaps overlay placing position precision
+          primary real references returning right row select session_user setof similar smallint
+          some substring symmetric table tablesample then time timestamp to trailing treat trim
+          true union unique user using values varchar variadic verbose when where window with
+          xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi
+          xmlroot xmlserialize xmltable
+          """
+              .split("\\s+"));
+
   private static final Pattern SPECIFIER =
       Pattern.compile("%(?:([1-9][0-9]{0,2})\\$)?(-?)([0-9]{0,6})(.?)", Pattern.DOTALL);
 
@@ -66,7 +90,7 @@ final class FormattingFunctions {
     registry
         .define("quote_literal", TEXT, UNKNOWN)
         .withTraits(ZONED)
-        .computeObject(row -> quoteLiteral(row.formatValue(0, row.getZone())));
+        .computeObject(row -> quoteLiteral(castToText(row)));
     registerTemplates(registry);
   }
 
@@ -86,14 +110,22 @@ final class FormattingFunctions {
     for (DataType type : List.of(INTEGER, BIGINT, NUMERIC)) {
       registry
           .define("to_char", TEXT, type, TEXT)
-          .computeObject(row -> row.getParsed(1, NumberTemplate::new).format(row.getDecimal(0)));
+          .computeObject(
+              row ->
+                  NumberTemplatePrinter.formatDecimal(getNumberTemplate(row), row.getDecimal(0)));
     }
     registry
         .define("to_char", TEXT, DOUBLE, TEXT)
-        .computeObject(row -> row.getParsed(1, NumberTemplate::new).format(row.getDouble(0)));
+        .computeObject(
+            row -> NumberTemplatePrinter.formatFloat(getNumberTemplate(row), row.getDouble(0), 15));
+    registry
+        .define("to_char", TEXT, REAL, TEXT)
+        .computeObject(
+            row -> NumberTemplatePrinter.formatFloat(getNumberTemplate(row), row.getDouble(0), 6));
     registry
         .define("to_number", NUMERIC, TEXT, TEXT)
-        .computeObject(row -> row.getParsed(1, NumberTemplate::new).parse(row.getString(0)));
+        .computeObject(
+            row -> NumberTemplateParser.parseNumber(getNumberTemplate(row), row.getString(0)));
     registry
         .define("to_date", DATE, TEXT, TEXT)
         .computeLong(row -> parseWithTemplate(row).getDate().toEpochDay());
@@ -103,8 +135,21 @@ final class FormattingFunctions {
         .computeLong(row -> parseWithTemplate(row).getInstant(row.getZone()));
   }
 
-  private static DateTemplateParser parseWithTemplate(Arguments row) {
-    return new DateTemplateParser(row.getString(0), row.getParsed(1, DateTemplate::parse));
+  private static NumberTemplate getNumberTemplate(Arguments row) {
+    return row.getParsed(1, NumberTemplate::new);
+  }
+
+  private static DateTemplateFields parseWithTemplate(Arguments row) {
+    return DateTemplateParser.parseFields(row.getString(0), row.getParsed(1, DateTemplate::parse));
+  }
+
+  /** A cast to text differs from the text output for two types. */
+  private static String castToText(Arguments row) {
+    return switch (row.getType(0).kind()) {
+      case BOOLEAN -> Boolean.toString(row.getLong(0) != 0);
+      case CHAR -> Strings.trim(row.getString(0), " ", false, true);
+      default -> row.formatValue(0, row.getZone());
+    };
   }
 
   private static String joinValues(Arguments row, int firstIndex, String separator) {
@@ -161,7 +206,9 @@ final class FormattingFunctions {
   }
 
   private static String quoteIdentifier(String name) {
-    return PLAIN_IDENTIFIER.matcher(name).matches() ? name : '"' + name.replace("\"", "\"\"") + '"';
+    return PLAIN_IDENTIFIER.matcher(name).matches() && !KEYWORDS.contains(name)
+        ? name
+        : '"' + name.replace("\"", "\"\"") + '"';
   }
 
   private static String quoteLiteral(String text) {

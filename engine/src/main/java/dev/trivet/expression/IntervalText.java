@@ -24,7 +24,7 @@ final class IntervalText {
   private static final Pattern FIELD =
       Pattern.compile(
           " *(?:(?<sign>[+-]?)(?:(?<hours>[0-9]{1,12}):(?<minutes>[0-9]{1,2})"
-              + "(?::(?<seconds>[0-9]{1,2}(?:\\.[0-9]{0,30})?))?"
+              + "(?::(?<seconds>[0-9]{1,2}(?:\\.[0-9]{0,30})?)|(?<fraction>\\.[0-9]{0,30}))?"
               + "|(?<years>[0-9]{1,9})-(?<months>[0-9]{1,2}))"
               + "|(?<amount>"
               + NUMBER
@@ -45,16 +45,25 @@ final class IntervalText {
   private static final Interval ZERO = new Interval(0, 0, 0);
 
   private final String text;
+  private final IntervalQualifier qualifier;
   private final Set<DateField> seenFields = EnumSet.noneOf(DateField.class);
   private Interval total = ZERO;
 
-  private IntervalText(String text) {
+  /** A number without a unit counts days only if hours follow it. */
+  private boolean expectsHours;
+
+  private IntervalText(String text, IntervalQualifier qualifier) {
     this.text = text;
+    this.qualifier = qualifier;
   }
 
   static Interval parse(String text) {
+    return parse(text, IntervalQualifier.NONE);
+  }
+
+  static Interval parse(String text, IntervalQualifier qualifier) {
     try {
-      return new IntervalText(text).parseFields();
+      return new IntervalText(text, qualifier).parseFields();
     } catch (ArithmeticException _) {
       throw new TrivetException(
           SqlState.INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\"");
@@ -109,21 +118,40 @@ final class IntervalText {
   private void addMatch(Matcher matcher, boolean isLast) {
     String sign = matcher.group("sign");
     if (matcher.group("hours") != null) {
-      String seconds = Objects.requireNonNullElse(matcher.group("seconds"), "0");
-      if (Integer.parseInt(matcher.group("minutes")) > 59 || Double.parseDouble(seconds) >= 61) {
-        throw new ArithmeticException("minutes or seconds exceed their range");
-      }
-      addField(DateField.HOUR, sign + matcher.group("hours"));
-      addField(DateField.MINUTE, sign + matcher.group("minutes"));
-      addField(DateField.SECOND, sign + seconds);
+      addTime(matcher, sign);
     } else if (matcher.group("years") != null) {
+      if (Integer.parseInt(matcher.group("months")) > 11) {
+        throw new ArithmeticException("months exceed their range");
+      }
       addField(DateField.YEAR, sign + matcher.group("years"));
       addField(DateField.MONTH, sign + matcher.group("months"));
     } else if (matcher.group("unit").isEmpty()) {
-      addField(isLast ? DateField.SECOND : DateField.DAY, matcher.group("amount"));
+      addField(isLast ? qualifier.getLastField() : DateField.DAY, matcher.group("amount"));
+      expectsHours = !isLast;
     } else {
       addField(DateField.find(matcher.group("unit")), matcher.group("amount"));
     }
+  }
+
+  /**
+   * Two numbers are hours and minutes, unless a fraction or the qualifier makes the last seconds.
+   */
+  private void addTime(Matcher matcher, String sign) {
+    String first = matcher.group("hours");
+    String second =
+        matcher.group("minutes") + Objects.requireNonNullElse(matcher.group("fraction"), "");
+    List<String> amounts =
+        matcher.group("seconds") != null
+            ? List.of(first, second, matcher.group("seconds"))
+            : second.contains(".") || qualifier.isMinuteToSecond()
+                ? List.of("0", first, second)
+                : List.of(first, second, "0");
+    if (Long.parseLong(amounts.get(1)) > 59 || Double.parseDouble(amounts.get(2)) >= 61) {
+      throw new ArithmeticException("minutes or seconds exceed their range");
+    }
+    addField(DateField.HOUR, sign + amounts.get(0));
+    addField(DateField.MINUTE, sign + amounts.get(1));
+    addField(DateField.SECOND, sign + amounts.get(2));
   }
 
   /** Adds an amount, whose fraction cascades to the smaller fields. */
@@ -132,9 +160,13 @@ final class IntervalText {
       return;
     }
     Interval unit = field == null || field == DateField.QUARTER ? null : field.getLength();
-    if (field == null || unit == null || !seenFields.add(field)) {
+    if (field == null
+        || unit == null
+        || !seenFields.add(field)
+        || (expectsHours && field != DateField.HOUR)) {
       throw Errors.createInvalidText(INTERVAL, text);
     }
+    expectsHours = false;
     BigDecimal amount = new BigDecimal(amountText.replace(" ", ""));
     BigDecimal months = amount.multiply(BigDecimal.valueOf(unit.months()));
     if (unit.months() > 1) {

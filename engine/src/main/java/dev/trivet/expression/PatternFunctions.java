@@ -4,8 +4,8 @@ import static dev.trivet.columnar.DataType.BOOLEAN;
 import static dev.trivet.columnar.DataType.INTEGER;
 import static dev.trivet.columnar.DataType.TEXT;
 
-import com.google.re2j.Matcher;
 import dev.trivet.columnar.ByteStringVector;
+import dev.trivet.expression.regex.RegexMatcher;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,33 +27,29 @@ final class PatternFunctions {
     registry
         .define("similar_to", BOOLEAN, TEXT, TEXT, TEXT)
         .withOptional(1)
-        .computeBoolean(
-            row ->
-                row.getParsed(
-                        1,
-                        2,
-                        pattern ->
-                            RegularExpressions.compileSimilar(
-                                pattern, row.getString(2, DEFAULT_ESCAPE)))
-                    .matcher(row.getString(0))
-                    .find());
-    registry.define("~", BOOLEAN, TEXT, TEXT).computeBoolean(row -> createMatcher(row, 2).find());
+        .computeBoolean(row -> createSimilarMatcher(row).findNext());
+    registry
+        .define("~", BOOLEAN, TEXT, TEXT)
+        .computeBoolean(row -> createMatcher(row, "").findNext());
     registry
         .define("~*", BOOLEAN, TEXT, TEXT)
-        .computeBoolean(
-            row ->
-                row.getParsed(1, pattern -> RegularExpressions.compile(pattern, "i"))
-                    .matcher(row.getString(0))
-                    .find());
+        .computeBoolean(row -> createMatcher(row, "i").findNext());
     registry
         .define("regexp_like", BOOLEAN, TEXT, TEXT, TEXT)
         .withOptional(1)
-        .computeBoolean(row -> createMatcher(row, 2).find());
+        .computeBoolean(PatternFunctions::matchesWithFlags);
     registry
         .define("regexp_count", INTEGER, TEXT, TEXT)
         .computeLong(PatternFunctions::countMatches);
-    registry.define("regexp_substr", TEXT, TEXT, TEXT).computeObject(row -> findGroup(row, 0));
-    registry.define("substring", TEXT, TEXT, TEXT).computeObject(row -> findGroup(row, 1));
+    registry
+        .define("regexp_substr", TEXT, TEXT, TEXT)
+        .computeObject(row -> findGroup(createMatcher(row, ""), 0));
+    registry
+        .define("substring", TEXT, TEXT, TEXT)
+        .computeObject(row -> findGroup(createMatcher(row, ""), 1));
+    registry
+        .define("substring", TEXT, TEXT, TEXT, TEXT)
+        .computeObject(row -> findGroup(createSimilarMatcher(row), 1));
     registry
         .define("regexp_replace", TEXT, TEXT, TEXT, TEXT, TEXT)
         .withOptional(1)
@@ -68,59 +64,59 @@ final class PatternFunctions {
     return pattern.matches(text.data(), text.getStart(row.getRow()), text.getEnd(row.getRow()));
   }
 
-  /** Matches the second argument against the first. The flags argument is optional. */
-  private static Matcher createMatcher(Arguments row, int flagsIndex) {
+  private static boolean matchesWithFlags(Arguments row) {
+    String flags = row.getString(2, "");
+    if (flags.contains("g")) {
+      throw Errors.createInvalidParameter("regexp_like() does not support the \"global\" option");
+    }
+    return createMatcher(row, flags).findNext();
+  }
+
+  /** Matches the second argument against the first. Only the last may determine {@code flags}. */
+  private static RegexMatcher createMatcher(Arguments row, String flags) {
+    return row.getParsed(1, row.getCount() - 1, pattern -> new RegexMatcher(pattern, flags))
+        .resetText(row.getString(0));
+  }
+
+  private static RegexMatcher createSimilarMatcher(Arguments row) {
     return row.getParsed(
-            1,
-            flagsIndex,
-            pattern -> RegularExpressions.compile(pattern, row.getString(flagsIndex, "")))
-        .matcher(row.getString(0));
+            1, 2, pattern -> SimilarPattern.compile(pattern, row.getString(2, DEFAULT_ESCAPE)))
+        .resetText(row.getString(0));
   }
 
   private static long countMatches(Arguments row) {
-    Matcher matcher = createMatcher(row, 2);
-    String text = row.getString(0);
+    RegexMatcher matcher = createMatcher(row, "");
     long count = 0;
-    while (findNext(matcher, text)) {
+    while (matcher.findNext()) {
       count++;
     }
     return count;
   }
 
-  /** After an empty match RE2/J advances one UTF-16 unit, which may split a character. */
-  private static boolean findNext(Matcher matcher, String text) {
-    while (matcher.find()) {
-      if (matcher.start() == text.length()
-          || !Character.isLowSurrogate(text.charAt(matcher.start()))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns a group of the first match, or the whole match if the pattern has no such group. */
-  private static @Nullable String findGroup(Arguments row, int group) {
-    Matcher matcher = createMatcher(row, 2);
-    return matcher.find() ? matcher.group(Math.min(group, matcher.groupCount())) : null;
+  private static @Nullable String findGroup(RegexMatcher matcher, int group) {
+    return matcher.findNext() ? matcher.getGroup(Math.min(group, matcher.getGroupCount())) : null;
   }
 
   private static String replaceMatches(Arguments row) {
     String text = row.getString(0);
     String replacement = row.getString(2);
-    boolean replacesAll = row.getString(3, "").contains("g");
-    Matcher matcher = createMatcher(row, 3);
+    String flags = row.getString(3, "");
+    boolean replacesAll = flags.contains("g");
+    RegexMatcher matcher = createMatcher(row, flags.replace("g", ""));
     StringBuilder result = new StringBuilder();
     int copied = 0;
-    for (boolean found = matcher.find(); found; found = replacesAll && findNext(matcher, text)) {
-      appendReplacement(result.append(text, copied, matcher.start()), replacement, matcher);
+    for (boolean found = matcher.findNext(); found; found = replacesAll && matcher.findNext()) {
+      appendReplacement(result.append(text, copied, matcher.getStart()), replacement, matcher);
       Strings.checkLength(result.length());
-      copied = matcher.end();
+      copied = matcher.getEnd();
     }
     return result.append(text, copied, text.length()).toString();
   }
 
   /** Expands {@code \1} to {@code \9}, {@code \&} and {@code \\}. */
-  private static void appendReplacement(StringBuilder result, String replacement, Matcher matcher) {
+  private static void appendReplacement(
+      StringBuilder result, String replacement, RegexMatcher matcher) {
     int index = 0;
     while (index < replacement.length()) {
       char character = replacement.charAt(index++);
@@ -131,8 +127,8 @@ final class PatternFunctions {
       index += group < 0 ? 0 : 1;
       if (group < 0 || group > 9) {
         result.append(character);
-      } else if (group <= matcher.groupCount()) {
-        result.append(Objects.requireNonNullElse(matcher.group(group), ""));
+      } else if (group <= matcher.getGroupCount()) {
+        result.append(Objects.requireNonNullElse(matcher.getGroup(group), ""));
       }
     }
   }

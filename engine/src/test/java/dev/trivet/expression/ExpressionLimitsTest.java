@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import java.util.Arrays;
 import java.util.List;
@@ -36,6 +37,24 @@ class ExpressionLimitsTest {
     Thread.ofPlatform().stackSize(512 << 10).start(task);
     assertThat(task.get()).isTrue();
     assertThatThrownBy(() -> match("(".repeat(51))).hasMessageContaining("50 nested groups");
+  }
+
+  @Test
+  void interruptionCancelsARegularExpression() {
+    Expression call =
+        Functions.resolve(
+            "~",
+            List.of(Constant.ofString(TEXT, "a".repeat(1000)), new Column(0, "pattern", TEXT)));
+    CompiledExpression compiled =
+        ExpressionCompiler.compile(call, List.of(new Column(0, "pattern", TEXT)));
+    Batch batch = new Batch(1, Constants.toVector(Constant.ofString(TEXT, "(a?){200}z")));
+    Thread.currentThread().interrupt();
+    try {
+      assertThatThrownBy(() -> compiled.evaluate(batch))
+          .hasMessageStartingWith("canceling statement");
+    } finally {
+      Thread.interrupted();
+    }
   }
 
   @Test

@@ -5,7 +5,6 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,7 +16,9 @@ import java.util.regex.Pattern;
 final class SettingValues {
   private static final Pattern QUANTITY =
       Pattern.compile("(\\d{1,19}(?:\\.\\d{1,9})?) *([a-zA-Z]*)");
-  private static final Pattern HOUR_OFFSET = Pattern.compile("[-+]?(1[0-5]|0?\\d)(\\.\\d{1,2})?");
+  private static final Pattern HOUR_OFFSET =
+      Pattern.compile(" *[-+]?(\\d+(\\.\\d*)?|\\.\\d+)([eE][-+]?\\d+)? *");
+  private static final int MAX_OFFSET_HOURS = 18;
 
   /** From the largest unit to the smallest. */
   private static final List<Map.Entry<String, Long>> MILLISECOND_UNITS =
@@ -92,15 +93,20 @@ final class SettingValues {
   }
 
   /** A bare number counts hours east of Greenwich, unlike the POSIX offsets of zone names. */
-  static ZoneId parseZone(String value) {
-    return HOUR_OFFSET.matcher(value).matches()
-        ? ZoneOffset.ofTotalSeconds((int) (Double.parseDouble(value) * 3600))
-        : TimeZones.parse(value);
+  static String normalizeZone(String value) {
+    if (HOUR_OFFSET.matcher(value).matches()) {
+      double hours = Double.parseDouble(value);
+      if (Math.abs(hours) > MAX_OFFSET_HOURS) {
+        throw new IllegalArgumentException("an offset of at most " + MAX_OFFSET_HOURS + " hours");
+      }
+      return TimeZones.formatPosixName((int) (hours * 3600));
+    }
+    parseZone(value);
+    return TimeZones.normalizeSetting(value);
   }
 
-  static String normalizeZone(String value) {
-    ZoneId zone = parseZone(value);
-    return zone instanceof ZoneOffset ? value.toUpperCase(Locale.ROOT) : zone.getId();
+  static ZoneId parseZone(String normalizedValue) {
+    return TimeZones.parseSetting(normalizedValue);
   }
 
   private static long parseQuantity(

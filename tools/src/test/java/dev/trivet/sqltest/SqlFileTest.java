@@ -90,8 +90,9 @@ final class SqlFileTest {
 
   /** Returns a description of the first shape under which the output differs, or "". */
   private static String findMismatch(SqlFile.Entry entry, List<Connection> connections) {
+    boolean runsOnAll = entry.isQuery() || entry.getSql().startsWith("SET TIME ZONE");
     List<List<String>> outputs =
-        connections.subList(0, entry.isQuery() ? connections.size() : 1).parallelStream()
+        connections.subList(0, runsOnAll ? connections.size() : 1).parallelStream()
             .map(connection -> execute(connection, entry.getSql()))
             .toList();
     for (int index = 0; index < outputs.size(); index++) {

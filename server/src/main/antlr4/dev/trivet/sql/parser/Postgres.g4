@@ -221,7 +221,7 @@ primary
   | 'null'                                                                        #nullLiteral
   | 'default'                                                                     #defaultValue
   | PARAMETER                                                                     #parameter
-  | 'interval' string (from=intervalField ('to' to=intervalField)?)?              #intervalLiteral
+  | 'interval' string intervalQualifier?                                          #intervalLiteral
   | baseType string                                                               #typedLiteral
   | '(' query ')'                                                                 #subquery
   | '(' expressions ')' ('.' field=label)?                                        #parenthesized
@@ -262,12 +262,20 @@ baseType
   | ('character' | 'char') varying='varying'? typeModifiers?                      #characterType
   | name=('timestamp' | 'time') typeModifiers?
     ((withZone='with' | 'without') 'time' 'zone')?                                #timeType
-  | 'interval'                                                                    #intervalType
+  | 'interval' ('(' NUMBER ')' | intervalQualifier)?                              #intervalType
   | (identifier '.' label | functionName) typeModifiers?                          #namedType
   ;
 
 typeModifiers: '(' NUMBER (',' NUMBER)* ')';
-intervalField: 'year' | 'month' | 'day' | 'hour' | 'minute' | 'second';
+
+intervalQualifier
+  : (first=('day' | 'hour' | 'minute') 'to')? last='second' ('(' NUMBER ')')?
+  | (first=('day' | 'hour') 'to')? last='minute'
+  | (first='day' 'to')? last='hour'
+  | (first='year' 'to')? last='month'
+  | last=('year' | 'day')
+  ;
+
 string: STRING | ESCAPE_STRING | DOLLAR_STRING;
 
 // Names
@@ -332,7 +340,10 @@ DOLLAR_STRING: '$' (LETTER (LETTER | DIGIT)*)? '$' { LexerActions.consumeDollarS
 UNSUPPORTED_STRING: ([bx] | 'u&') QUOTED | 'u&' QUOTED_IDENTIFIER;
 IDENTIFIER: LETTER (LETTER | DIGIT | '$')*;
 QUOTED_IDENTIFIER: '"' (~'"' | '""')+ '"';
-OPERATOR: '->' '>'? | '<<' | '>>' | '<->' | '=>' | ':=' | '<@' | SYMBOL (SYMBOL | [<>=*])*;
+OPERATOR
+  : '|' '|'? '/' {_input.LA(1) != '*'}?
+  | '^@' | '->' '>'? | '<<' | '>>' | '<->' | '=>' | ':=' | '<@' | SYMBOL (SYMBOL | [<>=*])*
+  ;
 
 // No rule accepts this token, so that 1_000 and 0x1f are not read as a number with an alias.
 MALFORMED_NUMBER: NUMBER LETTER;

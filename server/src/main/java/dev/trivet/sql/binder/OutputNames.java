@@ -1,6 +1,7 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.SqlState;
+import dev.trivet.expression.IntervalQualifier;
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Query;
@@ -49,6 +50,8 @@ final class OutputNames {
   private static Optional<String> findName(SqlExpression expression) {
     return switch (expression) {
       case SqlExpression.ColumnName column -> Optional.of(column.name());
+      case SqlExpression.FunctionCall call when call.name().equals(IntervalQualifier.FUNCTION) ->
+          call.arguments().stream().findFirst().flatMap(OutputNames::findName);
       case SqlExpression.FunctionCall call -> Optional.of(call.name());
       case SqlExpression.TypeCast cast -> findName(cast.operand());
       case SqlExpression.CaseWhen choice ->

@@ -56,8 +56,7 @@ final class SessionFunctions {
         switch (name) {
           case "now", "current_timestamp", "transaction_timestamp" ->
               createTimestamp(session.getTransactionStartTime());
-          case "statement_timestamp", "clock_timestamp" ->
-              createTimestamp(session.getStatementStartTime());
+          case "statement_timestamp" -> createTimestamp(session.getStatementStartTime());
           case "localtimestamp" ->
               typing.castExplicitly(
                   createTimestamp(session.getTransactionStartTime()), DataType.TIMESTAMP);

@@ -11,7 +11,6 @@ import dev.trivet.sql.ast.SqlExpression.Literal;
 import dev.trivet.sql.ast.SqlExpression.LiteralKind;
 import dev.trivet.sql.ast.SqlExpression.Operation;
 import dev.trivet.sql.ast.SqlExpression.Subquery;
-import dev.trivet.sql.ast.SqlExpression.TypeCast;
 import dev.trivet.sql.parser.PostgresParser.ArithmeticContext;
 import dev.trivet.sql.parser.PostgresParser.ArrayContext;
 import dev.trivet.sql.parser.PostgresParser.AtTimeZoneContext;
@@ -201,7 +200,7 @@ final class ExpressionBuilder {
     return switch (context) {
       case PrimaryValueContext primary -> buildPrimary(primary.primary());
       case PostfixCastContext cast ->
-          new TypeCast(build(cast.value()), TypeBuilder.build(cast.typeName()), position);
+          TypeBuilder.buildCast(build(cast.value()), cast.typeName(), position);
       case SignedContext signed ->
           applySign(signed.sign.getText(), build(signed.value()), position);
       case CollatedContext collated -> {
@@ -284,7 +283,7 @@ final class ExpressionBuilder {
               buildOptional(choice.otherwise),
               position);
       case CastContext cast ->
-          new TypeCast(build(cast.expression()), TypeBuilder.build(cast.typeName()), position);
+          TypeBuilder.buildCast(build(cast.expression()), cast.typeName(), position);
       case SpecialContext special ->
           new CallBuilder(this, queries).buildSpecialCall(special.specialCall());
       default -> new CallBuilder(this, queries).buildCall((FunctionContext) context);

@@ -3,8 +3,11 @@ package dev.trivet.sql.parser;
 import static dev.trivet.sql.parser.Tokens.getName;
 import static dev.trivet.sql.parser.Tokens.getPosition;
 
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.IntervalQualifier;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.SqlExpression;
+import dev.trivet.sql.ast.SqlExpression.FunctionCall;
 import dev.trivet.sql.ast.SqlExpression.Literal;
 import dev.trivet.sql.ast.SqlExpression.LiteralKind;
 import dev.trivet.sql.ast.SqlExpression.TypeCast;
@@ -14,6 +17,8 @@ import dev.trivet.sql.parser.PostgresParser.CharacterTypeContext;
 import dev.trivet.sql.parser.PostgresParser.CollationContext;
 import dev.trivet.sql.parser.PostgresParser.DoubleTypeContext;
 import dev.trivet.sql.parser.PostgresParser.IntervalLiteralContext;
+import dev.trivet.sql.parser.PostgresParser.IntervalQualifierContext;
+import dev.trivet.sql.parser.PostgresParser.IntervalTypeContext;
 import dev.trivet.sql.parser.PostgresParser.NamedTypeContext;
 import dev.trivet.sql.parser.PostgresParser.TimeTypeContext;
 import dev.trivet.sql.parser.PostgresParser.TypeModifiersContext;
@@ -22,7 +27,7 @@ import dev.trivet.sql.parser.PostgresParser.TypedLiteralContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
+import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
 /** Converts type names and typed literals. */
@@ -39,37 +44,42 @@ final class TypeBuilder {
           "boolean", "bool");
   private static final Set<String> BYTE_ORDER_COLLATIONS =
       Set.of("C", "POSIX", "default", "ucs_basic");
-  private static final Pattern INTEGER = Pattern.compile("\\s*[+-]?\\d+\\s*");
-  private static final Pattern DECIMAL = Pattern.compile("\\s*[+-]?\\d*\\.\\d+\\s*");
 
   private TypeBuilder() {}
 
   static TypeName build(TypeNameContext type) {
+    IntervalQualifier qualifier = findQualifier(type.baseType());
+    if (qualifier != null && qualifier.canChangeValue()) {
+      throw SqlException.unsupported(
+          "an interval field qualifier or precision on a column or an array", getPosition(type));
+    }
     TypeName base = buildBase(type.baseType(), List.of(1));
     return new TypeName(base.name(), base.modifiers(), type.array != null, base.position());
   }
 
-  static SqlExpression buildLiteral(TypedLiteralContext literal) {
-    return createLiteral(
-        StringLiterals.decode(literal.string()), buildBase(literal.baseType(), List.of()));
+  static SqlExpression buildCast(SqlExpression operand, TypeNameContext type, int position) {
+    IntervalQualifier qualifier = findQualifier(type.baseType());
+    return qualifier == null || type.array != null
+        ? new TypeCast(operand, build(type), position)
+        : castToInterval(operand, qualifier, position);
   }
 
-  /** Accepts a field qualifier only where it names the unit of a number or changes nothing. */
+  static SqlExpression buildLiteral(TypedLiteralContext literal) {
+    int position = getPosition(literal);
+    Literal text =
+        new Literal(LiteralKind.STRING, StringLiterals.decode(literal.string()), position);
+    IntervalQualifier qualifier = findQualifier(literal.baseType());
+    return qualifier == null
+        ? new TypeCast(text, buildBase(literal.baseType(), List.of()), position)
+        : castToInterval(text, qualifier, position);
+  }
+
   static SqlExpression buildInterval(IntervalLiteralContext literal) {
-    String text = StringLiterals.decode(literal.string());
-    if (literal.from != null) {
-      String from = getName(literal.from);
-      String last = literal.to == null ? from : getName(literal.to);
-      if (INTEGER.matcher(text).matches()
-          || (last.equals("second") && DECIMAL.matcher(text).matches())) {
-        text = text + " " + last;
-      } else if (!(last.equals("month") && text.matches("[+-]?\\d+-\\d+"))
-          && !(last.equals("second") && !from.equals("minute"))) {
-        throw SqlException.unsupported(
-            "an interval field qualifier on '" + text + "'", getPosition(literal));
-      }
-    }
-    return createLiteral(text, TypeName.of("interval", getPosition(literal)));
+    int position = getPosition(literal);
+    return castToInterval(
+        new Literal(LiteralKind.STRING, StringLiterals.decode(literal.string()), position),
+        literal.intervalQualifier() == null ? null : buildQualifier(literal.intervalQualifier()),
+        position);
   }
 
   static void checkCollation(CollationContext collation) {
@@ -79,9 +89,49 @@ final class TypeBuilder {
     }
   }
 
-  private static SqlExpression createLiteral(String text, TypeName type) {
-    int position = type.position();
-    return new TypeCast(new Literal(LiteralKind.STRING, text, position), type, position);
+  /** A qualifier determines the units of a string literal, but only truncates any other operand. */
+  private static SqlExpression castToInterval(
+      SqlExpression operand, @Nullable IntervalQualifier qualifier, int position) {
+    TypeName type = TypeName.of("interval", position);
+    TypeCast cast = new TypeCast(operand, type, position);
+    if (qualifier == null) {
+      return cast;
+    }
+    if (operand instanceof Literal(LiteralKind kind, String text, int textPosition)
+        && kind == LiteralKind.STRING) {
+      try {
+        return new TypeCast(
+            new Literal(kind, qualifier.normalizeLiteral(text), textPosition), type, position);
+      } catch (TrivetException error) {
+        throw new SqlException(error.getSqlState(), error.getMessage(), textPosition);
+      }
+    }
+    List<SqlExpression> arguments =
+        List.of(
+            cast,
+            new Literal(LiteralKind.STRING, qualifier.fields(), position),
+            new Literal(LiteralKind.NUMBER, Integer.toString(qualifier.precision()), position));
+    return new TypeCast(
+        FunctionCall.of(IntervalQualifier.FUNCTION, arguments, position), type, position);
+  }
+
+  private static @Nullable IntervalQualifier findQualifier(BaseTypeContext type) {
+    if (!(type instanceof IntervalTypeContext interval) || type.getChildCount() == 1) {
+      return null;
+    }
+    return interval.intervalQualifier() == null
+        ? new IntervalQualifier("second", getPrecision(interval.NUMBER()))
+        : buildQualifier(interval.intervalQualifier());
+  }
+
+  private static IntervalQualifier buildQualifier(IntervalQualifierContext qualifier) {
+    String prefix = qualifier.first == null ? "" : Tokens.getKeyword(qualifier.first) + " to ";
+    return new IntervalQualifier(
+        prefix + Tokens.getKeyword(qualifier.last), getPrecision(qualifier.NUMBER()));
+  }
+
+  private static int getPrecision(@Nullable TerminalNode number) {
+    return number == null ? IntervalQualifier.MAX_PRECISION : Tokens.getInteger(number);
   }
 
   /** {@code characterModifiers} applies to CHAR without a length. */

@@ -42,7 +42,7 @@ final class SqlParserTest {
           a OPERATOR(pg_catalog.~) b == a ~ b
           a != b == a <> b
           Foo."Bar" == foo."Bar"
-          INTERVAL '30' DAY == '30 day'::interval
+          INTERVAL '30' DAY == '30 days'::interval
           trim(leading 'x' from a) == ltrim(a, 'x')
           substring(a for 2) == substring(a, 1, 2)
           """)
@@ -165,7 +165,7 @@ final class SqlParserTest {
           SELECT (a, b) OVERLAPS (c, d) | OVERLAPS
           SELECT B'101' | B''
           SELECT f(a => 1) | named argument
-          SELECT INTERVAL '1.5' DAY | field qualifier
+          CREATE TABLE t (i INTERVAL DAY) | field qualifier
           INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING | ON CONFLICT
           INSERT INTO t VALUES (1) RETURNING a | RETURNING
           COPY t FROM '/data/t.csv' | file on the server
