@@ -30,8 +30,8 @@ Under `READ COMMITTED` a row can also arrive between the `INSERT ... SELECT` and
 |---|---|
 | the `TRUNCATE` | Loses that row. So does PostgreSQL, but its users can take `LOCK TABLE` first. |
 | the transaction's first statement | Fails a transaction that never read the table. |
-| its first query of the table | Fails a driver's implicit transaction that polls a table and then drops it. |
-| **its last query of the table, or else the `TRUNCATE`** | Chosen. Any query counts, even one that returns only a count. |
+| its last query of the table | Tried first, and wrong: a `SELECT count(*)` between the copy and the `TRUNCATE` hid the conflict, and the row was lost. |
+| **its first query of the table, or else the `TRUNCATE`** | Chosen. A transaction that polls a changing table and then drops it fails with 40001, and must be repeated. |
 
 A single statement in autocommit is exempt for rows. Its client cannot tell when it began, and beside
 constant loads it might otherwise never succeed.

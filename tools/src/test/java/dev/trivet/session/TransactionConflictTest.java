@@ -83,13 +83,27 @@ class TransactionConflictTest extends SqlClientTestBase {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "INSERT INTO @target TABLE @stage, TRUNCATE @stage",
+    "INSERT INTO @target TABLE @view, DROP TABLE @stage CASCADE",
+    "TABLE @stage, TRUNCATE @stage"
+  })
+  void keepsRowThatOnlyALaterQuerySaw(String readSql, String deleteSql) throws SQLException {
+    executeSql(client, "BEGIN; " + readSql);
+    executeSql(other, "INSERT INTO @stage VALUES (2)");
+    client.assertRows(addPrefix("SELECT count(*) FROM @stage"), "2");
+    client.assertError(addPrefix(deleteSql + "; COMMIT"), "40001", addPrefix("@stage"));
+    other.assertRows(addPrefix("SELECT id FROM @stage ORDER BY id"), "1", "2");
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '"',
       textBlock =
           """
           TABLE @target | INSERT INTO @stage VALUES (2) | TRUNCATE @stage
-          TABLE @stage | INSERT INTO @stage VALUES (2) | TABLE @stage; DROP TABLE @stage CASCADE
+          TABLE @target | INSERT INTO @stage VALUES (2) | TABLE @stage; DROP TABLE @stage CASCADE
           INSERT INTO @stage VALUES (2); TRUNCATE @stage | INSERT INTO @target VALUES (2) | TRUNCATE @stage
           INSERT INTO @stage TABLE @stage | TRUNCATE @stage | TABLE @stage
           CREATE VIEW @new AS TABLE @view | INSERT INTO @stage VALUES (2) | DROP VIEW @new, @view

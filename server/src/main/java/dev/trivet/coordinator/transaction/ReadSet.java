@@ -24,7 +24,7 @@ final class ReadSet {
   private final Set<Precondition> preconditions = new LinkedHashSet<>();
 
   /** By name, because a table that has replaced the one that was read has unseen rows too. */
-  private final Map<String, Long> lastReadVersions = new HashMap<>();
+  private final Map<String, Long> firstReadVersions = new HashMap<>();
 
   private CatalogState statementState = CatalogState.EMPTY;
 
@@ -48,14 +48,14 @@ final class ReadSet {
   void recordReads(Collection<String> relationNames, Map<String, View> views) {
     Set<String> readNames = new HashSet<>();
     collectSources(relationNames, views, readNames);
-    readNames.forEach(name -> lastReadVersions.put(name, statementState.version()));
+    readNames.forEach(name -> firstReadVersions.putIfAbsent(name, statementState.version()));
   }
 
-  /** The rows that were seen are those of the table's last query, if there was one. */
+  /** Requires the rows as of the first query of the table: a later query may copy none of them. */
   void requireRows(String tableName) {
     preconditions.add(
         new Precondition.SameRows(
-            tableName, lastReadVersions.getOrDefault(tableName, statementState.version())));
+            tableName, firstReadVersions.getOrDefault(tableName, statementState.version())));
   }
 
   void removeRowPreconditions() {
