@@ -38,6 +38,16 @@ public record ResizeClient(String url) {
     callProcedure("split_buckets", List.of());
   }
 
+  /** Returns the workers whose directories are from another cluster or catalog history. */
+  public List<String> listForeignWorkers() {
+    return runStatement(
+        "SELECT node_id FROM system.nodes WHERE state = 'foreign' OR has_foreign_files", List.of());
+  }
+
+  public void releaseForeignFiles() {
+    callProcedure("release_foreign_files", List.of());
+  }
+
   /** Returns whether the catalog records every load where the placement says, and only there. */
   public boolean isBalanced() {
     return runStatement(

@@ -16,11 +16,23 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
-/** The concurrent clients of a run: one that loads and one that queries on each coordinator. */
+/**
+ * The concurrent clients of a run: one that loads and one that queries on each coordinator, and one
+ * that truncates.
+ */
 final class Clients {
-  private static final int CLIENT_COUNT = 6;
-  private static final int MAX_LOAD_PAUSE_MILLIS = 200;
+  private static final int COORDINATOR_COUNT = 3;
+  private static final int CLIENT_COUNT = 2 * COORDINATOR_COUNT + 1;
+  private static final List<String> ISOLATION_LEVELS = List.of("READ COMMITTED", "REPEATABLE READ");
+  private static final int MAX_WRITE_PAUSE_MILLIS = 200;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+
+  /** In the order of the clients' indexes. */
+  private enum Role {
+    LOADER,
+    READER,
+    TRUNCATER
+  }
 
   private final String url;
   private final List<String> coordinatorIds;
@@ -41,14 +53,18 @@ final class Clients {
     this.history = history;
   }
 
-  /** Creates and fills the tables, and starts the clients. */
-  void startClients(SplittableRandom random) {
+  void createTables(LoadSpec initialLoad) {
     try (ClientSession session = openSession("setup", 0)) {
-      if (!new LoadClient(session, labelPrefix).attemptLoad(LoadSpec.createInitial())) {
+      if (!new LoadClient(session, labelPrefix).attemptLoad(initialLoad)) {
         throw new TrivetException(
             SqlState.SYSTEM_ERROR, "the initial load failed; its error is in the history");
       }
     }
+  }
+
+  /** Creates and fills the tables, and starts the clients. */
+  void startClients(SplittableRandom random) {
+    createTables(LoadSpec.createInitial(LoadSpec.INITIAL_ROW_COUNT));
     for (int index = 0; index < CLIENT_COUNT; index++) {
       int clientIndex = index;
       RandomGenerator clientRandom = random.split();
@@ -75,7 +91,7 @@ final class Clients {
 
   /** Reads every table through each coordinator of a healed cluster. */
   void readAllTables() {
-    for (int index = 0; index < CLIENT_COUNT / 2; index++) {
+    for (int index = 0; index < COORDINATOR_COUNT; index++) {
       try (ClientSession session = openSession("final", index)) {
         if (!new QueryClient(session).attemptQuery(QuerySpec.createFullScan())) {
           history.addEvent(new Event.Residue(Promise.DURABILITY, "the final read failed"));
@@ -97,14 +113,21 @@ final class Clients {
   }
 
   private void runClient(int index, RandomGenerator random) {
-    boolean isLoader = index < CLIENT_COUNT / 2;
-    try (ClientSession session = openSession((isLoader ? "loader-" : "reader-") + index, index)) {
+    Role role = Role.values()[index / COORDINATOR_COUNT];
+    try (ClientSession session = openSession(role + "-" + index, index)) {
       while (!isStopping) {
-        if (isLoader) {
-          runLoad(index, new LoadClient(session, labelPrefix), random);
-        } else {
-          runAttempt(
-              index, () -> new QueryClient(session).attemptQuery(QuerySpec.generate(random)));
+        switch (role) {
+          case LOADER -> runLoad(index, new LoadClient(session, labelPrefix), random);
+          case READER ->
+              runAttempt(
+                  index, () -> new QueryClient(session).attemptQuery(QuerySpec.generate(random)));
+          case TRUNCATER -> {
+            String isolationLevel = Choices.choose(ISOLATION_LEVELS, random);
+            runAttempt(index, () -> new TruncateClient(session).attemptTruncation(isolationLevel));
+          }
+        }
+        if (role != Role.READER) {
+          clock.sleep(Duration.ofMillis(random.nextInt(MAX_WRITE_PAUSE_MILLIS)));
         }
       }
     }
@@ -120,7 +143,6 @@ final class Clients {
         remainingCount--;
       }
     }
-    clock.sleep(Duration.ofMillis(random.nextInt(MAX_LOAD_PAUSE_MILLIS)));
   }
 
   private boolean runAttempt(int index, BooleanSupplier attempt) {

@@ -58,6 +58,16 @@ record ClusterInspector(FaultTarget target, History history) {
                 .toList());
   }
 
+  /** Waits until the cluster reports that a worker's directories are foreign. */
+  void awaitForeignWorker(String nodeId) {
+    awaitNone(
+        Promise.FOREIGN_FILES,
+        () ->
+            new ResizeClient(target.getUrl()).listForeignWorkers().contains(nodeId)
+                ? List.of()
+                : List.of("system.nodes does not report the foreign files of " + nodeId));
+  }
+
   /** Repeats {@code action} while it throws. */
   void awaitSuccess(Runnable action) {
     awaitNone(

@@ -1,5 +1,6 @@
 package dev.trivet.benchmark.faults;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.trivet.benchmark.faults.QuerySpec.Group;
 import java.util.List;
@@ -15,20 +16,17 @@ sealed interface Event {
    */
   record Start(long seed, boolean recordsFaults) implements Event {}
 
-  /**
-   * One attempt of a load.
-   *
-   * @param commitNanos when the client asked for the commit, or null if it did not
-   */
-  record Load(LoadSpec spec, Call call, @Nullable Long commitNanos) implements Event {
-    boolean isAcknowledged() {
-      return commitNanos != null && call.error == null;
-    }
+  /** One attempt of a load. */
+  record Load(LoadSpec spec, Call call, @Nullable Long commitNanos) implements Event, Write {}
 
-    boolean mayHaveCommitted() {
-      return commitNanos != null && (call.error == null || call.error.isConnectionError());
-    }
-  }
+  /**
+   * One attempt to copy {@link FaultTable#TRUNCATED} to its archive and truncate it, atomically.
+   */
+  record Truncation(String isolationLevel, Call call, @Nullable Long commitNanos)
+      implements Event, Write {}
+
+  /** The data files of a foreign directory, just before the operator removes them. */
+  record ForeignFiles(String nodeId, int fileCount, List<String> deletedFiles) implements Event {}
 
   /** A query and its answer. */
   record Query(QuerySpec spec, Call call, List<Group> groups) implements Event {}
@@ -50,6 +48,33 @@ sealed interface Event {
   /** Something that the cluster failed to restore or release within the time allowed. */
   record Residue(Promise promise, String description) implements Event {}
 
+  /** One attempt of a transaction that writes. */
+  sealed interface Write {
+    Call call();
+
+    /** Returns when the client asked for the commit, or null if it did not. */
+    @Nullable Long commitNanos();
+
+    @JsonIgnore
+    default boolean isAcknowledged() {
+      return commitNanos() != null && call().error == null;
+    }
+
+    default boolean mayHaveCommitted() {
+      Failure error = call().error;
+      return commitNanos() != null && (error == null || error.isConnectionError());
+    }
+
+    /** A commit with an unknown outcome may be applied after its call has ended. */
+    default boolean mayHaveCommittedDuring(Call other) {
+      Long requestNanos = commitNanos();
+      return mayHaveCommitted()
+          && requestNanos != null
+          && requestNanos <= other.endNanos
+          && (!isAcknowledged() || other.startNanos <= call().endNanos);
+    }
+  }
+
   /**
    * A client's request.
    *
@@ -67,6 +92,10 @@ sealed interface Event {
     /** Class 08 includes 08007, the unknown outcome of a commit. */
     boolean isConnectionError() {
       return sqlState.startsWith("08");
+    }
+
+    boolean isSerializationFailure() {
+      return sqlState.equals("40001");
     }
 
     boolean isTimeout() {

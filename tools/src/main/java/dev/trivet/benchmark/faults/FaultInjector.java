@@ -4,16 +4,20 @@ import dev.trivet.io.Clock;
 import dev.trivet.io.DiskFault;
 import dev.trivet.io.IoControl;
 import dev.trivet.io.NetworkFault;
+import dev.trivet.node.PeriodicTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** Injects faults into a target. */
 record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGenerator random) {
   private static final int MAX_DELAY_MILLIS = 150;
   private static final Duration BACKUP_AGE = Duration.ofSeconds(2);
+  private static final String BACKUP_NAME = "backup";
+  private static final Duration CORRUPTION_INTERVAL = Duration.ofMillis(2);
 
   /** Ends a fault, and returns without waiting for the recovery. */
   interface Remedy {
@@ -85,7 +89,24 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
         files.flipBytes(random);
         yield () -> {};
       }
+      case CORRUPT_TEMPORARY_FILES -> startCorruption(files);
+      case WORKER_DISK_OF_OTHER_CLUSTER, WORKER_DISK_OF_OTHER_HISTORY ->
+          new ForeignDirectoryInjector(target, inspector).restartWorker(kind, nodeId);
     };
+  }
+
+  private Remedy startCorruption(NodeFiles files) {
+    // One kind for the whole fault: the read error of a truncated file would mask the other kinds.
+    FileCorruption corruption = Choices.choose(List.of(FileCorruption.values()), random);
+    // How many numbers the task draws depends on timing, and must not change the later faults.
+    RandomGenerator taskRandom = new SplittableRandom(random.nextLong());
+    PeriodicTask task =
+        new PeriodicTask(
+            "file-corruption",
+            CORRUPTION_INTERVAL,
+            () -> files.corruptTemporaryFiles(corruption, taskRandom));
+    task.start();
+    return task::close;
   }
 
   private Remedy cutPower(List<String> nodeIds) throws IOException {
@@ -115,12 +136,12 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
   /** Takes a backup, lets the node take part in newer loads, and then rolls it back. */
   private Remedy restoreOldDisk(String nodeId, NodeFiles files) throws IOException {
     target.killNode(nodeId);
-    files.saveBackup();
+    files.saveBackup(BACKUP_NAME);
     target.startNode(nodeId);
     inspector.awaitReadyNodes();
     Clock.getSystemClock().sleep(BACKUP_AGE);
     Remedy restart = new NodeFaults(target).killNodes(List.of(nodeId));
-    files.restoreBackup();
+    files.restoreBackup(BACKUP_NAME);
     return restart;
   }
 }

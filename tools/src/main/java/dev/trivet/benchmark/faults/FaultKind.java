@@ -39,7 +39,13 @@ public enum FaultKind {
   CUT_ONE_CONNECTION(Scope.WORKER),
   FULL_COORDINATOR_DISK(Scope.COORDINATOR),
   /** The coordinator restarts with one inverted byte in a file of its catalog. */
-  FLIPPED_COORDINATOR_BYTE(Scope.COORDINATOR);
+  FLIPPED_COORDINATOR_BYTE(Scope.COORDINATOR),
+  /** The worker's spills, fragment outputs, mirrors and staged rows are corrupted continually. */
+  CORRUPT_TEMPORARY_FILES(Scope.WORKER),
+  /** The worker restarts on the directories of a worker with its id in another cluster. */
+  WORKER_DISK_OF_OTHER_CLUSTER(Scope.WORKER),
+  /** The worker restarts on its directories from before the cluster was restored from a backup. */
+  WORKER_DISK_OF_OTHER_HISTORY(Scope.WORKER);
 
   /** The nodes that a fault strikes. */
   enum Scope {

@@ -24,6 +24,8 @@ public record FaultRun(long seed, Path historyFile) {
     try (History history = new History(historyFile)) {
       history.addEvent(new Event.Start(seed, true));
       ClusterInspector inspector = new ClusterInspector(target, history);
+      new ForeignDirectoryInjector(target, inspector)
+          .prepareDirectories(steps.stream().map(FaultStep::kind).toList());
       Clients clients = new Clients(target.getUrl(), target.getCoordinatorIds(), history);
       clients.startClients(random);
       FaultInjector injector = new FaultInjector(target, inspector, random);

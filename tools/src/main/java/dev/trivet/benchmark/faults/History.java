@@ -15,7 +15,16 @@ final class History implements AutoCloseable {
   private final Writer writer;
 
   History(Path file) throws IOException {
-    writer = Files.newBufferedWriter(file);
+    this(Files.newBufferedWriter(file));
+  }
+
+  private History(Writer writer) {
+    this.writer = writer;
+  }
+
+  /** Returns a history for requests that the checker must not know of. */
+  static History createDiscarding() {
+    return new History(Writer.nullWriter());
   }
 
   static List<Event> readEvents(Path file) throws IOException {

@@ -16,17 +16,19 @@ public final class HistoryChecker {
       int faultCount,
       long acknowledgedLoadCount,
       long unknownLoadCount,
+      long truncationCount,
       long answerCount,
       long queryErrorCount,
       double maxRecoverySeconds,
       List<Violation> violations) {
     @Override
     public String toString() {
-      return "%d faults, %d acknowledged loads, %d unknown outcomes, %d answers, %d query errors, %d violations, longest recovery %.1f s"
+      return "%d faults, %d acknowledged loads, %d unknown outcomes, %d truncations, %d answers, %d query errors, %d violations, longest recovery %.1f s"
           .formatted(
               faultCount,
               acknowledgedLoadCount,
               unknownLoadCount,
+              truncationCount,
               answerCount,
               queryErrorCount,
               violations.size(),
@@ -50,11 +52,19 @@ public final class HistoryChecker {
     History.selectEvents(events, Event.Residue.class)
         .forEach(
             residue -> violations.add(new Violation(residue.promise(), residue.description())));
+    for (Event.ForeignFiles files : History.selectEvents(events, Event.ForeignFiles.class)) {
+      for (String file : files.deletedFiles()) {
+        violations.add(new Violation(Promise.FOREIGN_FILES, files.nodeId() + " deleted " + file));
+      }
+    }
     List<Event.Fault> faults = History.selectEvents(events, Event.Fault.class);
     return new Report(
         faults.size(),
         loads.stream().filter(Event.Load::isAcknowledged).count(),
         loads.stream().filter(load -> load.mayHaveCommitted() && !load.isAcknowledged()).count(),
+        History.selectEvents(events, Event.Truncation.class).stream()
+            .filter(Event.Write::isAcknowledged)
+            .count(),
         answers.size(),
         queries.size() - answers.size(),
         faults.stream()

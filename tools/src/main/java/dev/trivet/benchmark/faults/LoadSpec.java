@@ -18,7 +18,7 @@ record LoadSpec(
     int loadId, int rowCount, List<FaultTable> tables, Method method, End end, boolean labeled) {
   private static final long IDS_PER_LOAD = 100_000;
   private static final long MODULUS = 1_000_003;
-  private static final int INITIAL_ROW_COUNT = 20_000;
+  static final int INITIAL_ROW_COUNT = 20_000;
 
   enum Method {
     COPY,
@@ -36,9 +36,8 @@ record LoadSpec(
   }
 
   /** Returns the load that every table starts with. */
-  static LoadSpec createInitial() {
-    return new LoadSpec(
-        0, INITIAL_ROW_COUNT, List.of(FaultTable.values()), Method.COPY, End.COMMIT, false);
+  static LoadSpec createInitial(int rowCount) {
+    return new LoadSpec(0, rowCount, List.of(FaultTable.values()), Method.COPY, End.COMMIT, false);
   }
 
   /** A replacement also writes {@code HASHED}, from which a query tells which one it must see. */
@@ -61,7 +60,7 @@ record LoadSpec(
       return new LoadSpec(
           loadId, rowCount, List.of(FaultTable.REPLACED, FaultTable.HASHED), method, end, false);
     }
-    List<FaultTable> written = List.copyOf(tables.subList(0, random.nextInt(2, 5)));
+    List<FaultTable> written = List.copyOf(tables.subList(0, random.nextInt(2, tables.size() + 1)));
     return new LoadSpec(loadId, rowCount, written, method, end, labeled);
   }
 

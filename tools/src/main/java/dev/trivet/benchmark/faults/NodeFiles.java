@@ -29,20 +29,22 @@ public record NodeFiles(List<Path> directories) {
   }
 
   /** Copies the files of a stopped node for {@link #restoreBackup}. */
-  void saveBackup() throws IOException {
+  void saveBackup(String name) throws IOException {
     for (Path directory : directories) {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.toList()) {
-          Files.copy(path, getBackup(directory).resolve(directory.relativize(path)));
-        }
-      }
+      replaceWithCopy(getBackup(directory, name), directory);
     }
   }
 
-  void restoreBackup() throws IOException {
-    eraseFiles();
+  void restoreBackup(String name) throws IOException {
     for (Path directory : directories) {
-      Files.move(getBackup(directory), directory);
+      replaceWithCopy(directory, getBackup(directory, name));
+    }
+  }
+
+  /** Applies {@code corruption} to each file of a running query or an unsealed load. */
+  void corruptTemporaryFiles(FileCorruption corruption, RandomGenerator random) {
+    for (String subdirectory : List.of("temporary", "staging")) {
+      listFiles(subdirectory).forEach(file -> corruption.corruptFile(file, random));
     }
   }
 
@@ -112,7 +114,16 @@ public record NodeFiles(List<Path> directories) {
     return length;
   }
 
-  private static Path getBackup(Path directory) {
-    return directory.resolveSibling(directory.getFileName() + ".backup");
+  private static void replaceWithCopy(Path target, Path source) throws IOException {
+    FileCache.deleteRecursively(target);
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  private static Path getBackup(Path directory, String name) {
+    return directory.resolveSibling(directory.getFileName() + "." + name);
   }
 }

@@ -20,6 +20,8 @@ public enum Promise {
   QUORUM,
   /** After a fault, all nodes become ready and each section has exactly two copies. */
   RECOVERY,
+  /** Files of another cluster or history are reported, and stay until an operator releases them. */
+  FOREIGN_FILES,
   /** No query state, memory, file, thread or socket remains. */
   NO_LEAK
 }

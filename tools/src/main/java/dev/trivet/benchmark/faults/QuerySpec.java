@@ -102,11 +102,11 @@ record QuerySpec(
     String checksum = "t0.amount * t%d.amount %% %d".formatted(lastIndex, CHECKSUM_MODULUS);
     StringBuilder sql = new StringBuilder("SELECT " + branch + ", t0.load_id, ");
     sql.append(aggregated ? "count(*), sum(" + checksum + ")" : "1, " + checksum);
-    sql.append(" FROM ").append(tables.getFirst().getName()).append(" t0");
+    sql.append(" FROM ").append(tables.getFirst().formatSource()).append(" t0");
     for (int index = 1; index <= lastIndex; index++) {
       sql.append(
           " JOIN %s t%2$d ON t%2$d.id = t%3$d.next_id"
-              .formatted(tables.get(index).getName(), index, index - 1));
+              .formatted(tables.get(index).formatSource(), index, index - 1));
     }
     sql.append(" WHERE t0.note = 'row ' || t0.id");
     return sql.append(aggregated ? " GROUP BY t0.load_id" : "").toString();

@@ -15,6 +15,8 @@ final class ServiceChecker {
 
   private final boolean recordsFaults;
   private final List<Fault> faults;
+  private final List<Event.Truncation> truncations;
+  private final List<Event.Load> loads;
   private final List<Violation> violations = new ArrayList<>();
 
   private ServiceChecker(List<Event> events) {
@@ -22,12 +24,14 @@ final class ServiceChecker {
         History.selectEvents(events, Event.Start.class).stream()
             .allMatch(Event.Start::recordsFaults);
     faults = History.selectEvents(events, Fault.class);
+    truncations = History.selectEvents(events, Event.Truncation.class);
+    loads = History.selectEvents(events, Event.Load.class);
   }
 
   static List<Violation> checkCalls(List<Event> events) {
     ServiceChecker checker = new ServiceChecker(events);
     History.selectEvents(events, Event.Query.class).forEach(checker::checkQuery);
-    History.selectEvents(events, Event.Load.class).forEach(checker::checkLoad);
+    checker.checkWrites();
     return checker.violations;
   }
 
@@ -50,11 +54,30 @@ final class ServiceChecker {
     }
   }
 
-  private void checkLoad(Event.Load load) {
-    if (load.isAcknowledged()) {
-      checkQuorum(load.call());
-    } else if (load.call().error() != null) {
-      checkAvailability(load.call(), load.spec());
+  private void checkWrites() {
+    List<Event.Write> truncatedTableWrites = new ArrayList<>(truncations);
+    for (Event.Load load : loads) {
+      if (load.spec().tables().contains(FaultTable.TRUNCATED)) {
+        truncatedTableWrites.add(load);
+        checkWrite(load, load.spec(), truncations);
+      } else {
+        checkWrite(load, load.spec(), List.of());
+      }
+    }
+    truncations.forEach(truncation -> checkWrite(truncation, "TRUNCATE", truncatedTableWrites));
+  }
+
+  /** Only the concurrent commit of one of {@code conflictingWrites} justifies SQLSTATE 40001. */
+  private void checkWrite(
+      Event.Write write, Object request, List<? extends Event.Write> conflictingWrites) {
+    Call call = write.call();
+    Failure error = call.error();
+    if (write.isAcknowledged()) {
+      checkQuorum(call);
+    } else if (error != null
+        && (!error.isSerializationFailure()
+            || conflictingWrites.stream().noneMatch(other -> other.mayHaveCommittedDuring(call)))) {
+      checkAvailability(call, request);
     }
   }
 

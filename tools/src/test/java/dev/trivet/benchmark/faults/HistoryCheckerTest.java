@@ -8,12 +8,15 @@ import dev.trivet.benchmark.faults.QuerySpec.Group;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Hand-written histories, with times in seconds. */
 class HistoryCheckerTest {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final Failure UNKNOWN = new Failure("08007", "the outcome is unknown");
   private static final Failure REFUSED = new Failure("57P03", "no quorum");
+  private static final Failure CONFLICT = new Failure("40001", "a concurrent commit");
   private static final LoadSpec FIRST = createLoad(1);
   private static final LoadSpec SECOND = createLoad(2);
   private static final QuerySpec QUERY =
@@ -109,6 +112,80 @@ class HistoryCheckerTest {
         new Event.Query(QUERY, createCall(2, 8, named), List.of()));
   }
 
+  @Test
+  void truncationMayNeitherLoseNorDuplicateRows() {
+    QuerySpec union =
+        new QuerySpec(
+            List.of(List.of(FaultTable.TRUNCATED)), true, QuerySpec.FULL_TIMEOUT_MILLIS, Map.of());
+    Group rows = union.computeGroup(0, FIRST);
+    Map.of(
+            List.of(rows), List.<Promise>of(),
+            List.<Group>of(), List.of(Promise.DURABILITY),
+            List.of(rows.merge(rows)), List.of(Promise.EXACT_ROWS))
+        .forEach(
+            (groups, expected) ->
+                assertViolates(
+                    expected,
+                    commitLoad(FIRST, 2, 3, null),
+                    commitTruncation(1, 4, null),
+                    new Event.Query(union, createCall(5, 6, null), groups)));
+  }
+
+  @Test
+  void eitherSideOfAConcurrentTruncationMayFailToSerialize() {
+    assertViolates(List.of(), commitLoad(FIRST, 2, 3, null), commitTruncation(1, 4, CONFLICT));
+    assertViolates(List.of(), commitLoad(FIRST, 1, 4, CONFLICT), commitTruncation(2, 3, null));
+    assertViolates(
+        List.of(),
+        injectFault(FaultKind.KILL_COORDINATOR, "coordinator-0", 1, 2),
+        commitTruncation(1, 2, UNKNOWN),
+        commitTruncation(3, 4, CONFLICT));
+  }
+
+  @Test
+  void serializationFailureRequiresAConcurrentCommitToTheTruncatedTable() {
+    List<Promise> expected = List.of(Promise.AVAILABILITY);
+    Event truncation = commitTruncation(3, 6, CONFLICT);
+    assertViolates(expected, truncation, commitLoad(FIRST, 1, 2, null));
+    assertViolates(expected, truncation, commitLoad(FIRST, 7, 8, null));
+    assertViolates(expected, truncation, commitLoad(FIRST, 4, 5, CONFLICT));
+    assertViolates(expected, commitTruncation(3, 6, REFUSED), commitLoad(FIRST, 4, 5, null));
+    LoadSpec otherTable =
+        new LoadSpec(
+            1, 10, List.of(FaultTable.HASHED), LoadSpec.Method.COPY, LoadSpec.End.COMMIT, false);
+    assertViolates(expected, truncation, commitLoad(otherTable, 4, 5, null));
+    assertViolates(expected, commitTruncation(4, 5, null), commitLoad(otherTable, 3, 6, CONFLICT));
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "CORRUPT_TEMPORARY_FILES",
+        "WORKER_DISK_OF_OTHER_CLUSTER",
+        "WORKER_DISK_OF_OTHER_HISTORY"
+      })
+  void wrongFilesOnOneWorkerExcuseNeitherAnErrorNorAWrongRow(FaultKind kind) {
+    Event fault = injectFault(kind, "worker-0", 1, 9);
+    Failure error = new Failure("58030", "wrong checksum");
+    assertViolates(
+        List.of(Promise.AVAILABILITY),
+        fault,
+        new Event.Query(QUERY, createCall(2, 3, error), List.of()));
+    assertViolates(
+        List.of(Promise.EXACT_ROWS),
+        fault,
+        commitLoad(FIRST, 1, 2, null),
+        answerQuery(3, 4, SCAN.merge(SCAN), JOIN));
+  }
+
+  @Test
+  void foreignFilesMustNotBeDeleted() {
+    assertViolates(List.of(), new Event.ForeignFiles("worker-0", 2, List.of()));
+    assertViolates(
+        List.of(Promise.FOREIGN_FILES),
+        new Event.ForeignFiles("worker-0", 2, List.of("loads/3-1-0of1.data")));
+  }
+
   private static void assertViolates(List<Promise> expected, Event... events) {
     assertThat(
             HistoryChecker.checkEvents(List.of(events)).violations().stream()
@@ -124,6 +201,11 @@ class HistoryCheckerTest {
 
   private static Event commitLoad(LoadSpec load, int start, int end, Failure error) {
     return new Event.Load(load, createCall(start, end, error), start * NANOS_PER_SECOND);
+  }
+
+  private static Event commitTruncation(int start, int end, Failure error) {
+    return new Event.Truncation(
+        "READ COMMITTED", createCall(start, end, error), start * NANOS_PER_SECOND);
   }
 
   private static Event answerQuery(int start, int end, Group... groups) {

@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 
-/** One schedule of {@code trivet benchmark faults}. Isolated, as it counts the JVM's sockets. */
+/** Schedules of {@code trivet benchmark faults}. Isolated, as it counts the JVM's sockets. */
 @Isolated
 class SeededFaultTest {
   private static final long SEED = 1;
@@ -18,11 +19,27 @@ class SeededFaultTest {
   @Test
   @Timeout(600)
   void historyKeepsEveryPromise(@TempDir Path directory) throws IOException {
-    List<FaultKind> kinds =
+    checkSchedule(
+        directory,
         List.of(
             FaultKind.PARTITION_WORKER,
             FaultKind.KILL_COORDINATOR,
-            FaultKind.POWER_LOSS_AND_EMPTY_DISK);
+            FaultKind.POWER_LOSS_AND_EMPTY_DISK));
+  }
+
+  @Test
+  @Tag("external")
+  @Timeout(600)
+  void corruptAndForeignFilesBreakNoPromise(@TempDir Path directory) throws IOException {
+    checkSchedule(
+        directory,
+        List.of(
+            FaultKind.CORRUPT_TEMPORARY_FILES,
+            FaultKind.WORKER_DISK_OF_OTHER_CLUSTER,
+            FaultKind.WORKER_DISK_OF_OTHER_HISTORY));
+  }
+
+  private static void checkSchedule(Path directory, List<FaultKind> kinds) throws IOException {
     FaultRun run = new FaultRun(SEED, directory.resolve("history.jsonl"));
     try (FaultTarget target = new InProcessTarget(directory, SEED)) {
       run.runSchedule(target, kinds, kinds.size());
