@@ -57,7 +57,40 @@ found another: a partitioned directory stores the partition column only in its d
 that column was silently NULL. It is now read from there, and any other missing column gets a notice.
 
 One guess remains: `1.234` in a fractional column of a file without semicolons is read as a fraction.
-Refusing it would refuse most clean files.
+Refusing it would refuse most clean files. It is refused once any value of the load has a decimal comma.
+
+## Loads that succeeded and changed data
+
+The variants had run only against a declared table. A later model-labelled review found nine kinds of
+load that exited with 0 and changed or dropped data, most under `--create`. It took the widest of the first
+rows for the header, which is a data row in pandas' output, in a file with decimal commas, or after one
+stray comma. And it took the types from the first file.
+
+| Question | Options | Choice |
+|---|---|---|
+| The header of a new table | Always line 1: refuses every title. The most frequent width: still skips rows. The first row of several fields. | The last. A skipped row then has one cell, and a file of one column with stray commas is the only other reading, so a title needs a blank row or a typed column as evidence. |
+| Types | A sample, with a check during the load: refuses ordinary files. `numeric` without a scale: never rounds, but is stored as bytes. Every value of every file. | The last, one file a thread. |
+| A later load into a created table | Mark inferred columns in the catalog. Refuse every inexact conversion. | The last, with `--allow-rounding`: no format change, and one rule. Leading zeros and float precision are checked only under `--create`, because a declared `int` or `real` asks for that loss. |
+| Damaged gzip members | The JDK's stream, which reports the end of the file. Commons Compress. | The library, although it brings three more jars. |
+| Unknown Parquet types | Hardwood reports them as no annotation. | The footer is read again, with Hardwood's internal Thrift reader. |
+
+The checks are in the parsers' allocation-free paths. User CPU seconds of `trivet load --threads 1` on
+3,000,000 CSV rows of five types, alternating, at a load average of about 100 on 32 cores:
+
+| Version | Runs | Median |
+|---|---|---|
+| 7026cb3 | 8.0, 8.9, 7.6, 8.1, 6.8, 57.8, 7.5 | 8.0 |
+| With the checks | 8.3, 35.2, 8.1, 8.2, 7.5, 7.5, 8.8 | 8.2 |
+
+Each has one unexplained outlier. Parquet, gzip and `COPY` were not timed.
+
+Of 74 variants, loaded both with `--create` and into a declared table, none lost a row or changed a value.
+Under `--create`, a total row, a units row or a second header row is stored, and makes its columns text.
+
+`COPY` no longer shares the loader's CSV parser. PostgreSQL starts a quoted section anywhere in a field,
+which would make `5" nail` swallow the following lines of a user's file. `CopyDifferentialTest` compared
+200,000 random inputs with PostgreSQL 15. It found two differences, which stay: PostgreSQL discards data
+after `\.` and after a header's unclosed quote, and Trivet fails.
 
 ## Loading a whole schema
 

@@ -31,7 +31,9 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
       return true;
     }
     int index = start + MINUTES_LENGTH;
-    if (index >= end || data[index++] != ':') {
+    if (index > end
+        || data[index - ":00".length()] != ':'
+        || (index < end && data[index++] != ':')) {
       return false;
     }
     if (type.kind() == DataType.Kind.DATE) {

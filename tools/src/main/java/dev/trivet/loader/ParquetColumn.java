@@ -85,7 +85,9 @@ record ParquetColumn(
   }
 
   private static BitSet findAnnotatedElements(ThriftCompactReader footer) throws IOException {
-    for (FieldHeader field; (field = footer.readFieldHeader()).fieldId() != SCHEMA_FIELD_ID; ) {
+    for (FieldHeader field = footer.readFieldHeader();
+        field.fieldId() != SCHEMA_FIELD_ID;
+        field = footer.readFieldHeader()) {
       footer.skipField(field.type());
     }
     BitSet annotated = new BitSet();

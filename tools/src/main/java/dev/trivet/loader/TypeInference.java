@@ -25,7 +25,8 @@ final class TypeInference {
   private static final String SCIENTIFIC = SIGN + "\\d+([.,]\\d+[eE][-+]?|[eE][-+])\\d+";
 
   private static final String DATE =
-      "(\\d{4}[./-]\\d{1,2}[./-]\\d{1,2}|\\d{1,2}[./-]\\d{1,2}[./-](\\d{2}|\\d{4}))";
+      "(\\d{4}[./-]\\d{1,2}[./-]\\d{1,2}|\\d{1,2}[./-]\\d{1,2}[./-](\\d{2}|\\d{4})"
+          + "|\\d{1,2}[ -]\\p{Alpha}{3,9}[ -]\\d{4}|\\p{Alpha}{3,9} \\d{1,2}, \\d{4})";
   private static final String TIME =
       "[ T]([01]?\\d|2[0-3]):[0-5]\\d(:[0-5]\\d(\\.\\d+)?)?( [AP]M)?";
 
@@ -35,7 +36,7 @@ final class TypeInference {
           new Candidate(DataType.BOOLEAN, "(?i:true|false)|t|f"),
           new Candidate(DataType.BIGINT, SIGN + "\\d+"),
           new Candidate(DataType.NUMERIC, NUMBER),
-          new Candidate(DataType.DOUBLE, NUMBER + "|" + SCIENTIFIC + "|NaN|-?Infinity"),
+          new Candidate(DataType.DOUBLE, NUMBER + "|" + SCIENTIFIC + "|NaN|-?(Infinity|inf)"),
           new Candidate(DataType.DATE, DATE),
           new Candidate(DataType.TIMESTAMP, DATE + "(" + TIME + ")?"),
           new Candidate(DataType.TIMESTAMPTZ, DATE + TIME + " ?(Z|[-+][\\d:]+)"));
