@@ -127,7 +127,13 @@ record QueryCommands(StatementContext context, QueryRecord record) {
     try {
       return guardedQuery.get();
     } catch (TrivetException error) {
-      throw error.getSqlState() == SqlState.STATEMENT_TOO_COMPLEX ? valueError : error;
+      if (error.getSqlState() != SqlState.STATEMENT_TOO_COMPLEX) {
+        throw error;
+      }
+      throw new TrivetException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "cannot determine whether the result needs the row that raised \"%s\": %s"
+              .formatted(valueError.getMessage(), error.getMessage()));
     }
   }
 
