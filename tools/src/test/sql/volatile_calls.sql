@@ -39,3 +39,7 @@ WITH once AS (SELECT random() AS r) SELECT count(DISTINCT (SELECT max(r + k) FRO
 --> 1
 SELECT count(DISTINCT r) FROM numbers a LEFT JOIN (SELECT random() AS r) s ON k IN (SELECT 1);
 --> 1
+
+-- BETWEEN is two comparisons, and each evaluates its operands.
+SELECT bool_or(random() BETWEEN 0.6 AND 0.4) FROM numbers;
+--> t

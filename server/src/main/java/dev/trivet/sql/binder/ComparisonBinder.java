@@ -74,10 +74,12 @@ final class ComparisonBinder {
         });
   }
 
+  /** As in PostgreSQL, each comparison evaluates a volatile operand again. */
   Expression bindBetween(SqlExpression.Between between) {
-    List<Expression> operand = bindRow(between.operand());
-    List<Expression> low = bindRow(between.low());
-    List<Expression> high = bindRow(between.high());
+    Function<SqlExpression, Expression> bindField = field -> Expressions.checkSize(expressions.bind(field));
+    List<Expression> operand = bindRow(between.operand(), bindField);
+    List<Expression> low = bindRow(between.low(), bindField);
+    List<Expression> high = bindRow(between.high(), bindField);
     Expression ascending = testRange(operand, low, high);
     return between.symmetric()
         ? combineDisjuncts(List.of(ascending, testRange(operand, high, low)))
@@ -144,9 +146,13 @@ final class ComparisonBinder {
   }
 
   private List<Expression> bindRow(SqlExpression operand) {
+    return bindRow(operand, expressions::bindRepeated);
+  }
+
+  private static List<Expression> bindRow(SqlExpression operand, Function<SqlExpression, Expression> bindField) {
     List<SqlExpression> fields =
         operand instanceof SqlExpression.Row row ? row.fields() : List.of(operand);
-    return fields.stream().map(expressions::bindRepeated).toList();
+    return fields.stream().map(bindField).toList();
   }
 
   private Expression testRange(
