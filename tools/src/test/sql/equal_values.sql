@@ -50,3 +50,8 @@ SELECT id, period, amount, factor FROM plans WHERE period = '30 days' AND amount
 --> 3|720:00:00|1|0
 SELECT count(DISTINCT amount), count(DISTINCT amount::text), sum(amount), sum(period), count(DISTINCT period) FROM plans;
 --> 1|3|3.00|1 mon 30 days 720:00:00|1
+SELECT (SELECT min(concat(padded, n)) FROM days) FROM (SELECT label::bpchar AS padded FROM plans) s;
+--> 0
+--> a  0
+--> a 0
+--> a0

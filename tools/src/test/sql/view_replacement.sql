@@ -45,3 +45,11 @@ CREATE VIEW instants AS SELECT extract(epoch FROM TIMESTAMPTZ '2024-01-01 00:00'
 SET TIME ZONE 'UTC';
 TABLE instants;
 --> 1704034800|t|t|2024-01-01
+
+-- A computed decimal has the type numeric, whatever its scale is.
+CREATE VIEW scaled_ids AS SELECT id * 1.5 AS uplift FROM view_source;
+CREATE OR REPLACE VIEW scaled_ids AS SELECT id * 1.25 AS uplift FROM view_source;
+CREATE OR REPLACE VIEW scaled_ids AS SELECT id::numeric(5,2) AS uplift FROM view_source;
+--> ERROR 42P16: cannot change data type of view column "uplift" from numeric to numeric(5,2)
+TABLE scaled_ids;
+--> 1.25

@@ -46,10 +46,11 @@ final class OperandRewrites {
     if (timestamp instanceof Cast cast && cast.argument().type().equals(DataType.DATE)) {
       return cast.argument();
     }
-    if (timestamp instanceof Constant constant
-        && constant.longValue() instanceof Long microseconds
-        && microseconds % MICROSECONDS_PER_DAY == 0) {
-      return Constant.ofLong(DataType.DATE, microseconds / MICROSECONDS_PER_DAY);
+    if (timestamp instanceof Constant constant) {
+      Long microseconds = constant.longValue();
+      return microseconds != null && microseconds % MICROSECONDS_PER_DAY == 0
+          ? Constant.ofLong(DataType.DATE, microseconds / MICROSECONDS_PER_DAY)
+          : null;
     }
     if (timestamp instanceof Call call) {
       OptionalLong shift = ArithmeticResolver.findTimestampShift(call);

@@ -5,7 +5,6 @@ import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
-import dev.trivet.plan.Column;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.Binder;
@@ -38,8 +37,7 @@ record SchemaCommands(StatementContext context) {
           .ifPresent(
               previous ->
                   new ViewReplacement(context, previous)
-                      .prepareReplacement(
-                          transaction, view.columnNames(), Column.getTypes(query.resultColumns())));
+                      .prepareReplacement(transaction, view.columnNames(), query.declaredTypes()));
     }
     transaction.createView(view, create.orReplace());
     return Result.ofTag("CREATE VIEW");

@@ -7,7 +7,6 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.sql.Identifiers;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Keeps CREATE OR REPLACE VIEW from changing the meaning of the views that read {@code previous}.
@@ -30,7 +29,7 @@ record ViewReplacement(StatementContext context, View previous) {
         throw createError(
             "cannot change name of view column \"%s\" to \"%s\"".formatted(name, names.get(index)));
       }
-      if (!isSameType(previousTypes.get(index), types.get(index))) {
+      if (!previousTypes.get(index).equals(types.get(index))) {
         throw createError(
             "cannot change data type of view column \"%s\" from %s to %s"
                 .formatted(name, previousTypes.get(index), types.get(index)));
@@ -44,16 +43,6 @@ record ViewReplacement(StatementContext context, View previous) {
                   transaction.createView(
                       reader.pinColumns(previous.name(), previousTypes.size()), true));
     }
-  }
-
-  /**
-   * A computed decimal has a precision and a scale here, where PostgreSQL's type is {@code
-   * numeric}.
-   */
-  private static boolean isSameType(DataType first, DataType second) {
-    return first.equals(second)
-        || Set.of(DataType.Kind.DECIMAL, DataType.Kind.NUMERIC)
-            .containsAll(List.of(first.kind(), second.kind()));
   }
 
   private static TrivetException createError(String message) {

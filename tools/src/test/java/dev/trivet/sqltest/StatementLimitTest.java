@@ -21,7 +21,8 @@ final class StatementLimitTest {
       String branches =
           "WHEN (SELECT max(1 / b.k) FROM t b WHERE b.k = a.k) > 5 THEN 1 ".repeat(15);
       assertThat(
-              SqlFile.execute(connection, "SELECT CASE " + branches + "END FROM t a WHERE abs(k) = 1")
+              SqlFile.execute(
+                      connection, "SELECT CASE " + branches + "END FROM t a WHERE abs(k) = 1")
                   .getFirst())
           .contains("ERROR 54001", "division by zero", "beyond the limit");
       assertThat(

@@ -76,7 +76,8 @@ final class ComparisonBinder {
 
   /** As in PostgreSQL, each comparison evaluates a volatile operand again. */
   Expression bindBetween(SqlExpression.Between between) {
-    Function<SqlExpression, Expression> bindField = field -> Expressions.checkSize(expressions.bind(field));
+    Function<SqlExpression, Expression> bindField =
+        field -> Expressions.checkSize(expressions.bind(field));
     List<Expression> operand = bindRow(between.operand(), bindField);
     List<Expression> low = bindRow(between.low(), bindField);
     List<Expression> high = bindRow(between.high(), bindField);
@@ -149,7 +150,8 @@ final class ComparisonBinder {
     return bindRow(operand, expressions::bindRepeated);
   }
 
-  private static List<Expression> bindRow(SqlExpression operand, Function<SqlExpression, Expression> bindField) {
+  private static List<Expression> bindRow(
+      SqlExpression operand, Function<SqlExpression, Expression> bindField) {
     List<SqlExpression> fields =
         operand instanceof SqlExpression.Row row ? row.fields() : List.of(operand);
     return fields.stream().map(bindField).toList();
