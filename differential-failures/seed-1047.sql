@@ -1,4 +1,4 @@
--- UNEXPECTED_ERROR: expected rows [], got 2BP01 ERROR: cannot drop "created_b2584db4b661746c" because view "viewed_b2584db4b661746c" depends on it
+-- UNEXPECTED_ERROR: expected rows [], got 2BP01 ERROR: cannot drop "created_b0e4ad584d2f919c" because view "viewed_b0e4ad584d2f919c" depends on it
 CREATE TABLE samples (id integer, c_small smallint, c_int integer, c_big bigint, c_count integer, c_whole decimal(5,0), c_price decimal(9,2), c_fine decimal(18,9), c_wide decimal(36,6), c_numeric numeric, c_real real, c_double double precision, c_boolean boolean, c_text text, c_varchar2 varchar(2), c_varchar5 varchar(5), c_char2 char(2), c_char4 char(4), c_date date, c_timestamp timestamp, c_timestamptz timestamptz, c_interval interval);
 INSERT INTO samples VALUES
 (0, '7'::smallint, '0'::integer, '-1'::bigint, '-1'::integer, '-2'::decimal(5,0), '0'::decimal(9,2), '0.95'::decimal(18,9), '1'::decimal(36,6), '0.1'::numeric, '-2.5'::real, '1'::double precision, 't'::boolean, 'Mrs Smith'::text, 'ab'::varchar(2), 'Ab c'::varchar(5), '1'::char(2), 'a'::char(4), '2024-01-31'::date, '2000-01-01'::timestamp, '2024-11-03 06:30:00.5+00'::timestamptz, '30 days'::interval),

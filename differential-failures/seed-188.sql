@@ -1,4 +1,4 @@
--- UNEXPECTED_ERROR: expected rows [], got 2BP01 ERROR: cannot drop "created_a8092b91d1f2947c" because view "viewed_a8092b91d1f2947c" depends on it
+-- UNEXPECTED_ERROR: expected rows [], got 2BP01 ERROR: cannot drop "created_a7e4025d9542ac61" because view "viewed_a7e4025d9542ac61" depends on it
 CREATE TABLE samples (id integer, c_small smallint, c_int integer, c_big bigint, c_count integer, c_whole decimal(5,0), c_price decimal(9,2), c_fine decimal(18,9), c_wide decimal(36,6), c_numeric numeric, c_real real, c_double double precision, c_boolean boolean, c_text text, c_varchar2 varchar(2), c_varchar5 varchar(5), c_char2 char(2), c_char4 char(4), c_date date, c_timestamp timestamp, c_timestamptz timestamptz, c_interval interval);
 INSERT INTO samples VALUES
 (0, '0'::smallint, '1'::integer, '1'::bigint, '3'::integer, '3'::decimal(5,0), '-1234.56'::decimal(9,2), '0'::decimal(18,9), '0.2'::decimal(36,6), '0.0001'::numeric, '1'::real, '0.1'::double precision, 't'::boolean, 'abcabc'::text, '12'::varchar(2), 'abcde'::varchar(5), ''::char(2), 'a'::char(4), '2024-07-01'::date, '2024-01-31'::timestamp, '2024-06-30 22:30+00'::timestamptz, NULL::interval),

@@ -1,4 +1,4 @@
--- UNEXPECTED_ERROR: expected rows [], got 2BP01 ERROR: cannot drop "created_b0b4ac2165c84755" because view "viewed_b0b4ac2165c84755" depends on it
+-- UNEXPECTED_ERROR: expected rows [], got 2BP01 ERROR: cannot drop "created_be136198e0abc6b6" because view "viewed_be136198e0abc6b6" depends on it
 CREATE TABLE samples (id integer, c_small smallint, c_int integer, c_big bigint, c_count integer, c_whole decimal(5,0), c_price decimal(9,2), c_fine decimal(18,9), c_wide decimal(36,6), c_numeric numeric, c_real real, c_double double precision, c_boolean boolean, c_text text, c_varchar2 varchar(2), c_varchar5 varchar(5), c_char2 char(2), c_char4 char(4), c_date date, c_timestamp timestamp, c_timestamptz timestamptz, c_interval interval);
 INSERT INTO samples VALUES
 (0, '100'::smallint, '0'::integer, '0'::bigint, '5'::integer, '3'::decimal(5,0), '-1234.56'::decimal(9,2), '0.149'::decimal(18,9), '0.2'::decimal(36,6), '2'::numeric, '-0'::real, NULL::double precision, 't'::boolean, 'abcabc'::text, ''::varchar(2), 'ab'::varchar(5), 'ab'::char(2), 'a'::char(4), '2024-01-31'::date, '2024-11-03 01:30:00'::timestamp, NULL::timestamptz, '1 mon -1 day 00:00:01'::interval),

@@ -1,4 +1,4 @@
--- UNEXPECTED_ERROR: expected rows [], got 2BP01 ERROR: cannot drop "created_be93e31ff503fe10" because view "viewed_be93e31ff503fe10" depends on it
+-- UNEXPECTED_ERROR: expected rows [], got 2BP01 ERROR: cannot drop "created_96b88a3441aa853b" because view "viewed_96b88a3441aa853b" depends on it
 CREATE TABLE samples (id integer, c_small smallint, c_int integer, c_big bigint, c_count integer, c_whole decimal(5,0), c_price decimal(9,2), c_fine decimal(18,9), c_wide decimal(36,6), c_numeric numeric, c_real real, c_double double precision, c_boolean boolean, c_text text, c_varchar2 varchar(2), c_varchar5 varchar(5), c_char2 char(2), c_char4 char(4), c_date date, c_timestamp timestamp, c_timestamptz timestamptz, c_interval interval);
 INSERT INTO samples VALUES
 (0, '100'::smallint, '-1'::integer, '5'::bigint, '2'::integer, '3'::decimal(5,0), '0.5'::decimal(9,2), '0'::decimal(18,9), '1'::decimal(36,6), '0.00'::numeric, NULL::real, '0.1'::double precision, 't'::boolean, 'a '::text, ''::varchar(2), ''::varchar(5), ''::char(2), 'abcd'::char(4), '2024-03-10'::date, '2024-03-10 02:30:00'::timestamp, '2024-06-30 22:30+00'::timestamptz, '1 day'::interval),

@@ -1,4 +1,4 @@
--- UNEXPECTED_ERROR: expected rows [], got 2BP01 ERROR: cannot drop "created_845eb49802743897" because view "viewed_845eb49802743897" depends on it
+-- UNEXPECTED_ERROR: expected rows [], got 2BP01 ERROR: cannot drop "created_ae752641fbd1d34f" because view "viewed_ae752641fbd1d34f" depends on it
 CREATE TABLE samples (id integer, c_small smallint, c_int integer, c_big bigint, c_count integer, c_whole decimal(5,0), c_price decimal(9,2), c_fine decimal(18,9), c_wide decimal(36,6), c_numeric numeric, c_real real, c_double double precision, c_boolean boolean, c_text text, c_varchar2 varchar(2), c_varchar5 varchar(5), c_char2 char(2), c_char4 char(4), c_date date, c_timestamp timestamp, c_timestamptz timestamptz, c_interval interval);
 INSERT INTO samples VALUES
 (0, '100'::smallint, '2024'::integer, '0'::bigint, '1'::integer, '-2'::decimal(5,0), '0.01'::decimal(9,2), '0.1'::decimal(18,9), '0.2'::decimal(36,6), '1'::numeric, '12.35'::real, '3.5'::double precision, 't'::boolean, 'a'::text, '12'::varchar(2), 'Ab c'::varchar(5), 'b'::char(2), 'ab'::char(4), '2024-01-01'::date, '2024-11-03 01:30:00'::timestamp, '2024-11-03 06:30:00.5+00'::timestamptz, '30 days'::interval),

@@ -1,4 +1,4 @@
--- WRONG_SQLSTATE: expected 42725 ERROR: function percentile_cont(unknown, interval) is not unique, got 42601 ERROR: syntax error at or near "YEAR"
+-- MISSING_ERROR: expected 42725 ERROR: function percentile_cont(unknown, interval) is not unique, got rows [[1 year]]
 CREATE TABLE samples (id integer, c_small smallint, c_int integer, c_big bigint, c_count integer, c_whole decimal(5,0), c_price decimal(9,2), c_fine decimal(18,9), c_wide decimal(36,6), c_numeric numeric, c_real real, c_double double precision, c_boolean boolean, c_text text, c_varchar2 varchar(2), c_varchar5 varchar(5), c_char2 char(2), c_char4 char(4), c_date date, c_timestamp timestamp, c_timestamptz timestamptz, c_interval interval);
 INSERT INTO samples VALUES
 (0, '7'::smallint, '-1'::integer, '100000'::bigint, '12'::integer, NULL::decimal(5,0), '-1'::decimal(9,2), '1'::decimal(18,9), '0.000007'::decimal(36,6), NULL::numeric, '0.2'::real, '-2.5'::double precision, 't'::boolean, 'a,b,,c'::text, '12'::varchar(2), ''::varchar(5), '1'::char(2), 'a'::char(4), '2023-12-31'::date, '2023-05-31 12:00:00'::timestamp, NULL::timestamptz, '3 days -04:05:06.7'::interval),
