@@ -42,3 +42,16 @@ SELECT TIMESTAMPTZ '2024-07-01 12:00+16';
 -- The clock advances within a statement.
 SELECT count(DISTINCT clock_timestamp()) > 1 FROM generate_series(1, 20000);
 --> t
+
+-- An offset in make_timestamptz counts eastward.
+SELECT name, make_timestamptz(2024, 7, 1, 12, 0, 0, name) FROM (VALUES ('+03'), ('UTC+3'), ('CET'), ('Europe/Berlin')) v (name);
+--> +03|2024-07-01 09:00:00+00
+--> CET|2024-07-01 11:00:00+00
+--> Europe/Berlin|2024-07-01 10:00:00+00
+--> UTC+3|2024-07-01 15:00:00+00
+SELECT input, input::timestamptz FROM (VALUES ('240105'), ('20240105T101112+02'), ('Fri Jan 5 10:00:00 PST 2024'),
+  ('Friday, 5 Jan 2024 10:00:00 +0100')) v (input);
+--> 20240105T101112+02|2024-01-05 08:11:12+00
+--> 240105|2024-01-05 00:00:00+00
+--> Fri Jan 5 10:00:00 PST 2024|2024-01-05 18:00:00+00
+--> Friday, 5 Jan 2024 10:00:00 +0100|2024-01-05 09:00:00+00

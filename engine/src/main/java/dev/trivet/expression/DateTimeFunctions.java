@@ -180,7 +180,19 @@ final class DateTimeFunctions {
         .define(
             "make_timestamptz", TIMESTAMPTZ, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
         .withTraits(ZONED)
-        .computeLong(row -> TimeZones.convertToInstant(makeTimestamp(row), row.getZone()));
+        .computeLong(DateTimeFunctions::makeInstant);
+    registry
+        .define(
+            "make_timestamptz",
+            TIMESTAMPTZ,
+            INTEGER,
+            INTEGER,
+            INTEGER,
+            INTEGER,
+            INTEGER,
+            DOUBLE,
+            TEXT)
+        .computeLong(DateTimeFunctions::makeInstant);
     registry
         .define(
             "make_interval", INTERVAL, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
@@ -284,6 +296,29 @@ final class DateTimeFunctions {
       throw DateTimeParser.createFieldOverflow(hour + ":" + minute + ":" + second);
     }
     return DateTimes.combine(makeDate(row), time);
+  }
+
+  private static long makeInstant(Arguments row) {
+    return TimeZones.convertToInstant(
+        makeTimestamp(row), row.getParsed(6, DateTimeFunctions::parseOffsetOrName));
+  }
+
+  /** In {@code make_timestamptz}, an offset needs a sign, and is positive east of Greenwich. */
+  private static ZoneId parseOffsetOrName(String name) {
+    if (!name.matches("[0-9+-].*")) {
+      return TimeZones.parse(name);
+    }
+    ZoneId offset;
+    try {
+      offset = TimeZones.findIsoOffset(name, name);
+    } catch (TrivetException _) {
+      throw Errors.createInvalidParameter("numeric time zone \"" + name + "\" out of range");
+    }
+    if (offset == null) {
+      throw Errors.createInvalidParameter(
+          "invalid input syntax for type numeric time zone: \"" + name + "\"");
+    }
+    return offset;
   }
 
   /** Takes years, months, weeks, days, hours, minutes and seconds. */

@@ -29,7 +29,7 @@ final class DateTimeParser {
   private static final List<Pattern> LAYOUTS =
       Stream.of(
               "(?<year>[0-9]{3,7})[-/.](?<month>[0-9]{1,2}|[a-z]{3,9})[-/.](?<day>[0-9]{1,2})",
-              "(?<year>[0-9]{4})(?<month>[0-9]{2})(?<day>[0-9]{2})",
+              "(?<year>[0-9]{4}|[0-9]{2})(?<month>[0-9]{2})(?<day>[0-9]{2})",
               "(?<month>[0-9]{1,2})[-/.](?<day>[0-9]{1,2})[-/.](?<year>[0-9]{2,7})",
               "(?<month>[a-z]{3,9})[ -]+(?<day>[0-9]{1,2})[ ,-]+(?<year>[0-9]{2,7})",
               "(?<day>[0-9]{1,2})[ -]+(?<month>[a-z]{3,9})[ ,-]+(?<year>[0-9]{2,7})")
@@ -41,13 +41,19 @@ final class DateTimeParser {
       Pattern.compile(
           "(?!ut|gb|nz|w-su)([a-z]{1,2}|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|mon|tue|wed|thu|fri|sat|sun|dst)[+0-9-]");
 
+  private static final Pattern LEADING_WEEKDAY =
+      Pattern.compile("^(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?[ ,]+");
+  private static final Pattern TIME_BEFORE_YEAR =
+      Pattern.compile("^([a-z]{3,9} +[0-9]{1,2})( +[0-9]+:[0-9:.]+(?: +[a-z]+)?)( +[0-9]{4})$");
+  private static final Pattern COMPACT_TIME =
+      Pattern.compile("^([0-9]{8}|[0-9]{4}-[0-9]{2}-[0-9]{2})[t ]([0-9]{2})([0-9]{2})([0-9]{2})");
   private static final Set<String> UNSUPPORTED_VALUES =
       Set.of("infinity", "-infinity", "now", "today", "tomorrow", "yesterday");
 
   private DateTimeParser() {}
 
   static long parse(DataType type, String text, ZoneId sessionZone) {
-    String input = text.strip().toLowerCase(Locale.ROOT);
+    String input = normalizeLayout(text.strip().toLowerCase(Locale.ROOT));
     if (input.equals("epoch")) {
       return 0;
     }
@@ -82,6 +88,13 @@ final class DateTimeParser {
   /** Returns the year nearest to 2020 that ends in two given digits. */
   static int expandYear(int twoDigits) {
     return twoDigits + (twoDigits < 70 ? 2000 : 1900);
+  }
+
+  /** Rewrites {@code fri jan 5 10:00:00 2024} and {@code 20240105t100000} as a date and a time. */
+  private static String normalizeLayout(String input) {
+    String withoutWeekday = LEADING_WEEKDAY.matcher(input).replaceFirst("");
+    String dateFirst = TIME_BEFORE_YEAR.matcher(withoutWeekday).replaceFirst("$1$3$2");
+    return COMPACT_TIME.matcher(dateFirst).replaceFirst("$1 $2:$3:$4");
   }
 
   private static LocalDate parseDate(Matcher fields, DataType type, String text) {
