@@ -5,7 +5,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Transport;
-import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.TaskLayout;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the exchanges of one fragment attempt share on one worker: the topology, the link and the
- * failure state. Workers are numbered in the order of their first lanes.
+ * failure state. Workers are numbered in the order of their first tasks.
  */
 final class Attempt {
   /** Parks one thread until a condition holds or the attempt fails. */
@@ -52,14 +52,14 @@ final class Attempt {
 
   private final Transport transport;
   private final long id;
-  private final LaneLayout layout;
+  private final TaskLayout layout;
   private final BufferBudget budget;
   private final ExchangeOptions options;
   private final IoAccount account;
   private final List<String> workerIds;
-  private final int[] laneWorkers;
+  private final int[] taskWorkers;
   private final int localWorker;
-  private final int[] localLanes;
+  private final int[] localTasks;
   private final Queue<Signal> signals = new ConcurrentLinkedQueue<>();
   private final Signal completionSignal = createSignal();
   private final AtomicInteger linkQueueLength = new AtomicInteger();
@@ -68,7 +68,7 @@ final class Attempt {
   Attempt(
       Transport transport,
       long id,
-      LaneLayout layout,
+      TaskLayout layout,
       BufferBudget budget,
       ExchangeOptions options,
       IoAccount account) {
@@ -79,20 +79,20 @@ final class Attempt {
     this.options = options;
     this.account = account;
     Map<String, Integer> workers = new LinkedHashMap<>();
-    laneWorkers = new int[layout.getLaneCount()];
-    for (int lane = 0; lane < laneWorkers.length; lane++) {
-      Integer known = workers.putIfAbsent(layout.laneNodeIds().get(lane), workers.size());
-      laneWorkers[lane] = known == null ? workers.size() - 1 : known;
+    taskWorkers = new int[layout.getTaskCount()];
+    for (int task = 0; task < taskWorkers.length; task++) {
+      Integer known = workers.putIfAbsent(layout.taskNodeIds().get(task), workers.size());
+      taskWorkers[task] = known == null ? workers.size() - 1 : known;
     }
     workerIds = List.copyOf(workers.keySet());
     localWorker = workerIds.indexOf(transport.getNodeId());
     if (localWorker < 0) {
-      throw new IllegalArgumentException("node " + transport.getNodeId() + " has no lane");
+      throw new IllegalArgumentException("node " + transport.getNodeId() + " has no task");
     }
-    localLanes = IntStream.range(0, laneWorkers.length).filter(this::isLocalLane).toArray();
+    localTasks = IntStream.range(0, taskWorkers.length).filter(this::isLocalTask).toArray();
   }
 
-  LaneLayout getLayout() {
+  TaskLayout getLayout() {
     return layout;
   }
 
@@ -127,16 +127,16 @@ final class Attempt {
     return localWorker;
   }
 
-  int[] getLocalLanes() {
-    return localLanes;
+  int[] getLocalTasks() {
+    return localTasks;
   }
 
-  int getLaneWorker(int lane) {
-    return laneWorkers[lane];
+  int getTaskWorker(int task) {
+    return taskWorkers[task];
   }
 
-  boolean isLocalLane(int lane) {
-    return laneWorkers[lane] == localWorker;
+  boolean isLocalTask(int task) {
+    return taskWorkers[task] == localWorker;
   }
 
   Signal createSignal() {

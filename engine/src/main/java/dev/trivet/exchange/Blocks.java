@@ -11,7 +11,7 @@ import java.nio.ByteOrder;
  *
  * <ol>
  *   <li>its length, its row count, and its address, as ints. The address is the worker that wrote
- *       it in a broadcast, and its receiving lane otherwise;
+ *       it in a broadcast, and its receiving task otherwise;
  *   <li>for each row, the used bits of its words, rounded up to whole bytes;
  *   <li>padding, so that a reader may load a long at any byte of a row;
  *   <li>each row's strings: a varint that is 0 for NULL or else the length plus 1, then the bytes.

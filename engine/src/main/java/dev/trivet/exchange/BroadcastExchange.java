@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 
-/** Sends every lane's rows to every worker, over a tree or an all-gather {@link RelayGraph}. */
+/** Sends every task's rows to every worker, over a tree or an all-gather {@link RelayGraph}. */
 final class BroadcastExchange implements Exchange, Relay.Distributor {
   private static final int MAX_MESSAGE_BYTES = 32 << 10;
   private static final int WINDOW = 4;
@@ -43,8 +43,8 @@ final class BroadcastExchange implements Exchange, Relay.Distributor {
   }
 
   @Override
-  public BatchSink openSender(int lane) {
-    Relay.LaneInput input = relay.getLaneInput(lane);
+  public BatchSink openSender(int task) {
+    Relay.TaskInput input = relay.getTaskInput(task);
     BlockWriter writer =
         new BlockWriter(
             layout,
@@ -59,7 +59,7 @@ final class BroadcastExchange implements Exchange, Relay.Distributor {
   }
 
   @Override
-  public BatchReader openReceiver(int lane) {
+  public BatchReader openReceiver(int task) {
     return new BlockReader(layout, attempt.getBatchRowCount(), inbox);
   }
 

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
- * Tells every lane how many messages it was sent, once all senders have finished: each worker adds
- * its children's counts to its own lanes' and sends them up, and the root sends the totals down. An
+ * Tells every task how many messages it was sent, once all senders have finished: each worker adds
+ * its children's counts to its own tasks' and sends them up, and the root sends the totals down. An
  * empty array stands for all zeros.
  */
 final class CountReduction {
@@ -33,10 +33,10 @@ final class CountReduction {
     tree = new WorkerTree(attempt.getWorkerIds().size(), FAN_OUT);
     children = tree.getChildren(worker);
     sums = new int[targetCount];
-    missingCount = children.length + attempt.getLocalLanes().length;
+    missingCount = children.length + attempt.getLocalTasks().length;
   }
 
-  /** Adds the counts of one local lane or one child. */
+  /** Adds the counts of one local task or one child. */
   void addCounts(int[] counts) {
     synchronized (this) {
       for (int target = 0; target < counts.length; target++) {

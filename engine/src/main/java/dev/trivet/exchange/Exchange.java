@@ -6,9 +6,9 @@ import java.util.Map;
 
 /** One worker's part of one exchange. */
 sealed interface Exchange permits PartitionedExchange, BroadcastExchange {
-  BatchSink openSender(int lane);
+  BatchSink openSender(int task);
 
-  BatchReader openReceiver(int lane);
+  BatchReader openReceiver(int task);
 
   /** Returns the exchange's channels, by identifiers that are unique in the fragment. */
   Map<Integer, Channel> getChannels();

@@ -4,7 +4,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Transport;
-import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.TaskLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -64,7 +64,7 @@ public final class ExchangeService {
    */
   public FragmentExchanges open(
       long attemptId,
-      LaneLayout layout,
+      TaskLayout layout,
       List<ExchangeSpec> specs,
       ExchangeOptions options,
       IoAccount account) {

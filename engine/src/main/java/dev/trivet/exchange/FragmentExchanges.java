@@ -38,17 +38,17 @@ public final class FragmentExchanges implements AutoCloseable {
     exchanges.values().forEach(exchange -> channels.putAll(exchange.getChannels()));
   }
 
-  /** Opens the input of an exchange. Every lane must open one and finish it, even if empty. */
-  public BatchSink openSender(int exchangeId, int lane) {
-    return getExchange(exchangeId).openSender(lane);
+  /** Opens the input of an exchange. Every task must open one and finish it, even if empty. */
+  public BatchSink openSender(int exchangeId, int task) {
+    return getExchange(exchangeId).openSender(task);
   }
 
   /**
-   * Opens a lane's output of an exchange; for a broadcast, the worker's single output. Closing it
+   * Opens a task's output of an exchange; for a broadcast, the worker's single output. Closing it
    * early discards the remaining rows, so that senders do not wait.
    */
-  public BatchReader openReceiver(int exchangeId, int lane) {
-    return getExchange(exchangeId).openReceiver(lane);
+  public BatchReader openReceiver(int exchangeId, int task) {
+    return getExchange(exchangeId).openReceiver(task);
   }
 
   /**

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Takes a partitioned exchange's small blocks to their lanes over a {@link WorkerGrid}. They cross
- * two links, but share their messages with the blocks of other lanes.
+ * Takes a partitioned exchange's small blocks to their tasks over a {@link WorkerGrid}. They cross
+ * two links, but share their messages with the blocks of other tasks.
  */
 final class GridRoute implements Relay.Distributor {
   private static final int MAX_MESSAGE_BYTES = 64 << 10;
@@ -50,7 +50,7 @@ final class GridRoute implements Relay.Distributor {
    */
   static boolean isWorthwhile(Attempt attempt, int targetCount) {
     int workerCount = attempt.getWorkerIds().size();
-    long streamCount = (long) attempt.getLayout().getLaneCount() * targetCount;
+    long streamCount = (long) attempt.getLayout().getTaskCount() * targetCount;
     return workerCount > 1
         && streamCount > 2L * workerCount * new WorkerGrid(workerCount).getEdgeCount();
   }
@@ -63,16 +63,16 @@ final class GridRoute implements Relay.Distributor {
   public void distributeBlocks(byte[] payload, List<RelayGraph.Edge> edges) {
     ByteBuffer blocks = Blocks.wrap(payload);
     for (int start = 0, end = 0; start < payload.length; start = end) {
-      int lane = Blocks.getAddress(blocks, start);
-      while (end < payload.length && Blocks.getAddress(blocks, end) == lane) {
+      int task = Blocks.getAddress(blocks, start);
+      while (end < payload.length && Blocks.getAddress(blocks, end) == task) {
         end += Blocks.getLength(blocks, end);
       }
-      Inbox inbox = inboxes.get(lane);
+      Inbox inbox = inboxes.get(task);
       if (inbox == null) {
-        int worker = grid.getNextWorker(attempt.getLocalWorker(), attempt.getLaneWorker(lane));
+        int worker = grid.getNextWorker(attempt.getLocalWorker(), attempt.getTaskWorker(task));
         relay.forwardBlocks(worker, payload, start, end - start);
       } else {
-        deliveredCounts.merge(lane, 1, Integer::sum);
+        deliveredCounts.merge(task, 1, Integer::sum);
         relay.deliverBlocks(
             inbox,
             end - start == payload.length ? payload : Arrays.copyOfRange(payload, start, end));
@@ -91,6 +91,6 @@ final class GridRoute implements Relay.Distributor {
 
   @Override
   public void endDistribution() {
-    inboxes.forEach((lane, inbox) -> inbox.addSourceCount(deliveredCounts.getOrDefault(lane, 0)));
+    inboxes.forEach((task, inbox) -> inbox.addSourceCount(deliveredCounts.getOrDefault(task, 0)));
   }
 }

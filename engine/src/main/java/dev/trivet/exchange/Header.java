@@ -5,8 +5,8 @@ import java.nio.ByteBuffer;
 /**
  * The header of an exchange message.
  *
- * @param source the sending lane, or for a broadcast or counts the sending worker
- * @param target the receiving lane, or for a broadcast the receiving worker
+ * @param source the sending task, or for a broadcast or counts the sending worker
+ * @param target the receiving task, or for a broadcast the receiving worker
  * @param finalCount on the last message of a stream, the stream's message count; otherwise 0
  * @param values the sums of COUNTS, and otherwise credits (see {@link Messenger})
  */

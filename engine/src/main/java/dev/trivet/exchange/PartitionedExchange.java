@@ -13,34 +13,34 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gather or hash exchange: one stream from every lane to every lane that can receive rows.
+ * A gather or hash exchange: one stream from every task to every task that can receive rows.
  *
  * <p>A block that is large enough to justify a message goes directly. If the exchange has many
  * streams, the others take a {@link GridRoute}.
  */
 final class PartitionedExchange implements Exchange, Channel {
-  /** The sending ends of one local lane's streams. */
+  /** The sending ends of one local task's streams. */
   private final class Outbox implements BlockWriter.Output {
-    private final int lane;
-    private final Relay.@Nullable LaneInput gridInput;
+    private final int task;
+    private final Relay.@Nullable TaskInput gridInput;
     private final Attempt.Signal signal = attempt.createSignal();
     private final int[] sentCounts = new int[targetCount];
     private final AtomicIntegerArray creditCounts = new AtomicIntegerArray(targetCount);
     private final AtomicInteger linkQueueLength = new AtomicInteger();
 
-    /** Long enough to keep the link busy while this lane waits for a core. */
+    /** Long enough to keep the link busy while this task waits for a core. */
     private final int maxLinkQueueLength = Math.max(8, targetCount / 3);
 
     private volatile int awaitedTarget;
 
-    Outbox(int lane) {
-      this.lane = lane;
-      gridInput = gridRelay == null ? null : gridRelay.getLaneInput(lane);
+    Outbox(int task) {
+      this.task = task;
+      gridInput = gridRelay == null ? null : gridRelay.getTaskInput(task);
     }
 
     @Override
     public void emitBlock(int target, byte[] block, boolean isLast) {
-      byte[] encoded = attempt.isLocalLane(target) ? block : attempt.encodeBlock(block, layout);
+      byte[] encoded = attempt.isLocalTask(target) ? block : attempt.encodeBlock(block, layout);
       if (gridInput != null && encoded.length < minDirectBlockBytes) {
         gridInput.addBlock(encoded);
       } else {
@@ -62,14 +62,14 @@ final class PartitionedExchange implements Exchange, Channel {
               sentCounts[target] - creditCounts.get(target) < share.getWindow()
                   && linkQueueLength.get() < maxLinkQueueLength);
       sentCounts[target]++;
-      if (attempt.isLocalLane(target)) {
+      if (attempt.isLocalTask(target)) {
         getInbox(target).add(block, () -> addCredit(target));
         return;
       }
       linkQueueLength.incrementAndGet();
       messenger.sendRows(
-          attempt.getLaneWorker(target),
-          new Messenger.Stream(spec.id(), lane, target),
+          attempt.getTaskWorker(target),
+          new Messenger.Stream(spec.id(), task, target),
           isLast ? sentCounts[target] : 0,
           block,
           this::onSent);
@@ -83,7 +83,7 @@ final class PartitionedExchange implements Exchange, Channel {
     }
 
     private void onSent() {
-      // Waking at half the limit lets the lane send several blocks for each wakeup.
+      // Waking at half the limit lets the task send several blocks for each wakeup.
       if (linkQueueLength.decrementAndGet() == maxLinkQueueLength / 2) {
         signal.wake();
       }
@@ -113,47 +113,47 @@ final class PartitionedExchange implements Exchange, Channel {
         attempt.getWorkerIds().size() > Routing.MAX_MESH_WORKER_COUNT
             ? Integer.MAX_VALUE
             : attempt.getOptions().minDirectBlockBytes();
-    int[] localLanes = attempt.getLocalLanes();
+    int[] localTasks = attempt.getLocalTasks();
     share =
         attempt
             .getBudget()
             .createShare(
-                attempt.getLayout().getLaneCount() * Math.min(targetCount, localLanes.length));
+                attempt.getLayout().getTaskCount() * Math.min(targetCount, localTasks.length));
     reduction = new CountReduction(attempt, messenger, spec.id(), targetCount, this::onTotals);
     boolean usesGrid =
         attempt.getOptions().minDirectBlockBytes() > 0
             && GridRoute.isWorthwhile(attempt, targetCount);
-    for (int lane : localLanes) {
-      if (lane < targetCount) {
-        inboxes.put(lane, new Inbox(attempt, usesGrid ? 2 : 1, this::checkCompletion));
+    for (int task : localTasks) {
+      if (task < targetCount) {
+        inboxes.put(task, new Inbox(attempt, usesGrid ? 2 : 1, this::checkCompletion));
       }
     }
     gridRelay =
         usesGrid ? new GridRoute(attempt, messenger, ~spec.id(), share, inboxes).getRelay() : null;
-    for (int lane : localLanes) {
-      outboxes.put(lane, new Outbox(lane));
+    for (int task : localTasks) {
+      outboxes.put(task, new Outbox(task));
     }
   }
 
   @Override
-  public BatchSink openSender(int lane) {
-    Outbox outbox = getOutbox(lane);
+  public BatchSink openSender(int task) {
+    Outbox outbox = getOutbox(task);
     Sender.Partitioning partitioning =
         spec.routing() instanceof Routing.Hash hash
             ? new Sender.Partitioning(
-                new Router(spec, hash, attempt.getLayout(), lane), targetCount, lane)
+                new Router(spec, hash, attempt.getLayout(), task), targetCount, task)
             : null;
     return new Sender(
         layout,
         partitioning,
-        new BlockWriter(layout, targetCount, lane, share::acquireBlockBytes, outbox),
+        new BlockWriter(layout, targetCount, task, share::acquireBlockBytes, outbox),
         outbox::finish);
   }
 
   @Override
-  public BatchReader openReceiver(int lane) {
-    return lane < targetCount
-        ? new BlockReader(layout, attempt.getBatchRowCount(), getInbox(lane))
+  public BatchReader openReceiver(int task) {
+    return task < targetCount
+        ? new BlockReader(layout, attempt.getBatchRowCount(), getInbox(task))
         : () -> null;
   }
 
@@ -169,7 +169,7 @@ final class PartitionedExchange implements Exchange, Channel {
     if (header.kind() == Header.Kind.COUNTS) {
       reduction.onCounts(header.source(), header.values());
     } else {
-      int worker = attempt.getLaneWorker(header.source());
+      int worker = attempt.getTaskWorker(header.source());
       getInbox(header.target())
           .add(payload, () -> messenger.returnCredit(worker, header, Messenger.MIN_WINDOW));
     }
@@ -197,7 +197,7 @@ final class PartitionedExchange implements Exchange, Channel {
 
   private void onTotals(int[] totals) {
     countsKnown = true;
-    inboxes.forEach((lane, inbox) -> inbox.addSourceCount(totals.length == 0 ? 0 : totals[lane]));
+    inboxes.forEach((task, inbox) -> inbox.addSourceCount(totals.length == 0 ? 0 : totals[task]));
     checkCompletion();
   }
 
@@ -212,11 +212,11 @@ final class PartitionedExchange implements Exchange, Channel {
     }
   }
 
-  private Outbox getOutbox(int lane) {
-    return requireNonNull(outboxes.get(lane), "the sending lane is on another worker");
+  private Outbox getOutbox(int task) {
+    return requireNonNull(outboxes.get(task), "the sending task is on another worker");
   }
 
-  private Inbox getInbox(int lane) {
-    return requireNonNull(inboxes.get(lane), "the receiving lane is on another worker");
+  private Inbox getInbox(int task) {
+    return requireNonNull(inboxes.get(task), "the receiving task is on another worker");
   }
 }

@@ -41,14 +41,14 @@ final class Relay implements Channel {
     void endDistribution();
   }
 
-  /** The blocks of one local lane. Only that lane's thread calls it. */
-  final class LaneInput {
+  /** The blocks of one local task. Only that task's thread calls it. */
+  final class TaskInput {
     private final Input input = new Input();
     private final Attempt.Signal signal = attempt.createSignal();
     private List<byte[]> blocks = new ArrayList<>();
     private long byteCount;
 
-    /** Blocks while the relay has not accepted this lane's previous message. */
+    /** Blocks while the relay has not accepted this task's previous message. */
     void addBlock(byte[] block) {
       blocks.add(block);
       byteCount += block.length;
@@ -61,7 +61,7 @@ final class Relay implements Channel {
       if (!blocks.isEmpty()) {
         submitBlocks();
       }
-      endLaneInput(input);
+      endTaskInput(input);
     }
 
     private void submitBlocks() {
@@ -74,7 +74,7 @@ final class Relay implements Channel {
 
   private record Arrival(List<byte[]> payloads, Runnable onAccept) {}
 
-  /** The payloads from one other worker or one local lane. */
+  /** The payloads from one other worker or one local task. */
   private static final class Input {
     final Queue<Arrival> arrivals = new ArrayDeque<>(2);
     final List<Output> outputs = new ArrayList<>();
@@ -111,7 +111,7 @@ final class Relay implements Channel {
   private final int channelId;
   private final int window;
   private final Distributor distributor;
-  private final Map<Integer, LaneInput> laneInputs = new HashMap<>();
+  private final Map<Integer, TaskInput> taskInputs = new HashMap<>();
   private final Map<Integer, Input> workerInputs = new HashMap<>();
   private final Map<Integer, Output> outputs = new HashMap<>();
 
@@ -137,22 +137,22 @@ final class Relay implements Channel {
     this.channelId = channelId;
     this.window = window;
     this.distributor = distributor;
-    for (int lane : attempt.getLocalLanes()) {
-      laneInputs.put(lane, new LaneInput());
+    for (int task : attempt.getLocalTasks()) {
+      taskInputs.put(task, new TaskInput());
     }
     graph.inputWorkers().forEach(worker -> workerInputs.put(worker, new Input()));
     for (RelayGraph.Edge edge : graph.outputs()) {
       Output output = new Output(edge);
-      laneInputs.values().forEach(lane -> output.addInput(lane.input));
+      taskInputs.values().forEach(task -> output.addInput(task.input));
       edge.inputWorkers().forEach(worker -> output.addInput(getPart(workerInputs, worker)));
       outputs.put(edge.worker(), output);
     }
-    openInputCount.set(laneInputs.size() + workerInputs.size());
+    openInputCount.set(taskInputs.size() + workerInputs.size());
     openOutputCount.set(outputs.size());
   }
 
-  LaneInput getLaneInput(int lane) {
-    return getPart(laneInputs, lane);
+  TaskInput getTaskInput(int task) {
+    return getPart(taskInputs, task);
   }
 
   /** For the distributor: appends whole blocks to the edge that leads to {@code worker}. */
@@ -206,7 +206,7 @@ final class Relay implements Channel {
     acceptArrivals();
   }
 
-  private synchronized void endLaneInput(Input input) {
+  private synchronized void endTaskInput(Input input) {
     input.totalCount = input.acceptedCount + input.arrivals.size();
     checkEnd(input);
   }
@@ -289,6 +289,6 @@ final class Relay implements Channel {
   }
 
   private static <T> T getPart(Map<Integer, T> parts, int key) {
-    return requireNonNull(parts.get(key), "the lane or worker has no edge to or from this worker");
+    return requireNonNull(parts.get(key), "the task or worker has no edge to or from this worker");
   }
 }

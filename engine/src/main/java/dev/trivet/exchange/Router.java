@@ -2,17 +2,17 @@ package dev.trivet.exchange;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.KeyHasher;
-import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.TaskLayout;
 import dev.trivet.plan.Routing;
 import java.util.Arrays;
 
-/** Chooses the target lane of each row of one sender. */
+/** Chooses the target task of each row of one sender. */
 final class Router {
   private final Routing.Hash routing;
   private final int[] keyIndexes;
-  private final int localLane;
+  private final int localTask;
   private final KeyHasher hasher;
-  private final int[] bucketLanes;
+  private final int[] bucketTasks;
   private final long[] hotHashes;
 
   /** A one-word Bloom filter per group of hashes, which spares most rows the binary search. */
@@ -21,37 +21,37 @@ final class Router {
   private int[] hotRows = new int[0];
   private int hotRowCount;
 
-  Router(ExchangeSpec spec, Routing.Hash routing, LaneLayout layout, int localLane) {
+  Router(ExchangeSpec spec, Routing.Hash routing, TaskLayout layout, int localTask) {
     this.routing = routing;
-    this.localLane = localLane;
+    this.localTask = localTask;
     keyIndexes = spec.keyIndexes();
     hasher =
         new KeyHasher(
             Arrays.stream(keyIndexes).mapToObj(index -> spec.fields().get(index).type()).toList(),
             keyIndexes);
-    bucketLanes = getBucketLanes(routing, layout);
+    bucketTasks = getBucketTasks(routing, layout);
     hotHashes = routing.hotKeyHashes().stream().mapToLong(Long::longValue).sorted().toArray();
     for (long hash : hotHashes) {
       hotFilter[getFilterIndex(hash)] |= 1L << hash;
     }
   }
 
-  /** Returns the number of lanes, from lane 0 on, that can receive rows. */
-  static int getTargetCount(Routing routing, LaneLayout layout) {
+  /** Returns the number of tasks, from task 0 on, that can receive rows. */
+  static int getTargetCount(Routing routing, TaskLayout layout) {
     if (!(routing instanceof Routing.Hash hash)) {
       return 1;
     }
     boolean hasLocalRows = hash.nullKeysLocal() || !hash.hotKeyHashes().isEmpty();
-    return hash.owners() == Routing.Owners.FIRST_LANES && !hasLocalRows
-        ? Math.min(hash.laneCount(), layout.getLaneCount())
-        : layout.getLaneCount();
+    return hash.owners() == Routing.Owners.FIRST_TASKS && !hasLocalRows
+        ? Math.min(hash.taskCount(), layout.getTaskCount())
+        : layout.getTaskCount();
   }
 
-  /** Fills {@code targets}. A row with a hot key targets the sender's own lane. */
+  /** Fills {@code targets}. A row with a hot key targets the sender's own task. */
   void routeRows(Batch batch, int[] targets) {
     int rowCount = batch.rowCount();
     long[] hashes = hasher.hash(batch);
-    lookUpLanes(hashes, bucketLanes, targets, rowCount);
+    lookUpTasks(hashes, bucketTasks, targets, rowCount);
     hotRowCount = 0;
     if (hotHashes.length > 0) {
       keepHotRows(hashes, targets, rowCount);
@@ -59,12 +59,12 @@ final class Router {
     for (int i = 0; routing.nullKeysLocal() && i < keyIndexes.length; i++) {
       boolean[] nulls = batch.getColumn(keyIndexes[i]).nulls();
       for (int row = 0; nulls != null && row < rowCount; row++) {
-        targets[row] = nulls[row] ? localLane : targets[row];
+        targets[row] = nulls[row] ? localTask : targets[row];
       }
     }
   }
 
-  /** Returns how many rows of the last batch must also go to every other lane. */
+  /** Returns how many rows of the last batch must also go to every other task. */
   int getReplicatedRowCount() {
     return routing.replicateHotKeys() ? hotRowCount : 0;
   }
@@ -73,9 +73,9 @@ final class Router {
     return hotRows;
   }
 
-  private static void lookUpLanes(long[] hashes, int[] lanes, int[] targets, int rowCount) {
+  private static void lookUpTasks(long[] hashes, int[] tasks, int[] targets, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
-      targets[row] = lanes[KeyHasher.getBucket(hashes[row], lanes.length)];
+      targets[row] = tasks[KeyHasher.getBucket(hashes[row], tasks.length)];
     }
   }
 
@@ -87,7 +87,7 @@ final class Router {
       long hash = hashes[row];
       if ((hotFilter[getFilterIndex(hash)] & (1L << hash)) != 0
           && Arrays.binarySearch(hotHashes, hash) >= 0) {
-        targets[row] = localLane;
+        targets[row] = localTask;
         hotRows[hotRowCount++] = row;
       }
     }
@@ -97,15 +97,15 @@ final class Router {
     return (int) (hash >>> 6) & (hotFilter.length - 1);
   }
 
-  private static int[] getBucketLanes(Routing.Hash routing, LaneLayout layout) {
+  private static int[] getBucketTasks(Routing.Hash routing, TaskLayout layout) {
     return switch (routing.owners()) {
-      case SCAN_LANES -> layout.scanLanes();
-      case HASH_LANES -> layout.hashLanes();
-      case FIRST_LANES -> {
-        int laneCount = Math.min(routing.laneCount(), layout.getLaneCount());
-        int[] lanes = new int[layout.hashLanes().length];
-        Arrays.setAll(lanes, bucket -> bucket % laneCount);
-        yield lanes;
+      case SCAN_TASKS -> layout.scanTasks();
+      case HASH_TASKS -> layout.hashTasks();
+      case FIRST_TASKS -> {
+        int taskCount = Math.min(routing.taskCount(), layout.getTaskCount());
+        int[] tasks = new int[layout.hashTasks().length];
+        Arrays.setAll(tasks, bucket -> bucket % taskCount);
+        yield tasks;
       }
     };
   }

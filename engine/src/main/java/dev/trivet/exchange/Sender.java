@@ -8,10 +8,10 @@ import dev.trivet.columnar.RowPacker;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** One lane's input to an exchange: routes, packs and scatters its rows. */
+/** One task's input to an exchange: routes, packs and scatters its rows. */
 final class Sender implements BatchSink {
-  /** The lanes to which a hash exchange sends. */
-  record Partitioning(Router router, int laneCount, int localLane) {}
+  /** The tasks to which a hash exchange sends. */
+  record Partitioning(Router router, int taskCount, int localTask) {}
 
   private final RowPacker packer;
   private final BatchGatherer replicatedRows;
@@ -54,13 +54,13 @@ final class Sender implements BatchSink {
     onFinish.run();
   }
 
-  private void replicateRows(Batch packed, Partitioning lanes) {
+  private void replicateRows(Batch packed, Partitioning tasks) {
     Batch rows =
         replicatedRows.gather(
-            packed, lanes.router.getReplicatedRows(), lanes.router.getReplicatedRowCount());
-    for (int lane = 0; lane < lanes.laneCount; lane++) {
-      if (lane != lanes.localLane) {
-        Arrays.fill(targets, 0, rows.rowCount(), lane);
+            packed, tasks.router.getReplicatedRows(), tasks.router.getReplicatedRowCount());
+    for (int task = 0; task < tasks.taskCount; task++) {
+      if (task != tasks.localTask) {
+        Arrays.fill(targets, 0, rows.rowCount(), task);
         writer.appendRows(rows, targets);
       }
     }

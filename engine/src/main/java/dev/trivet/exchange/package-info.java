@@ -1,5 +1,5 @@
 /**
- * Moves rows between the lanes of a fragment. Depends on {@code columnar}, {@code io} and {@code
+ * Moves rows between the tasks of a fragment. Depends on {@code columnar}, {@code io} and {@code
  * plan}.
  *
  * <p>Rows travel as blocks of packed rows ({@link dev.trivet.exchange.BlockWriter}). A message

@@ -27,7 +27,7 @@ public final class BlockDecoder implements BatchReader {
 
   /**
    * Requests the first block at once. Read-ahead begins only when a second block is needed, since
-   * the merge of a top-N result seldom gets past a lane's first.
+   * the merge of a top-N result seldom gets past a task's first.
    */
   public BlockDecoder(
       List<DataType> types,

@@ -9,7 +9,7 @@ import dev.trivet.io.Request;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.FragmentStatistics;
-import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.TaskLayout;
 import dev.trivet.storage.TableVersion;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +24,10 @@ public final class QueryMessages {
   private QueryMessages() {}
 
   /**
-   * Runs a fragment on the worker's lanes, and replies when their outputs are stored.
+   * Runs a fragment on the worker's tasks, and replies when their outputs are stored.
    *
    * @param inputs the committed outputs that the fragment reads, by fragment identifier
-   * @param mirrorNodeIds for each lane, where its output is copied; empty for no copies
+   * @param mirrorNodeIds for each task, where its output is copied; empty for no copies
    * @param firstBlockRowCount the rows of each output's first block; 0 for the usual size
    * @param isResult whether the coordinator reads the outputs
    * @param releasedAttemptIds attempts whose outputs are no longer needed
@@ -38,7 +38,7 @@ public final class QueryMessages {
       Fragment fragment,
       @JsonSerialize(using = Deduplicator.Writer.class)
           @JsonDeserialize(using = Deduplicator.Reader.class)
-          LaneLayout layout,
+          TaskLayout layout,
       @JsonSerialize(contentUsing = Deduplicator.Writer.class)
           @JsonDeserialize(contentUsing = Deduplicator.Reader.class)
           List<TableVersion> tables,
@@ -52,7 +52,7 @@ public final class QueryMessages {
       ExecutionOptions options)
       implements Request<FragmentOutcome> {}
 
-  /** For each lane, a node that holds its output of a committed attempt, and the output's size. */
+  /** For each task, a node that holds its output of a committed attempt, and the output's size. */
   public record StoredOutput(long attemptId, List<String> nodeIds, int[] blockCounts) {}
 
   /** How a worker's part of an attempt ended. */
@@ -60,9 +60,9 @@ public final class QueryMessages {
   public sealed interface FragmentOutcome {}
 
   /**
-   * Success, with the output's block count for each of the worker's lanes.
+   * Success, with the output's block count for each of the worker's tasks.
    *
-   * @param firstBlocks by lane, the first block of a result if it is small, which saves a {@link
+   * @param firstBlocks by task, the first block of a result if it is small, which saves a {@link
    *     ReadBlock}
    */
   public record Completed(
@@ -105,12 +105,12 @@ public final class QueryMessages {
   /** Has a worker whose disks lag read the rest of an attempt's scans from the other replicas. */
   public record ReadFromReplicas(long queryId, long attemptId) implements Request<Void> {}
 
-  /** Returns one block of a lane's output as the payload. */
-  public record ReadBlock(long queryId, long attemptId, int lane, int index)
+  /** Returns one block of a task's output as the payload. */
+  public record ReadBlock(long queryId, long attemptId, int task, int index)
       implements Request<Void> {}
 
-  /** Appends the payload to the mirror of a lane's output. */
-  public record MirrorBlock(long queryId, long attemptId, int lane, String coordinatorId)
+  /** Appends the payload to the mirror of a task's output. */
+  public record MirrorBlock(long queryId, long attemptId, int task, String coordinatorId)
       implements Request<Void> {}
 
   /** Stops an attempt, drops its output, and replies once its memory is free. */

@@ -15,29 +15,29 @@ import org.jspecify.annotations.Nullable;
 /** Reads the outputs of one query's fragments from the workers that hold them. */
 public record StoredOutputs(Transport transport, long queryId, IoAccount account) {
   /**
-   * Starts reading one lane's output, with up to {@code maxReadAhead} blocks in flight.
+   * Starts reading one task's output, with up to {@code maxReadAhead} blocks in flight.
    *
    * @param firstBlock the output's first block, if the caller already has it
    */
   public BatchReader openReader(
       StoredOutput output,
-      int lane,
+      int task,
       List<DataType> types,
       int maxReadAhead,
       byte @Nullable [] firstBlock) {
     return new BlockDecoder(
         types,
-        output.blockCounts()[lane],
+        output.blockCounts()[task],
         maxReadAhead,
         index ->
             index == 0 && firstBlock != null
                 ? CompletableFuture.completedFuture(firstBlock)
-                : readBlock(output, lane, index));
+                : readBlock(output, task, index));
   }
 
-  private CompletableFuture<byte[]> readBlock(StoredOutput output, int lane, int index) {
-    String nodeId = output.nodeIds().get(lane);
-    ReadBlock request = new ReadBlock(queryId, output.attemptId(), lane, index);
+  private CompletableFuture<byte[]> readBlock(StoredOutput output, int task, int index) {
+    String nodeId = output.nodeIds().get(task);
+    ReadBlock request = new ReadBlock(queryId, output.attemptId(), task, index);
     return PeerDiskFailure.attributeErrors(
             nodeId, transport.call(nodeId, request, Reply.NO_PAYLOAD, account))
         .thenApply(Reply::payload);

@@ -10,7 +10,7 @@ import java.util.function.ToLongFunction;
  *
  * @param rowCounts the output rows so far of each plan node, in the order of {@link
  *     Plans#findNodes}
- * @param finishCounts the lanes or buckets that have delivered all rows of each
+ * @param finishCounts the tasks or buckets that have delivered all rows of each
  * @param plannedRowCounts for each scan in plan order, the stored rows whose pages it has examined
  * @param selectedRowCounts the part of those whose pages it cannot skip
  * @param readRowCounts the part of those that it has read

@@ -7,8 +7,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A relational operator. In a {@link Fragment}, every lane runs the whole tree on its own rows, and
- * rows change lanes only in an {@link Exchange}.
+ * A relational operator. In a {@link Fragment}, every task runs the whole tree on its own rows, and
+ * rows change tasks only in an {@link Exchange}.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface PlanNode {
@@ -41,7 +41,7 @@ public sealed interface PlanNode {
   }
 
   /**
-   * Reads the buckets that {@link LaneLayout#scanLanes} gives the lane.
+   * Reads the buckets that {@link TaskLayout#scanTasks} gives the task.
    *
    * @param columns the columns that the outputs and filters need
    * @param filter a predicate over {@code columns}; TRUE for none
@@ -58,10 +58,10 @@ public sealed interface PlanNode {
   /** Binds a plan column to a table's column, with the column's domain in the query's snapshot. */
   record ScanColumn(Column column, int storageIndex, Domain domain) {}
 
-  /** Rows of expressions that read no column. Only lane 0 emits them. */
+  /** Rows of expressions that read no column. Only task 0 emits them. */
   record Values(List<Column> outputs, List<List<Expression>> rows) implements Leaf {}
 
-  /** Reads the lane's stored output of an earlier fragment, all columns, by position. */
+  /** Reads the task's stored output of an earlier fragment, all columns, by position. */
   record ReadOutput(int fragmentId, List<Column> outputs, List<Domain> domains) implements Leaf {}
 
   /** Keeps the rows for which {@code predicate} is true. */
@@ -105,7 +105,7 @@ public sealed interface PlanNode {
       return List.of(left, right);
     }
 
-    /** Returns whether each worker builds one table from all right rows, shared by its lanes. */
+    /** Returns whether each worker builds one table from all right rows, shared by its tasks. */
     public boolean isReplicated() {
       return right instanceof Exchange exchange && exchange.routing() instanceof Routing.Broadcast;
     }
@@ -118,7 +118,7 @@ public sealed interface PlanNode {
    * Groups rows, and emits the keys and then the calls' outputs.
    *
    * @param partial whether a group may be emitted several times, because a later aggregate merges
-   *     them. A final aggregate without keys emits exactly one row, on lane 0.
+   *     them. A final aggregate without keys emits exactly one row, on task 0.
    */
   record Aggregate(PlanNode input, List<Column> keys, List<AggregateCall> calls, boolean partial)
       implements Unary {
@@ -141,17 +141,17 @@ public sealed interface PlanNode {
 
   /**
    * Sorts by {@code keys}, which may be empty, skips {@code offset} rows and emits up to {@code
-   * limit}. In a fragment it applies to each lane separately, and a limit is then only a part of
-   * the same limit over the rows of all lanes.
+   * limit}. In a fragment it applies to each task separately, and a limit is then only a part of
+   * the same limit over the rows of all tasks.
    */
   record Sort(PlanNode input, List<SortKey> keys, long offset, long limit) implements Unary {
     public static final long NO_LIMIT = Long.MAX_VALUE;
   }
 
   /**
-   * Emits every row whose {@code key}, an ordered long, does not follow that of the lane's row
+   * Emits every row whose {@code key}, an ordered long, does not follow that of the task's row
    * number {@code limit} in sort order. It may emit other rows too, and in any order. Like a
-   * sort's, the limit also applies to the rows of all lanes together.
+   * sort's, the limit also applies to the rows of all tasks together.
    */
   record TopFilter(PlanNode input, SortKey key, int limit) implements Unary {}
 
@@ -165,12 +165,12 @@ public sealed interface PlanNode {
   record Shared(int id, PlanNode input) implements Unary {}
 
   /**
-   * Runs its input once for each of the lane's buckets, with scans restricted to that bucket, so
+   * Runs its input once for each of the task's buckets, with scans restricted to that bucket, so
    * that co-located joins and aggregates hold one bucket at a time. The only exchanges below it are
    * the right inputs of replicated joins, which are built once and from all buckets.
    */
   record PerBucket(PlanNode input) implements Unary {}
 
-  /** Moves rows between lanes. {@code id} is unique among the query's joins and exchanges. */
+  /** Moves rows between tasks. {@code id} is unique among the query's joins and exchanges. */
   record Exchange(int id, PlanNode input, Routing routing) implements Unary {}
 }

@@ -3,7 +3,7 @@ package dev.trivet.plan;
 import java.util.List;
 
 /**
- * A distributed plan. The coordinator runs the fragments in order, merges the lanes' outputs of the
+ * A distributed plan. The coordinator runs the fragments in order, merges the tasks' outputs of the
  * last one by {@code resultOrder}, and applies {@code offset} and {@code limit}.
  *
  * @param resultColumns the client's columns, each an output of the last fragment
@@ -11,7 +11,7 @@ import java.util.List;
  */
 public record QueryPlan(
     List<Fragment> fragments,
-    LaneLayout layout,
+    TaskLayout layout,
     List<Column> resultColumns,
     List<SortKey> resultOrder,
     long offset,

@@ -12,7 +12,7 @@ public sealed interface Routing {
    */
   int MAX_MESH_WORKER_COUNT = 512;
 
-  /** To lane 0. */
+  /** To task 0. */
   record Gather() implements Routing {}
 
   /**
@@ -33,30 +33,30 @@ public sealed interface Routing {
   }
 
   /**
-   * To the lane that owns the bucket of the keys' hash.
+   * To the task that owns the bucket of the keys' hash.
    *
-   * @param laneCount for {@link Owners#FIRST_LANES}, the number of receiving lanes
-   * @param nullKeysLocal whether a row with a NULL key stays on its lane, because it matches
+   * @param taskCount for {@link Owners#FIRST_TASKS}, the number of receiving tasks
+   * @param nullKeysLocal whether a row with a NULL key stays on its task, because it matches
    *     nothing
-   * @param hotKeyHashes hashes whose rows stay on their lane, or go to every lane if {@code
+   * @param hotKeyHashes hashes whose rows stay on their task, or go to every task if {@code
    *     replicateHotKeys}
    */
   record Hash(
       List<Column> keys,
       Owners owners,
-      int laneCount,
+      int taskCount,
       boolean nullKeysLocal,
       List<Long> hotKeyHashes,
       boolean replicateHotKeys)
       implements Routing {}
 
-  /** The map from bucket to lane. */
+  /** The map from bucket to task. */
   enum Owners {
-    /** {@link LaneLayout#scanLanes}: rows meet a table that is distributed by the same keys. */
-    SCAN_LANES,
-    /** {@link LaneLayout#hashLanes}. */
-    HASH_LANES,
-    /** The bucket modulo {@link Hash#laneCount}, which keeps a small exchange on few lanes. */
-    FIRST_LANES
+    /** {@link TaskLayout#scanTasks}: rows meet a table that is distributed by the same keys. */
+    SCAN_TASKS,
+    /** {@link TaskLayout#hashTasks}. */
+    HASH_TASKS,
+    /** The bucket modulo {@link Hash#taskCount}, which keeps a small exchange on few tasks. */
+    FIRST_TASKS
   }
 }

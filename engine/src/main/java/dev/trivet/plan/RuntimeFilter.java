@@ -7,9 +7,9 @@ import java.util.List;
  * pages and rows. It may pass rows that have no match, and never drops a row that has one.
  *
  * @param keyIndexes the join keys that it covers, none of them null-safe
- * @param global whether all lanes' parts are sent to every worker. A replicated join never needs
- *     that. Otherwise a filter that is not global covers only the lane's (or bucket's) build rows,
- *     so each target must be read on the lane (or bucket) whose build rows have its keys.
+ * @param global whether all tasks' parts are sent to every worker. A replicated join never needs
+ *     that. Otherwise a filter that is not global covers only the task's (or bucket's) build rows,
+ *     so each target must be read on the task (or bucket) whose build rows have its keys.
  */
 public record RuntimeFilter(int id, List<Integer> keyIndexes, boolean global) {
   /**

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a fragment that keeps only its first {@code limit} rows can drop the others early.
  *
- * <p>Once {@code limit} rows have reached the sort on any lanes, the last of them is a threshold. A
+ * <p>Once {@code limit} rows have reached the sort on any tasks, the last of them is a threshold. A
  * row further up the probe pipeline is dropped if its key would follow the threshold whatever the
  * remaining joins add to it (journal/top-threshold.md).
  *
@@ -84,7 +84,7 @@ public record TopBounds(
       }
       previous = bound;
     }
-    // With no bound below the sort, the lanes gain too little from sharing a threshold.
+    // With no bound below the sort, the tasks gain too little from sharing a threshold.
     return bounds.isEmpty() || (pipeline.size() == 1 && !(source instanceof PlanNode.Scan))
         ? Optional.empty()
         : Optional.of(new TopBounds(source, key, (int) limit, bounds));

@@ -14,7 +14,7 @@ import dev.trivet.execution.BlockEncoder;
 import dev.trivet.execution.BlockStore;
 import dev.trivet.execution.ExecutionContext;
 import dev.trivet.execution.MemoryPool;
-import dev.trivet.execution.TaskGroup;
+import dev.trivet.execution.ThreadScope;
 import dev.trivet.execution.pipeline.FragmentAnalysis;
 import dev.trivet.execution.pipeline.FragmentExecutor;
 import dev.trivet.execution.pipeline.FragmentInputs;
@@ -90,11 +90,11 @@ final class FragmentAttempt implements FragmentInputs {
         ExecutionContext context =
             new ExecutionContext(
                 grant, worker.space, worker.cpu, account, request.options().batchRowCount())) {
-      TaskGroup tasks = query.beginAttempt(request.attemptId(), end, monitoring);
+      ThreadScope threads = query.beginAttempt(request.attemptId(), end, monitoring);
       FragmentExecutor executor =
           new FragmentExecutor(
-              analysis, request.layout(), worker.transport.getNodeId(), context, this, tasks);
-      executor.run(LaneOutput::new, exchanges::finish);
+              analysis, request.layout(), worker.transport.getNodeId(), context, this, threads);
+      executor.run(TaskOutput::new, exchanges::finish);
       FragmentStatistics statistics =
           new FragmentStatistics(
               account.getDiskBytes(),
@@ -138,38 +138,38 @@ final class FragmentAttempt implements FragmentInputs {
   }
 
   @Override
-  public BatchReader openOutput(ReadOutput node, int lane) {
+  public BatchReader openOutput(ReadOutput node, int task) {
     StoredOutput output = requireNonNull(request.inputs().get(node.fragmentId()));
     List<DataType> types = Column.getTypes(node.outputs());
-    if (output.blockCounts()[lane] > 0
-        && output.nodeIds().get(lane).equals(worker.transport.getNodeId())) {
-      BlockStore store = query.getOutput(output.attemptId(), lane);
+    if (output.blockCounts()[task] > 0
+        && output.nodeIds().get(task).equals(worker.transport.getNodeId())) {
+      BlockStore store = query.getOutput(output.attemptId(), task);
       return BlockDecoder.open(types, store, READ_AHEAD_BLOCK_COUNT, account);
     }
     return new StoredOutputs(worker.transport, request.queryId(), account)
-        .openReader(output, lane, types, READ_AHEAD_BLOCK_COUNT, null);
+        .openReader(output, task, types, READ_AHEAD_BLOCK_COUNT, null);
   }
 
   @Override
-  public BatchSink openSender(int exchangeId, int lane) {
-    return exchanges.openSender(exchangeId, lane);
+  public BatchSink openSender(int exchangeId, int task) {
+    return exchanges.openSender(exchangeId, task);
   }
 
   @Override
-  public BatchReader openReceiver(int exchangeId, int lane) {
-    return exchanges.openReceiver(exchangeId, lane);
+  public BatchReader openReceiver(int exchangeId, int task) {
+    return exchanges.openReceiver(exchangeId, task);
   }
 
-  /** Stores a lane's rows, and copies each block to the lane's mirror while the next is made. */
-  private final class LaneOutput implements BatchSink {
-    private final int lane;
+  /** Stores a task's rows, and copies each block to the task's mirror while the next is made. */
+  private final class TaskOutput implements BatchSink {
+    private final int task;
     private final BlockStore store;
     private final BlockEncoder writer;
     private CompletableFuture<?> mirrorCall = CompletableFuture.completedFuture(null);
 
-    LaneOutput(int lane) {
-      this.lane = lane;
-      store = query.openOutput(request.attemptId(), lane, request.fragment().residentFraction());
+    TaskOutput(int task) {
+      this.task = task;
+      store = query.openOutput(request.attemptId(), task, request.fragment().residentFraction());
       List<DataType> types = Column.getTypes(request.fragment().root().outputs());
       writer = new BlockEncoder(types, request.firstBlockRowCount(), this::storeBlock);
     }
@@ -184,7 +184,7 @@ final class FragmentAttempt implements FragmentInputs {
       writer.finish();
       store.flush();
       Futures.await(mirrorCall);
-      blockCounts.put(lane, store.getBlockCount());
+      blockCounts.put(task, store.getBlockCount());
       outputRowCount.addAndGet(writer.getRowCount());
     }
 
@@ -192,13 +192,13 @@ final class FragmentAttempt implements FragmentInputs {
       if (request.isResult()
           && store.getBlockCount() == 0
           && block.length <= MAX_INLINE_BLOCK_BYTES) {
-        firstBlocks.put(lane, block);
+        firstBlocks.put(task, block);
       }
       if (!request.mirrorNodeIds().isEmpty()) {
         Futures.await(mirrorCall);
         MirrorBlock call =
-            new MirrorBlock(request.queryId(), request.attemptId(), lane, query.coordinatorId);
-        String mirrorId = request.mirrorNodeIds().get(lane);
+            new MirrorBlock(request.queryId(), request.attemptId(), task, query.coordinatorId);
+        String mirrorId = request.mirrorNodeIds().get(task);
         mirrorCall =
             PeerDiskFailure.attributeErrors(
                 mirrorId, worker.transport.call(mirrorId, call, block, account));

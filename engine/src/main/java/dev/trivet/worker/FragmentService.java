@@ -158,7 +158,7 @@ public final class FragmentService implements AutoCloseable {
   private MessageWatch watchMessages(RunFragment request, String coordinatorId) {
     return transport.watchMessages(
         (peerId, error) -> {
-          if (request.layout().laneNodeIds().contains(peerId)) {
+          if (request.layout().taskNodeIds().contains(peerId)) {
             var _ =
                 transport.call(
                     coordinatorId,
@@ -177,7 +177,7 @@ public final class FragmentService implements AutoCloseable {
   private Reply<Void> readBlock(Call<ReadBlock> call) {
     ReadBlock request = call.request();
     BlockStore store =
-        queries.get(request.queryId()).getOutput(request.attemptId(), request.lane());
+        queries.get(request.queryId()).getOutput(request.attemptId(), request.task());
     return Reply.ofPayload(Futures.await(store.readAsync(request.index(), call.account())));
   }
 
@@ -185,7 +185,7 @@ public final class FragmentService implements AutoCloseable {
   private Reply<Void> mirrorBlock(Call<MirrorBlock> call) {
     MirrorBlock request = call.request();
     WorkerQuery query = queries.open(request.queryId(), request.coordinatorId());
-    query.openOutput(request.attemptId(), request.lane(), 0).append(call.payload(), call.account());
+    query.openOutput(request.attemptId(), request.task(), 0).append(call.payload(), call.account());
     return Reply.ofPayload(Reply.NO_PAYLOAD);
   }
 

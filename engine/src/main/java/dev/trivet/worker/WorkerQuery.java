@@ -4,7 +4,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.BlockStore;
 import dev.trivet.execution.MemoryPool;
-import dev.trivet.execution.TaskGroup;
+import dev.trivet.execution.ThreadScope;
 import dev.trivet.execution.TemporarySpace;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.MessageWatch;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkerQuery {
   /** An attempt. It stays listed after an abort, so that a late request cannot revive it. */
   private static final class Attempt {
-    private final TaskGroup tasks = new TaskGroup();
+    private final ThreadScope threads = new ThreadScope();
     private final Map<Integer, BlockStore> outputs = new HashMap<>();
     private CompletableFuture<Void> end = CompletableFuture.completedFuture(null);
     private @Nullable MessageWatch watch;
@@ -64,12 +64,12 @@ final class WorkerQuery {
   }
 
   /** Registers a run of an attempt. The caller completes {@code end} once its memory is free. */
-  synchronized TaskGroup beginAttempt(
+  synchronized ThreadScope beginAttempt(
       long attemptId, CompletableFuture<Void> end, AttemptMonitoring monitoring) {
     Attempt attempt = getLiveAttempt(attemptId);
     attempt.end = end;
     attempt.monitoring = monitoring;
-    return attempt.tasks;
+    return attempt.threads;
   }
 
   /** Opens a watch that lasts until the attempt is committed or aborted. */
@@ -91,20 +91,20 @@ final class WorkerQuery {
     return monitoring;
   }
 
-  /** Returns the store of a lane's output or mirror, creating it if needed. */
-  synchronized BlockStore openOutput(long attemptId, int lane, double residentFraction) {
+  /** Returns the store of a task's output or mirror, creating it if needed. */
+  synchronized BlockStore openOutput(long attemptId, int task, double residentFraction) {
     return getLiveAttempt(attemptId)
         .outputs
         .computeIfAbsent(
-            lane, _ -> new BlockStore(space, memoryPool.createReservation(), residentFraction));
+            task, _ -> new BlockStore(space, memoryPool.createReservation(), residentFraction));
   }
 
-  synchronized BlockStore getOutput(long attemptId, int lane) {
-    BlockStore store = getLiveAttempt(attemptId).outputs.get(lane);
+  synchronized BlockStore getOutput(long attemptId, int task) {
+    BlockStore store = getLiveAttempt(attemptId).outputs.get(task);
     if (store == null) {
       throw new TrivetException(
           SqlState.CONNECTION_FAILURE,
-          "the output of lane " + lane + " of attempt " + attemptId + " is not on this worker");
+          "the output of task " + task + " of attempt " + attemptId + " is not on this worker");
     }
     return store;
   }
@@ -114,7 +114,7 @@ final class WorkerQuery {
     Attempt attempt = attempts.computeIfAbsent(attemptId, _ -> new Attempt());
     attempt.isAborted = true;
     attempt.closeWatch();
-    attempt.tasks.fail(createAbortError());
+    attempt.threads.fail(createAbortError());
     attempt.outputs.values().forEach(BlockStore::close);
     attempt.outputs.clear();
     return attempt.end;

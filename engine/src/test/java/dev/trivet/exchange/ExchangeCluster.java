@@ -7,7 +7,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.TestNetwork;
 import dev.trivet.io.Transport;
-import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.TaskLayout;
 import dev.trivet.plan.Routing;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,27 +24,27 @@ final class ExchangeCluster implements AutoCloseable {
   private final TestNetwork network = new TestNetwork();
   private final List<Transport> transports = new ArrayList<>();
   private final List<ExchangeService> services = new ArrayList<>();
-  private final LaneLayout layout;
-  private final int lanesPerWorker;
+  private final TaskLayout layout;
+  private final int tasksPerWorker;
   private long attemptId;
   private boolean compressesBlocks;
   private int minDirectBlockBytes = 500;
 
-  ExchangeCluster(int workerCount, int lanesPerWorker, int bufferBytes) {
-    this.lanesPerWorker = lanesPerWorker;
-    List<String> laneNodeIds = new ArrayList<>();
+  ExchangeCluster(int workerCount, int tasksPerWorker, int bufferBytes) {
+    this.tasksPerWorker = tasksPerWorker;
+    List<String> taskNodeIds = new ArrayList<>();
     for (int worker = 0; worker < workerCount; worker++) {
       Transport transport = network.addNode("worker-" + worker);
       transports.add(transport);
       services.add(new ExchangeService(transport, bufferBytes));
-      laneNodeIds.addAll(Collections.nCopies(lanesPerWorker, transport.getNodeId()));
+      taskNodeIds.addAll(Collections.nCopies(tasksPerWorker, transport.getNodeId()));
     }
-    int laneCount = laneNodeIds.size();
+    int taskCount = taskNodeIds.size();
     layout =
-        new LaneLayout(
-            laneNodeIds,
-            IntStream.range(0, BUCKET_COUNT).map(bucket -> bucket % laneCount).toArray(),
-            IntStream.range(0, BUCKET_COUNT).map(bucket -> bucket / 2 % laneCount).toArray());
+        new TaskLayout(
+            taskNodeIds,
+            IntStream.range(0, BUCKET_COUNT).map(bucket -> bucket % taskCount).toArray(),
+            IntStream.range(0, BUCKET_COUNT).map(bucket -> bucket / 2 % taskCount).toArray());
   }
 
   void setMinDirectBlockBytes(int byteCount) {
@@ -55,7 +55,7 @@ final class ExchangeCluster implements AutoCloseable {
     compressesBlocks = true;
   }
 
-  LaneLayout getLayout() {
+  TaskLayout getLayout() {
     return layout;
   }
 
@@ -78,12 +78,12 @@ final class ExchangeCluster implements AutoCloseable {
             new IoAccount());
   }
 
-  /** Sends each lane's input through all exchanges. Returns the rows that each lane ends with. */
-  List<List<String>> runChain(List<ExchangeSpec> specs, IntFunction<List<Batch>> laneInputs) {
+  /** Sends each task's input through all exchanges. Returns the rows that each task ends with. */
+  List<List<String>> runChain(List<ExchangeSpec> specs, IntFunction<List<Batch>> taskInputs) {
     attemptId++;
     List<CompletableFuture<List<List<String>>>> workers =
         IntStream.range(0, services.size())
-            .mapToObj(worker -> Futures.supplyAsync(() -> runWorker(worker, specs, laneInputs)))
+            .mapToObj(worker -> Futures.supplyAsync(() -> runWorker(worker, specs, taskInputs)))
             .toList();
     return Futures.awaitAll(workers).stream().flatMap(List::stream).toList();
   }
@@ -94,23 +94,23 @@ final class ExchangeCluster implements AutoCloseable {
   }
 
   private List<List<String>> runWorker(
-      int worker, List<ExchangeSpec> specs, IntFunction<List<Batch>> laneInputs) {
+      int worker, List<ExchangeSpec> specs, IntFunction<List<Batch>> taskInputs) {
     try (FragmentExchanges exchanges = openAttempt(worker, specs)) {
-      List<List<String>> laneRows =
+      List<List<String>> taskRows =
           Futures.awaitAll(
-              IntStream.range(worker * lanesPerWorker, (worker + 1) * lanesPerWorker)
+              IntStream.range(worker * tasksPerWorker, (worker + 1) * tasksPerWorker)
                   .mapToObj(
-                      lane ->
+                      task ->
                           Futures.supplyAsync(
-                              () -> runLane(exchanges, lane, specs, laneInputs.apply(lane))))
+                              () -> runTask(exchanges, task, specs, taskInputs.apply(task))))
                   .toList());
       exchanges.finish();
-      return laneRows;
+      return taskRows;
     }
   }
 
-  private List<String> runLane(
-      FragmentExchanges exchanges, int lane, List<ExchangeSpec> specs, List<Batch> input) {
+  private List<String> runTask(
+      FragmentExchanges exchanges, int task, List<ExchangeSpec> specs, List<Batch> input) {
     List<CompletableFuture<List<String>>> stages = new ArrayList<>();
     BatchReader source = TestRows.createReader(input);
     for (ExchangeSpec spec : specs) {
@@ -118,14 +118,14 @@ final class ExchangeCluster implements AutoCloseable {
       stages.add(
           Futures.supplyAsync(
               () -> {
-                BatchSink sender = exchanges.openSender(spec.id(), lane);
+                BatchSink sender = exchanges.openSender(spec.id(), task);
                 stageSource.transferTo(sender);
                 sender.finish();
                 return List.of();
               }));
       boolean receives =
-          !(spec.routing() instanceof Routing.Broadcast) || lane % lanesPerWorker == 0;
-      source = receives ? exchanges.openReceiver(spec.id(), lane) : () -> null;
+          !(spec.routing() instanceof Routing.Broadcast) || task % tasksPerWorker == 0;
+      source = receives ? exchanges.openReceiver(spec.id(), task) : () -> null;
     }
     BatchReader output = source;
     stages.add(Futures.supplyAsync(() -> TestRows.formatRows(output)));

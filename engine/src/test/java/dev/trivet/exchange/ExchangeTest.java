@@ -46,34 +46,34 @@ class ExchangeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4})
-  void gatherDeliversRowsOfAnyWidthToLaneZero(int columnCount) {
+  void gatherDeliversRowsOfAnyWidthToTaskZero(int columnCount) {
     cluster = new ExchangeCluster(3, 2, ExchangeService.DEFAULT_BUFFER_BYTES);
     IntFunction<List<Batch>> input =
-        lane -> TestRows.generateBatches(lane, 3000 * lane, columnCount);
-    List<List<String>> lanes =
+        task -> TestRows.generateBatches(task, 3000 * task, columnCount);
+    List<List<String>> tasks =
         cluster.runChain(List.of(createSpec(1, new Routing.Gather(), columnCount)), input);
-    assertSameRows(lanes.getFirst(), formatInput(input));
-    assertThat(lanes.subList(1, 6)).allMatch(List::isEmpty);
+    assertSameRows(tasks.getFirst(), formatInput(input));
+    assertThat(tasks.subList(1, 6)).allMatch(List::isEmpty);
   }
 
   @ParameterizedTest
   @EnumSource(Owners.class)
   void hashSendsEachRowToTheOwnerOfItsBucket(Owners owners) {
     cluster = new ExchangeCluster(4, 2, 200_000);
-    IntFunction<List<Batch>> input = lane -> TestRows.generateBatches(lane, 5000, 3);
+    IntFunction<List<Batch>> input = task -> TestRows.generateBatches(task, 5000, 3);
     Routing routing = new Routing.Hash(List.of(), owners, 3, false, List.of(), false);
-    List<List<String>> lanes = cluster.runChain(List.of(createSpec(1, routing, 3)), input);
-    assertSameRows(flatten(lanes), formatInput(input));
-    for (int lane = 0; lane < lanes.size(); lane++) {
-      for (String row : selectRows(lanes.get(lane), "\\d+,.*")) {
+    List<List<String>> tasks = cluster.runChain(List.of(createSpec(1, routing, 3)), input);
+    assertSameRows(flatten(tasks), formatInput(input));
+    for (int task = 0; task < tasks.size(); task++) {
+      for (String row : selectRows(tasks.get(task), "\\d+,.*")) {
         long key = Long.parseLong(row.substring(0, row.indexOf(',')));
         int bucket = KeyHasher.getBucket(hashKey(key), ExchangeCluster.BUCKET_COUNT);
-        assertThat(lane)
+        assertThat(task)
             .isEqualTo(
                 switch (owners) {
-                  case SCAN_LANES -> cluster.getLayout().scanLanes()[bucket];
-                  case HASH_LANES -> cluster.getLayout().hashLanes()[bucket];
-                  case FIRST_LANES -> bucket % 3;
+                  case SCAN_TASKS -> cluster.getLayout().scanTasks()[bucket];
+                  case HASH_TASKS -> cluster.getLayout().hashTasks()[bucket];
+                  case FIRST_TASKS -> bucket % 3;
                 });
       }
     }
@@ -83,31 +83,31 @@ class ExchangeTest {
   @ValueSource(booleans = {false, true})
   void nullKeysStayLocalAndHotKeysStayLocalOrReplicate(boolean replicate) {
     cluster = new ExchangeCluster(3, 2, 100_000);
-    IntFunction<List<Batch>> input = lane -> TestRows.generateBatches(lane, 1500, 4);
+    IntFunction<List<Batch>> input = task -> TestRows.generateBatches(task, 1500, 4);
     List<Long> hotHashes = List.of(hashKey(TestRows.HOT_KEY));
     Routing routing =
-        new Routing.Hash(List.of(), Owners.FIRST_LANES, 2, true, hotHashes, replicate);
-    List<List<String>> lanes = cluster.runChain(List.of(createSpec(1, routing, 4)), input);
+        new Routing.Hash(List.of(), Owners.FIRST_TASKS, 2, true, hotHashes, replicate);
+    List<List<String>> tasks = cluster.runChain(List.of(createSpec(1, routing, 4)), input);
     List<String> allRows = formatInput(input);
-    for (int lane = 0; lane < lanes.size(); lane++) {
-      List<String> own = TestRows.formatRows(TestRows.createReader(input.apply(lane)));
-      assertSameRows(selectRows(lanes.get(lane), "NULL,.*"), selectRows(own, "NULL,.*"));
+    for (int task = 0; task < tasks.size(); task++) {
+      List<String> own = TestRows.formatRows(TestRows.createReader(input.apply(task)));
+      assertSameRows(selectRows(tasks.get(task), "NULL,.*"), selectRows(own, "NULL,.*"));
       assertSameRows(
-          selectRows(lanes.get(lane), "7,.*"), selectRows(replicate ? allRows : own, "7,.*"));
+          selectRows(tasks.get(task), "7,.*"), selectRows(replicate ? allRows : own, "7,.*"));
     }
     String otherKeys = "(?!7,|NULL,).*";
-    assertSameRows(selectRows(flatten(lanes), otherKeys), selectRows(allRows, otherKeys));
+    assertSameRows(selectRows(flatten(tasks), otherKeys), selectRows(allRows, otherKeys));
   }
 
   @ParameterizedTest
   @CsvSource({"1, 0", "1, 1000000", "5, 0", "5, 1000000", "19, 0", "19, 1000000"})
   void aBroadcastLargerThanAllBuffersReachesEachWorkerOnce(int workerCount, long estimatedBytes) {
     cluster = new ExchangeCluster(workerCount, 2, TINY_BUFFER_BYTES);
-    IntFunction<List<Batch>> input = lane -> TestRows.generateBatches(lane, lane % 3 * 200, 4);
-    List<List<String>> lanes =
+    IntFunction<List<Batch>> input = task -> TestRows.generateBatches(task, task % 3 * 200, 4);
+    List<List<String>> tasks =
         cluster.runChain(List.of(createSpec(1, new Routing.Broadcast(estimatedBytes), 4)), input);
     for (int worker = 0; worker < workerCount; worker++) {
-      assertSameRows(lanes.get(2 * worker), formatInput(input));
+      assertSameRows(tasks.get(2 * worker), formatInput(input));
     }
   }
 
@@ -115,7 +115,7 @@ class ExchangeTest {
   void anAllGatherSendsAboutOneCopyOverEachLink() {
     cluster = new ExchangeCluster(18, 1, ExchangeService.DEFAULT_BUFFER_BYTES);
     cluster.runChain(
-        List.of(createSpec(1, ALL_GATHER, 3)), lane -> TestRows.generateBatches(lane, 1000, 3));
+        List.of(createSpec(1, ALL_GATHER, 3)), task -> TestRows.generateBatches(task, 1000, 3));
     long tableBytes = 18 * 1000 * (11 + 64 + 13) / Byte.SIZE;
     for (int worker = 0; worker < 18; worker++) {
       assertThat(cluster.getTransport(worker).getLink().getSendBucket().getUsage().bytes())
@@ -133,7 +133,7 @@ class ExchangeTest {
           new Routing.Hash(List.of(), Owners.values()[id % 3], 2, false, List.of(), false);
       specs.add(new ExchangeSpec(id, TestRows.FIELDS, routing, new int[] {id % 4}));
     }
-    IntFunction<List<Batch>> input = lane -> TestRows.generateBatches(lane, lane % 2 * rowCount, 4);
+    IntFunction<List<Batch>> input = task -> TestRows.generateBatches(task, task % 2 * rowCount, 4);
     assertSameRows(flatten(cluster.runChain(specs, input)), formatInput(input));
   }
 
@@ -141,20 +141,20 @@ class ExchangeTest {
   @CsvSource({"1, 2147483647", "300000, 1000", "300000, 2147483647"})
   void oneAndTwoHopsDeliverTheSameRowsOnAGridWithAShortRow(int bufferBytes, int minDirectBytes) {
     cluster = new ExchangeCluster(7, 2, bufferBytes);
-    Routing routing = new Routing.Hash(List.of(), Owners.HASH_LANES, 0, false, List.of(), false);
+    Routing routing = new Routing.Hash(List.of(), Owners.HASH_TASKS, 0, false, List.of(), false);
     List<ExchangeSpec> specs =
         List.of(
             createSpec(0, routing, 4),
             new ExchangeSpec(1, TestRows.FIELDS, routing, new int[] {1}));
-    IntFunction<List<Batch>> input = lane -> TestRows.generateBatches(lane, lane % 3 * 400, 4);
+    IntFunction<List<Batch>> input = task -> TestRows.generateBatches(task, task % 3 * 400, 4);
     cluster.setMinDirectBlockBytes(0);
     List<List<String>> expected = cluster.runChain(specs, input);
     cluster.setMinDirectBlockBytes(minDirectBytes);
-    List<List<String>> lanes = cluster.runChain(specs, input);
-    for (int lane = 0; lane < lanes.size(); lane++) {
-      assertSameRows(lanes.get(lane), expected.get(lane));
+    List<List<String>> tasks = cluster.runChain(specs, input);
+    for (int task = 0; task < tasks.size(); task++) {
+      assertSameRows(tasks.get(task), expected.get(task));
     }
-    assertSameRows(flatten(lanes), formatInput(input));
+    assertSameRows(flatten(tasks), formatInput(input));
   }
 
   @ParameterizedTest
@@ -162,10 +162,10 @@ class ExchangeTest {
   void compressionDeliversTheSameRowsInFewerBytes(int columnCount) {
     cluster = new ExchangeCluster(3, 2, ExchangeService.DEFAULT_BUFFER_BYTES);
     cluster.setMinDirectBlockBytes(2000);
-    Routing routing = new Routing.Hash(List.of(), Owners.HASH_LANES, 0, false, List.of(), false);
+    Routing routing = new Routing.Hash(List.of(), Owners.HASH_TASKS, 0, false, List.of(), false);
     List<ExchangeSpec> specs =
         List.of(createSpec(1, routing, columnCount), createSpec(2, ALL_GATHER, columnCount));
-    IntFunction<List<Batch>> input = lane -> TestRows.generateBatches(lane, 4000, columnCount);
+    IntFunction<List<Batch>> input = task -> TestRows.generateBatches(task, 4000, columnCount);
     TokenBucket link = cluster.getTransport(0).getLink().getSendBucket();
     cluster.runChain(specs, input);
     long uncompressedBytes = link.getUsage().bytes();
@@ -226,8 +226,8 @@ class ExchangeTest {
         .matches(error -> error.getSqlState() == SqlState.CONNECTION_FAILURE);
   }
 
-  private static int sendRows(FragmentExchanges exchanges, int exchangeId, int lane) {
-    BatchSink sender = exchanges.openSender(exchangeId, lane);
+  private static int sendRows(FragmentExchanges exchanges, int exchangeId, int task) {
+    BatchSink sender = exchanges.openSender(exchangeId, task);
     TestRows.generateBatches(1, 5000, 3).forEach(sender::accept);
     sender.finish();
     return 5000;
@@ -244,7 +244,7 @@ class ExchangeTest {
 
   private List<String> formatInput(IntFunction<List<Batch>> input) {
     List<Batch> batches =
-        flatten(IntStream.range(0, cluster.getLayout().getLaneCount()).mapToObj(input).toList());
+        flatten(IntStream.range(0, cluster.getLayout().getTaskCount()).mapToObj(input).toList());
     return TestRows.formatRows(TestRows.createReader(batches));
   }
 

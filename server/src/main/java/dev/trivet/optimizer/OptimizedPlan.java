@@ -23,7 +23,7 @@ public record OptimizedPlan(
   public interface Replanner {
     /**
      * Returns a plan that ends sooner than the running one, or null. If {@code state} has committed
-     * fragments, the result has the same lanes, and the same fragments up to the last of those.
+     * fragments, the result has the same tasks, and the same fragments up to the last of those.
      */
     @Nullable OptimizedPlan revise(RunState state);
 

@@ -8,7 +8,7 @@ import dev.trivet.optimizer.PlannerSettings.NodeShares;
 import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.optimizer.cost.CostModel;
-import dev.trivet.optimizer.cost.LaneAssigner;
+import dev.trivet.optimizer.cost.TaskAssigner;
 import dev.trivet.optimizer.cost.NodeWeights;
 import dev.trivet.optimizer.cost.RateNoise;
 import dev.trivet.optimizer.cost.Work;
@@ -24,7 +24,7 @@ import dev.trivet.optimizer.search.PlanSearch;
 import dev.trivet.optimizer.search.SearchContext;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
-import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.TaskLayout;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
@@ -76,7 +76,7 @@ public final class Optimizer {
   private @Nullable PlanNode lateRoot;
 
   /** The node shares that the search prices with. */
-  private LaneLayout searchLayout;
+  private TaskLayout searchLayout;
 
   private int correctionCount;
   private int revisionCount;
@@ -111,7 +111,7 @@ public final class Optimizer {
             .mapToLong(scan -> snapshot.getTable(scan.tableId()).getRowCount())
             .max()
             .orElse(0);
-    searchLayout = assignLanes(TYPICAL_DEMAND);
+    searchLayout = assignTasks(TYPICAL_DEMAND);
     PlanNode proposal =
         settings.strategy() == Strategy.BALANCED && settings.allows(Optimization.LATE_LOOKUPS)
             ? LateMaterialization.propose(root, estimator, allocator)
@@ -120,7 +120,7 @@ public final class Optimizer {
   }
 
   /**
-   * Returns the plan with the least predicted time. With one lane and no table, it is one fragment
+   * Returns the plan with the least predicted time. With one task and no table, it is one fragment
    * without exchanges, unless a common table expression has several uses.
    */
   public static OptimizedPlan optimize(
@@ -181,10 +181,10 @@ public final class Optimizer {
 
   private final class ChosenPlan implements OptimizedPlan.Replanner {
     private final PlanSearch.Result result;
-    private final LaneLayout layout;
+    private final TaskLayout layout;
     private final boolean isLate;
 
-    ChosenPlan(PlanSearch.Result result, LaneLayout layout, boolean isLate) {
+    ChosenPlan(PlanSearch.Result result, TaskLayout layout, boolean isLate) {
       this.result = result;
       this.layout = layout;
       this.isLate = isLate;
@@ -252,7 +252,7 @@ public final class Optimizer {
     CostModel model = new CostModel(assumedResources, searchLayout);
     PlanSearch.Result result = search(plan, restrictions, model, FinishedFragments.NONE);
     if (!result.prediction().writesToDisk()
-        || !model.hasUnevenHashLaneDisks()
+        || !model.hasUnevenHashTaskDisks()
         || !settings.allows(Optimization.DISK_WEIGHTED_PARTITIONS)) {
       return result;
     }
@@ -260,7 +260,7 @@ public final class Optimizer {
         search(
             plan,
             restrictions,
-            new CostModel(assumedResources, searchLayout.withHashingOnScanLanes()),
+            new CostModel(assumedResources, searchLayout.withHashingOnScanTasks()),
             FinishedFragments.NONE);
     return weighted.prediction().seconds() < result.prediction().seconds() ? weighted : result;
   }
@@ -272,7 +272,7 @@ public final class Optimizer {
         .search(plan, resultColumns);
   }
 
-  /** Fragments name no lane, so the node shares can follow the chosen plan's own mix of work. */
+  /** Fragments name no task, so the node shares can follow the chosen plan's own mix of work. */
   private QueryPlan fitLayout(PlanSearch.Result result) {
     QueryPlan plan = result.plan();
     Work demand =
@@ -285,12 +285,12 @@ public final class Optimizer {
         result.prediction().rowCounts().values().stream()
             .anyMatch(
                 rowCount -> rowCount > JoinEstimator.MAX_TRUSTED_FAN_OUT * largestTableRowCount);
-    LaneLayout layout = assignLanes(hasFanOut ? TYPICAL_DEMAND : demand);
+    TaskLayout layout = assignTasks(hasFanOut ? TYPICAL_DEMAND : demand);
     return new QueryPlan(
         plan.fragments(),
         result.prediction().writesToDisk()
-                && Arrays.equals(plan.layout().hashLanes(), plan.layout().scanLanes())
-            ? layout.withHashingOnScanLanes()
+                && Arrays.equals(plan.layout().hashTasks(), plan.layout().scanTasks())
+            ? layout.withHashingOnScanTasks()
             : layout,
         plan.resultColumns(),
         plan.resultOrder(),
@@ -299,12 +299,12 @@ public final class Optimizer {
         plan.memoryBytes());
   }
 
-  private LaneLayout assignLanes(Work demand) {
+  private TaskLayout assignTasks(Work demand) {
     NodeWeights weights =
         settings.nodeShares() == NodeShares.UNIFORM
             ? NodeWeights.createUniform(resources)
             : NodeWeights.create(resources, demand);
-    return LaneAssigner.assignLanes(resources, weights, replicas);
+    return TaskAssigner.assignTasks(resources, weights, replicas);
   }
 
   private Map<Strategy, Prediction> predictAlternatives() {

@@ -3,7 +3,7 @@
  * the plan, a catalog snapshot, the workers' measured rates and the session's settings.
  *
  * <p>{@link dev.trivet.optimizer.Optimizer} runs the steps in order: {@code rewrite} simplifies the
- * logical plan, {@code estimate} predicts row counts, {@code cost} assigns buckets to lanes and
+ * logical plan, {@code estimate} predicts row counts, {@code cost} assigns buckets to tasks and
  * prices work vectors, {@code search} chooses join order, distribution and boundaries, and {@code
  * explain} prints the result. Depends on {@code columnar}, {@code plan}, {@code expression}, {@code
  * storage}, {@code execution} and {@code catalog}.

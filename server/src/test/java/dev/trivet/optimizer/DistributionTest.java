@@ -33,7 +33,7 @@ class DistributionTest {
     assertThat(findHashRoutings(keyed)).isEmpty();
     assertThat(findHashRoutings(RANDOM.plan(BASKET_JOIN)))
         .extracting(Routing.Hash::owners)
-        .containsExactly(Owners.HASH_LANES, Owners.HASH_LANES);
+        .containsExactly(Owners.HASH_TASKS, Owners.HASH_TASKS);
   }
 
   @Test
@@ -98,7 +98,7 @@ class DistributionTest {
   }
 
   @Test
-  void regroupsNullKeysThatAnOuterJoinLeftOnTheirLanes() {
+  void regroupsNullKeysThatAnOuterJoinLeftOnTheirTasks() {
     OptimizedPlan plan =
         RANDOM.plan(
             "SELECT s.lot_id, max(unit_cost) FROM sales s LEFT JOIN lots USING (lot_id) GROUP BY s.lot_id");
@@ -142,18 +142,18 @@ class DistributionTest {
   }
 
   @Test
-  void keepsASmallExchangeOnFewLanes() {
+  void keepsASmallExchangeOnFewTasks() {
     assertThat(findHashRoutings(KEYED.plan("SELECT store_id, count(*) FROM sales GROUP BY 1")))
         .singleElement()
-        .matches(routing -> routing.owners() == Owners.FIRST_LANES && routing.laneCount() <= 32);
+        .matches(routing -> routing.owners() == Owners.FIRST_TASKS && routing.taskCount() <= 32);
   }
 
   @Test
   void partitionsAnAggregateLikeTheTablesThatItJoins() {
     assertThat(findHashRoutings(KEYED.planQuery(12)))
-        .filteredOn(routing -> routing.owners() != Owners.FIRST_LANES)
+        .filteredOn(routing -> routing.owners() != Owners.FIRST_TASKS)
         .singleElement()
-        .matches(routing -> routing.owners() == Owners.SCAN_LANES);
+        .matches(routing -> routing.owners() == Owners.SCAN_TASKS);
   }
 
   @Test
@@ -248,7 +248,7 @@ class DistributionTest {
   }
 
   @Test
-  void filtersAScanByAJoinOnItsOwnLaneAcrossExchanges() {
+  void filtersAScanByAJoinOnItsOwnTaskAcrossExchanges() {
     OptimizedPlan plan = KEYED.planQuery(9);
     assertThat(findScan(plan, "sales").runtimeFilters()).isNotEmpty();
     assertThat(findNodes(plan, Join.class))
@@ -266,7 +266,7 @@ class DistributionTest {
   }
 
   @Test
-  void needsNoExchangeOnOneLane() {
+  void needsNoExchangeOnOneTask() {
     OptimizedPlan plan = TestPlanner.create(1, 0, 1e8, 1e9, 1L << 40).planQuery(8);
     assertThat(plan.plan().fragments()).hasSize(1);
     assertThat(findNodes(plan, Exchange.class)).isEmpty();

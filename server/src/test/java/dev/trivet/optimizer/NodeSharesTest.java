@@ -3,7 +3,7 @@ package dev.trivet.optimizer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.optimizer.ClusterResources.Worker;
-import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.TaskLayout;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -19,32 +19,32 @@ class NodeSharesTest {
 
   @Test
   void loadsEveryDiskEquallyFromItsOwnReplicas() {
-    LaneLayout layout = PLANNER.plan(SCAN).plan().layout();
-    Map<String, Long> bucketCounts = countBuckets(layout, layout.scanLanes());
-    double meanPerDisk = layout.scanLanes().length / (2.0 * 192 + 48);
+    TaskLayout layout = PLANNER.plan(SCAN).plan().layout();
+    Map<String, Long> bucketCounts = countBuckets(layout, layout.scanTasks());
+    double meanPerDisk = layout.scanTasks().length / (2.0 * 192 + 48);
     assertThat(PLANNER.placement().nodes())
         .allMatch(node -> bucketCounts.get(node.nodeId()) <= 1.05 * meanPerDisk * node.diskCount());
-    for (int bucket = 0; bucket < layout.scanLanes().length; bucket++) {
+    for (int bucket = 0; bucket < layout.scanTasks().length; bucket++) {
       assertThat(PLANNER.placement().getReplicas(bucket))
-          .contains(layout.laneNodeIds().get(layout.scanLanes()[bucket]));
+          .contains(layout.taskNodeIds().get(layout.scanTasks()[bucket]));
     }
-    assertThat(Set.copyOf(countBuckets(layout, layout.hashLanes()).values())).hasSize(1);
+    assertThat(Set.copyOf(countBuckets(layout, layout.hashTasks()).values())).hasSize(1);
   }
 
   @Test
   void givesEveryWorkerTheSameWorkWhenUniform() {
-    LaneLayout layout = PLANNER.withSetting("node_shares", "uniform").plan(SCAN).plan().layout();
-    assertThat(Set.copyOf(countBuckets(layout, layout.scanLanes()).values())).hasSize(1);
+    TaskLayout layout = PLANNER.withSetting("node_shares", "uniform").plan(SCAN).plan().layout();
+    assertThat(Set.copyOf(countBuckets(layout, layout.scanTasks()).values())).hasSize(1);
   }
 
   @Test
   void repartitionsByDiskRateOnlyInAPlanThatSpills() {
     TestPlanner scarce = TestPlanner.create(32, 8, 1e7, 6e7, 12_000_000).withRandomLayout();
-    LaneLayout spilling = scarce.planQuery(2).plan().layout();
-    Map<String, Long> bucketCounts = countBuckets(spilling, spilling.hashLanes());
+    TaskLayout spilling = scarce.planQuery(2).plan().layout();
+    Map<String, Long> bucketCounts = countBuckets(spilling, spilling.hashTasks());
     assertThat(bucketCounts.get("worker-0")).isGreaterThan(bucketCounts.get("worker-39") * 3 / 2);
-    LaneLayout resident = scarce.planQuery(10).plan().layout();
-    assertThat(Set.copyOf(countBuckets(resident, resident.hashLanes()).values())).hasSize(1);
+    TaskLayout resident = scarce.planQuery(10).plan().layout();
+    assertThat(Set.copyOf(countBuckets(resident, resident.hashTasks()).values())).hasSize(1);
   }
 
   @Test
@@ -59,8 +59,8 @@ class NodeSharesTest {
                             scaleRates(
                                 worker, random.nextDouble(0.96, 1.04), random.nextDouble(0.9, 1.1)))
                     .toList());
-    assertThat(noisy.plan(SCAN).plan().layout().scanLanes())
-        .isEqualTo(PLANNER.plan(SCAN).plan().layout().scanLanes());
+    assertThat(noisy.plan(SCAN).plan().layout().scanTasks())
+        .isEqualTo(PLANNER.plan(SCAN).plan().layout().scanTasks());
   }
 
   @Test
@@ -76,10 +76,10 @@ class NodeSharesTest {
                                 scaleRates(
                                     worker, 1, worker.nodeId().equals("worker-0") ? 0.25 : 1))
                         .toList());
-    LaneLayout scanLayout = planner.plan(SCAN).plan().layout();
-    assertThat(countBuckets(scanLayout, scanLayout.scanLanes()).get("worker-0"))
+    TaskLayout scanLayout = planner.plan(SCAN).plan().layout();
+    assertThat(countBuckets(scanLayout, scanLayout.scanTasks()).get("worker-0"))
         .isGreaterThanOrEqualTo(8);
-    assertThat(planner.planQuery(2).plan().layout().laneNodeIds()).doesNotContain("worker-0");
+    assertThat(planner.planQuery(2).plan().layout().taskNodeIds()).doesNotContain("worker-0");
   }
 
   @Test
@@ -91,21 +91,21 @@ class NodeSharesTest {
                 workers.stream()
                     .map(worker -> slow.contains(worker) ? scaleCpu(worker, 0.25) : worker)
                     .toList());
-    LaneLayout layout = planner.planQuery(2).plan().layout();
-    Map<String, Long> bucketCounts = countBuckets(layout, layout.scanLanes());
+    TaskLayout layout = planner.planQuery(2).plan().layout();
+    Map<String, Long> bucketCounts = countBuckets(layout, layout.scanTasks());
     assertThat(slow).allMatch(worker -> bucketCounts.getOrDefault(worker.nodeId(), 0L) <= 3);
   }
 
   @Test
   void scansALostWorkersBucketsOnTheirOtherReplicas() {
-    LaneLayout layout =
+    TaskLayout layout =
         PLANNER
             .withWorkers(workers -> workers.subList(1, workers.size()))
             .plan(SCAN)
             .plan()
             .layout();
-    assertThat(layout.laneNodeIds()).doesNotContain("worker-0");
-    assertThat(Collections.max(countBuckets(layout, layout.scanLanes()).values()))
+    assertThat(layout.taskNodeIds()).doesNotContain("worker-0");
+    assertThat(Collections.max(countBuckets(layout, layout.scanTasks()).values()))
         .isLessThanOrEqualTo(10);
   }
 
@@ -129,9 +129,9 @@ class NodeSharesTest {
         worker.memoryBytes());
   }
 
-  private static Map<String, Long> countBuckets(LaneLayout layout, int[] bucketLanes) {
-    return Arrays.stream(bucketLanes)
-        .mapToObj(layout.laneNodeIds()::get)
+  private static Map<String, Long> countBuckets(TaskLayout layout, int[] bucketTasks) {
+    return Arrays.stream(bucketTasks)
+        .mapToObj(layout.taskNodeIds()::get)
         .collect(Collectors.groupingBy(nodeId -> nodeId, Collectors.counting()));
   }
 }

@@ -186,7 +186,7 @@ class RewriteTest {
   }
 
   @Test
-  void limitsEachLaneBeforeTheResultMerge() {
+  void limitsEachTaskBeforeTheResultMerge() {
     OptimizedPlan plan =
         PLANNER.plan("SELECT quantity FROM sales ORDER BY net_amount LIMIT 10 OFFSET 5");
     assertThat(findNodes(plan, Sort.class))

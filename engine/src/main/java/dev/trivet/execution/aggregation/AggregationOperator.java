@@ -10,7 +10,7 @@ import java.util.List;
 public final class AggregationOperator {
   private AggregationOperator() {}
 
-  /** A final aggregate without keys always emits one row, so only lane 0 may run it. */
+  /** A final aggregate without keys always emits one row, so only task 0 may run it. */
   public static BatchSink create(
       PlanNode.Aggregate node,
       List<Field> inputFields,

@@ -12,21 +12,21 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Runs the input of a {@link PerBucket} node for each of a lane's buckets. */
+/** Runs the input of a {@link PerBucket} node for each of a task's buckets. */
 final class BucketLoop implements Pipeline {
   /** While one bucket computes, the next one's reads keep the disks busy. */
   private static final int CONCURRENT_BUCKET_COUNT = 2;
 
   private final FragmentExecutor executor;
   private final PlanNode input;
-  private final Scope laneScope;
+  private final Scope taskScope;
   private final List<CompletableFuture<BuildSide>> replicatedBuilds = new ArrayList<>();
   private final AtomicInteger nextIndex = new AtomicInteger();
 
-  BucketLoop(FragmentExecutor executor, PerBucket node, Scope laneScope) {
+  BucketLoop(FragmentExecutor executor, PerBucket node, Scope taskScope) {
     this.executor = executor;
     this.input = node.input();
-    this.laneScope = laneScope;
+    this.taskScope = taskScope;
     startReplicatedBuilds(input);
   }
 
@@ -50,8 +50,8 @@ final class BucketLoop implements Pipeline {
 
   private void runBuckets(BatchSink sink) {
     int index;
-    while (sink.needsInput() && (index = nextIndex.getAndIncrement()) < laneScope.buckets.length) {
-      Scope scope = laneScope.enterBucket(laneScope.buckets[index]);
+    while (sink.needsInput() && (index = nextIndex.getAndIncrement()) < taskScope.buckets.length) {
+      Scope scope = taskScope.enterBucket(taskScope.buckets[index]);
       executor.prepare(input, scope).run(sink);
       scope.releaseFilterMemory();
     }
@@ -59,7 +59,7 @@ final class BucketLoop implements Pipeline {
 
   private void startReplicatedBuilds(PlanNode node) {
     if (node instanceof Join join && join.isReplicated()) {
-      replicatedBuilds.add(executor.joins.startReplicatedBuild(join, laneScope));
+      replicatedBuilds.add(executor.joins.startReplicatedBuild(join, taskScope));
       startReplicatedBuilds(join.left());
     } else {
       node.children().forEach(this::startReplicatedBuilds);

@@ -27,7 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** What a node derives once from a fragment's plan, for all lanes and buckets. */
+/** What a node derives once from a fragment's plan, for all tasks and buckets. */
 public final class FragmentAnalysis {
   private static final long ESTIMATED_FILTER_BYTES = 1 << 20;
 
@@ -43,7 +43,7 @@ public final class FragmentAnalysis {
     root = fragment.root();
     threshold = fragment.findTopBounds().map(TopThreshold::new).orElse(null);
     counters = new ProgressCounters(root);
-    visit(root, Level.LANE);
+    visit(root, Level.TASK);
   }
 
   /** Returns the plan's exchanges, and those of its global runtime filters. */
@@ -115,7 +115,7 @@ public final class FragmentAnalysis {
         int[] keyIndexes = Column.findIndexes(keys, exchange.outputs());
         exchanges.add(
             new ExchangeSpec(exchange.id(), getFields(exchange), exchange.routing(), keyIndexes));
-        childLevel = Level.LANE;
+        childLevel = Level.TASK;
       }
       default -> {}
     }

@@ -6,7 +6,7 @@ import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.Field;
 import dev.trivet.execution.OperatorContext;
-import dev.trivet.execution.TaskGroup;
+import dev.trivet.execution.ThreadScope;
 import dev.trivet.execution.aggregation.AggregationOperator;
 import dev.trivet.execution.join.KeyFilter;
 import dev.trivet.execution.sort.SortOperator;
@@ -17,7 +17,7 @@ import dev.trivet.expression.Constants;
 import dev.trivet.io.Futures;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
-import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.TaskLayout;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Exchange;
@@ -46,54 +46,54 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** Runs a fragment's plan on the lanes of one node. */
+/** Runs a fragment's plan on the tasks of one node. */
 public final class FragmentExecutor {
   final FragmentAnalysis analysis;
   final OperatorContext context;
   final FragmentInputs inputs;
   final JoinPipelines joins = new JoinPipelines(this);
 
-  private final LaneLayout layout;
-  private final int[] localLanes;
-  private final TaskGroup tasks;
+  private final TaskLayout layout;
+  private final int[] localTasks;
+  private final ThreadScope threads;
   private final long startNanos = System.nanoTime();
   private final Map<Integer, Long> rowCounts = new ConcurrentHashMap<>();
   private final Map<Integer, Double> finishSeconds = new ConcurrentHashMap<>();
 
-  /** Creates an executor of the lanes of {@code nodeId}. Failing {@code tasks} cancels it. */
+  /** Creates an executor of the tasks of {@code nodeId}. Failing {@code threads} cancels it. */
   public FragmentExecutor(
       FragmentAnalysis analysis,
-      LaneLayout layout,
+      TaskLayout layout,
       String nodeId,
       OperatorContext context,
       FragmentInputs inputs,
-      TaskGroup tasks) {
+      ThreadScope threads) {
     this.analysis = analysis;
     this.layout = layout;
     this.context = context;
     this.inputs = inputs;
-    this.tasks = tasks;
-    localLanes =
-        IntStream.range(0, layout.getLaneCount())
-            .filter(lane -> layout.laneNodeIds().get(lane).equals(nodeId))
+    this.threads = threads;
+    localTasks =
+        IntStream.range(0, layout.getTaskCount())
+            .filter(task -> layout.taskNodeIds().get(task).equals(nodeId))
             .toArray();
   }
 
   /**
-   * Pushes each lane's rows into its sink, and returns when every thread has ended.
+   * Pushes each task's rows into its sink, and returns when every thread has ended.
    *
    * @param lastStep runs after all pipelines, and is canceled like them
    */
-  public void run(IntFunction<BatchSink> laneOutputs, Runnable lastStep) {
-    Scope nodeScope = new Scope(localLanes[0]);
-    tasks.run(
+  public void run(IntFunction<BatchSink> taskOutputs, Runnable lastStep) {
+    Scope nodeScope = new Scope(localTasks[0]);
+    threads.run(
         () -> {
-          for (int lane : localLanes) {
-            Scope scope = nodeScope.enterLane(lane, findBuckets(lane));
-            fork(() -> prepare(analysis.getRoot(), scope).run(laneOutputs.apply(lane)));
+          for (int task : localTasks) {
+            Scope scope = nodeScope.enterTask(task, findBuckets(task));
+            fork(() -> prepare(analysis.getRoot(), scope).run(taskOutputs.apply(task)));
           }
         });
-    tasks.run(lastStep);
+    threads.run(lastStep);
   }
 
   /** Returns the output rows of each join and exchange, by identifier. */
@@ -106,16 +106,16 @@ public final class FragmentExecutor {
     return finishSeconds;
   }
 
-  int getLaneCount() {
-    return layout.getLaneCount();
+  int getTaskCount() {
+    return layout.getTaskCount();
   }
 
-  int getLocalLaneCount() {
-    return localLanes.length;
+  int getLocalTaskCount() {
+    return localTasks.length;
   }
 
   void fork(Runnable task) {
-    tasks.fork(
+    threads.fork(
         () -> {
           context.checkpoint(); // Gives the thread its query's priority before it first blocks.
           task.run();
@@ -149,15 +149,15 @@ public final class FragmentExecutor {
   private Pipeline createPipeline(PlanNode node, Scope scope) {
     return switch (node) {
       case Scan scan -> sink -> transfer(openScan(scan, scope), sink);
-      case ReadOutput read -> sink -> transfer(inputs.openOutput(read, scope.lane), sink);
-      case Values values -> sink -> emitValues(values, scope.lane, sink);
+      case ReadOutput read -> sink -> transfer(inputs.openOutput(read, scope.task), sink);
+      case Values values -> sink -> emitValues(values, scope.task, sink);
       case Join join -> joins.prepare(join, scope);
       case PerBucket perBucket -> new BucketLoop(this, perBucket, scope);
       case Exchange exchange -> prepareExchange(exchange, scope);
       case Union union -> prepareUnion(union, scope);
       case Unary unary -> {
         Pipeline input = prepare(unary.input(), scope);
-        yield sink -> input.run(createOperator(unary, scope.lane, sink));
+        yield sink -> input.run(createOperator(unary, scope.task, sink));
       }
     };
   }
@@ -165,8 +165,8 @@ public final class FragmentExecutor {
   /**
    * Drains an exchange even if {@code sink} needs no more rows, so that no sender stays blocked.
    */
-  void receive(int exchangeId, int lane, BatchSink sink) {
-    try (BatchReader reader = inputs.openReceiver(exchangeId, lane)) {
+  void receive(int exchangeId, int task, BatchSink sink) {
+    try (BatchReader reader = inputs.openReceiver(exchangeId, task)) {
       for (Batch batch = reader.read(); batch != null; batch = reader.read()) {
         context.checkpoint();
         if (sink.needsInput()) {
@@ -200,8 +200,8 @@ public final class FragmentExecutor {
   private Pipeline prepareExchange(Exchange exchange, Scope scope) {
     Pipeline input = prepare(exchange.input(), scope);
     return sink -> {
-      fork(() -> input.run(inputs.openSender(exchange.id(), scope.lane)));
-      receive(exchange.id(), scope.lane, count(exchange.id(), sink));
+      fork(() -> input.run(inputs.openSender(exchange.id(), scope.task)));
+      receive(exchange.id(), scope.task, count(exchange.id(), sink));
     };
   }
 
@@ -213,15 +213,15 @@ public final class FragmentExecutor {
     };
   }
 
-  private BatchSink createOperator(Unary node, int lane, BatchSink sink) {
+  private BatchSink createOperator(Unary node, int task, BatchSink sink) {
     List<Column> columns = node.input().outputs();
     List<Field> fields = analysis.getFields(node.input());
     return switch (node) {
       case Filter filter -> FilterOperator.create(filter, sink);
       case Project project -> new ProjectOperator(List.of(project.expressions()), columns, sink);
       case Expand expand -> new ProjectOperator(expand.projections(), columns, sink);
-      // Its input was gathered on lane 0; elsewhere it would invent a row from no input.
-      case Aggregate total when total.keys().isEmpty() && !total.partial() && lane != 0 -> sink;
+      // Its input was gathered on task 0; elsewhere it would invent a row from no input.
+      case Aggregate total when total.keys().isEmpty() && !total.partial() && task != 0 -> sink;
       case Aggregate aggregate -> AggregationOperator.create(aggregate, fields, context, sink);
       case Sort sort -> SortOperator.create(sort, fields, context, sink);
       case TopFilter top -> new TopFilterOperator(top, context, sink);
@@ -243,7 +243,7 @@ public final class FragmentExecutor {
         int[] indexes = Column.findIndexes(target.columns(), columns);
         filters.add(filter.get().bind(Column.getTypes(target.columns()), indexes));
         if (target.isDistributionKey()) {
-          buckets = filter.get().retainBuckets(buckets, layout.scanLanes().length);
+          buckets = filter.get().retainBuckets(buckets, layout.scanTasks().length);
         }
       }
     }
@@ -261,9 +261,9 @@ public final class FragmentExecutor {
     sink.finish();
   }
 
-  private void emitValues(Values values, int lane, BatchSink sink) {
+  private void emitValues(Values values, int task, BatchSink sink) {
     BatchBuilder batch = new BatchBuilder(Column.getTypes(values.outputs()));
-    int rowCount = lane == 0 ? values.rows().size() : 0;
+    int rowCount = task == 0 ? values.rows().size() : 0;
     for (int row = 0; row < rowCount; row++) {
       List<Expression> expressions = values.rows().get(row);
       for (int i = 0; i < expressions.size(); i++) {
@@ -279,8 +279,8 @@ public final class FragmentExecutor {
     sink.finish();
   }
 
-  private int[] findBuckets(int lane) {
-    int[] scanLanes = layout.scanLanes();
-    return IntStream.range(0, scanLanes.length).filter(i -> scanLanes[i] == lane).toArray();
+  private int[] findBuckets(int task) {
+    int[] scanTasks = layout.scanTasks();
+    return IntStream.range(0, scanTasks.length).filter(i -> scanTasks[i] == task).toArray();
   }
 }

@@ -7,14 +7,14 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.storage.ScanFilter;
 import java.util.List;
 
-/** A fragment's access to tables, earlier outputs and other lanes. */
+/** A fragment's access to tables, earlier outputs and other tasks. */
 public interface FragmentInputs {
   /** Starts reading the outputs of {@code scan}, whose own filters are among {@code filters}. */
   BatchReader openScan(Scan scan, int[] buckets, List<ScanFilter> filters);
 
-  BatchReader openOutput(ReadOutput node, int lane);
+  BatchReader openOutput(ReadOutput node, int task);
 
-  BatchSink openSender(int exchangeId, int lane);
+  BatchSink openSender(int exchangeId, int task);
 
-  BatchReader openReceiver(int exchangeId, int lane);
+  BatchReader openReceiver(int exchangeId, int task);
 }

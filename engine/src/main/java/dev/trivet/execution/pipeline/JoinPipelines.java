@@ -42,7 +42,7 @@ final class JoinPipelines {
       Supplier<BatchSink> probe =
           () -> {
             BuildSide side = Futures.await(build);
-            // Each bucket's probe ends a use of its own; the lane's use ends after all buckets.
+            // Each bucket's probe ends a use of its own; the task's use ends after all buckets.
             side.retain(isPerBucket && join.isReplicated() ? 1 : 0);
             JoinSpec spec = executor.analysis.getJoinSpec(join);
             return new JoinOperator(spec, side, executor.context, executor.count(join.id(), sink));
@@ -52,19 +52,19 @@ final class JoinPipelines {
     };
   }
 
-  /** Starts the lane's part of a replicated build. The lane must end one use of the result. */
-  CompletableFuture<BuildSide> startReplicatedBuild(Join join, Scope laneScope) {
+  /** Starts the task's part of a replicated build. The task must end one use of the result. */
+  CompletableFuture<BuildSide> startReplicatedBuild(Join join, Scope taskScope) {
     Exchange broadcast = (Exchange) join.right();
-    CompletableFuture<BuildSide> build = laneScope.find(Level.NODE).getBuild(join.id());
-    Pipeline input = executor.prepare(broadcast.input(), laneScope);
-    executor.fork(() -> input.run(executor.inputs.openSender(broadcast.id(), laneScope.lane)));
-    if (laneScope.isFirstLane()) {
+    CompletableFuture<BuildSide> build = taskScope.find(Level.NODE).getBuild(join.id());
+    Pipeline input = executor.prepare(broadcast.input(), taskScope);
+    executor.fork(() -> input.run(executor.inputs.openSender(broadcast.id(), taskScope.task)));
+    if (taskScope.isFirstTask()) {
       executor.fork(
           () -> {
-            BatchSink builder = createBuilder(join, laneScope, build, executor.getLocalLaneCount());
+            BatchSink builder = createBuilder(join, taskScope, build, executor.getLocalTaskCount());
             executor.receive(
                 broadcast.id(),
-                laneScope.lane,
+                taskScope.task,
                 executor.count(broadcast.id(), limitRows(join, builder)));
           });
     }

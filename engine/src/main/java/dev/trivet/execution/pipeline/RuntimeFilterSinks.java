@@ -16,7 +16,7 @@ import java.util.List;
  * Feeds a join's build keys into its runtime filters.
  *
  * <p>A global filter's keys are broadcast, and the filter is published only when that exchange
- * ends, so it never covers just some lanes. A lane with too many keys sends one row with an
+ * ends, so it never covers just some tasks. A task with too many keys sends one row with an
  * overflow flag, which disables the filter everywhere.
  */
 final class RuntimeFilterSinks {
@@ -61,11 +61,11 @@ final class RuntimeFilterSinks {
 
   private BatchSink startExchange(RuntimeFilter filter, List<DataType> types) {
     int exchangeId = FragmentAnalysis.getExchangeId(filter);
-    if (scope.isFirstLane()) {
-      executor.fork(() -> executor.receive(exchangeId, scope.lane, new Collector(filter, types)));
+    if (scope.isFirstTask()) {
+      executor.fork(() -> executor.receive(exchangeId, scope.task, new Collector(filter, types)));
     }
-    int keyLimit = KeyFilterBuilder.MAX_KEY_COUNT / executor.getLaneCount();
-    return new ForwardingSink(executor.inputs.openSender(exchangeId, scope.lane)) {
+    int keyLimit = KeyFilterBuilder.MAX_KEY_COUNT / executor.getTaskCount();
+    return new ForwardingSink(executor.inputs.openSender(exchangeId, scope.task)) {
       private long keyCount;
 
       @Override

@@ -11,17 +11,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
-/** What the pipelines of one node, one lane or one bucket share. */
+/** What the pipelines of one node, one task or one bucket share. */
 final class Scope {
   /** The scopes, outermost first. */
   enum Level {
     NODE,
-    LANE,
+    TASK,
     BUCKET
   }
 
   final Level level;
-  final int lane;
+  final int task;
   final int[] buckets;
 
   private final @Nullable Scope parent;
@@ -30,24 +30,24 @@ final class Scope {
   private final Map<Integer, CompletableFuture<BuildSide>> builds = new ConcurrentHashMap<>();
   private final Queue<MemoryReservation> filterMemory = new ConcurrentLinkedQueue<>();
 
-  /** Creates a node's scope. {@code firstLane} receives broadcasts for all of the node's lanes. */
-  Scope(int firstLane) {
-    this(null, Level.NODE, firstLane, new int[0]);
+  /** Creates a node's scope. {@code firstTask} receives broadcasts for all of the node's tasks. */
+  Scope(int firstTask) {
+    this(null, Level.NODE, firstTask, new int[0]);
   }
 
-  private Scope(@Nullable Scope parent, Level level, int lane, int[] buckets) {
+  private Scope(@Nullable Scope parent, Level level, int task, int[] buckets) {
     this.parent = parent;
     this.level = level;
-    this.lane = lane;
+    this.task = task;
     this.buckets = buckets;
   }
 
-  Scope enterLane(int newLane, int[] laneBuckets) {
-    return new Scope(this, Level.LANE, newLane, laneBuckets);
+  Scope enterTask(int newTask, int[] taskBuckets) {
+    return new Scope(this, Level.TASK, newTask, taskBuckets);
   }
 
   Scope enterBucket(int bucket) {
-    return new Scope(this, Level.BUCKET, lane, new int[] {bucket});
+    return new Scope(this, Level.BUCKET, task, new int[] {bucket});
   }
 
   /** Returns this scope or the enclosing one at {@code targetLevel}. */
@@ -61,8 +61,8 @@ final class Scope {
     return parent.find(targetLevel);
   }
 
-  boolean isFirstLane() {
-    return lane == find(Level.NODE).lane;
+  boolean isFirstTask() {
+    return task == find(Level.NODE).task;
   }
 
   /** Returns a runtime filter, which is empty if its builder gave up. */

@@ -1,6 +1,6 @@
 /**
  * Runs one fragment on one node. {@link dev.trivet.execution.pipeline.FragmentExecutor} gives each
- * local lane a thread, and each hash table build and exchange sender another.
+ * local task a thread, and each hash table build and exchange sender another.
  *
  * <p>A plan node is first <i>prepared</i>, which starts all builds below it, and later <i>run</i>,
  * which pushes its rows into a sink. A pipeline thus waits only for its own hash tables and runtime

@@ -52,7 +52,7 @@ final class AttemptMonitor {
     this.runner = runner;
     this.request = request;
     this.listener = listener;
-    workerIds = Set.copyOf(request.layout().laneNodeIds());
+    workerIds = Set.copyOf(request.layout().taskNodeIds());
     thresholds = new ThresholdPublisher(runner.transport, request, workerIds);
     lagDetector =
         settings.nodeShares() == NodeShares.MEASURED && settings.allows(Optimization.REPLICA_READS)

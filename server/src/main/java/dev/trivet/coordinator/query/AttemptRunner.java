@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt of a fragment, from the coordinator's side. */
 final class AttemptRunner {
-  /** The blocks in flight from all lanes together, which bounds the coordinator's memory. */
+  /** The blocks in flight from all tasks together, which bounds the coordinator's memory. */
   private static final int READ_AHEAD_BLOCK_COUNT = 256;
 
   private final QueryRunner runner;
@@ -46,7 +46,7 @@ final class AttemptRunner {
   }
 
   Set<String> getWorkerIds() {
-    return new LinkedHashSet<>(request.layout().laneNodeIds());
+    return new LinkedHashSet<>(request.layout().taskNodeIds());
   }
 
   Map<String, FragmentStatistics> getStatistics() {
@@ -67,14 +67,14 @@ final class AttemptRunner {
     } finally {
       runner.runningAttempts.remove(request.attemptId());
     }
-    int[] blockCounts = new int[request.layout().getLaneCount()];
+    int[] blockCounts = new int[request.layout().getTaskCount()];
     calls.forEach(
         (nodeId, call) -> {
           statistics.put(nodeId, call.join().statistics());
           firstBlocks.putAll(call.join().firstBlocks());
-          call.join().blockCounts().forEach((lane, count) -> blockCounts[lane] = count);
+          call.join().blockCounts().forEach((task, count) -> blockCounts[task] = count);
         });
-    return new StoredOutput(request.attemptId(), request.layout().laneNodeIds(), blockCounts);
+    return new StoredOutput(request.attemptId(), request.layout().taskNodeIds(), blockCounts);
   }
 
   /** Fails {@link #run}, in which a receiver might otherwise wait for the lost messages forever. */
@@ -87,20 +87,20 @@ final class AttemptRunner {
             report.message()));
   }
 
-  /** Merges the lanes' outputs by {@code order} into {@code sink}, and finishes it. */
+  /** Merges the tasks' outputs by {@code order} into {@code sink}, and finishes it. */
   void fetchResult(StoredOutput output, List<SortKey> order, BatchSink sink) {
     List<Column> columns = request.fragment().root().outputs();
     List<DataType> types = Column.getTypes(columns);
     IoAccount account = new IoAccount(request.queryId());
     StoredOutputs outputs = new StoredOutputs(runner.transport, request.queryId(), account);
-    int laneCount = output.nodeIds().size();
-    int readAhead = Math.clamp(READ_AHEAD_BLOCK_COUNT / laneCount, 1, 16);
+    int taskCount = output.nodeIds().size();
+    int readAhead = Math.clamp(READ_AHEAD_BLOCK_COUNT / taskCount, 1, 16);
     List<BatchReader> readers = new ArrayList<>();
-    for (int lane = 0; lane < laneCount; lane++) {
-      if (output.blockCounts()[lane] > 0) {
-        String nodeId = output.nodeIds().get(lane);
+    for (int task = 0; task < taskCount; task++) {
+      if (output.blockCounts()[task] > 0) {
+        String nodeId = output.nodeIds().get(task);
         BatchReader reader =
-            outputs.openReader(output, lane, types, readAhead, firstBlocks.get(lane));
+            outputs.openReader(output, task, types, readAhead, firstBlocks.get(task));
         readers.add(
             () -> {
               try {

@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 /**
  * Where the output of a fragment's committed attempt lies.
  *
- * @param mirrorNodeIds each lane's second copy; empty if the output is not mirrored
+ * @param mirrorNodeIds each task's second copy; empty if the output is not mirrored
  */
 record CommittedOutput(StoredOutput stored, List<String> mirrorNodeIds) {
   boolean isMirrored() {
@@ -19,21 +19,21 @@ record CommittedOutput(StoredOutput stored, List<String> mirrorNodeIds) {
   /** Returns the output as the nodes that are {@code intact} hold it, if they hold all of it. */
   Optional<CommittedOutput> restrict(Predicate<String> intact) {
     List<String> nodeIds = new ArrayList<>();
-    for (int lane = 0; lane < stored.nodeIds().size(); lane++) {
-      String nodeId = stored.nodeIds().get(lane);
-      if (intact.test(nodeId) || stored.blockCounts()[lane] == 0) {
+    for (int task = 0; task < stored.nodeIds().size(); task++) {
+      String nodeId = stored.nodeIds().get(task);
+      if (intact.test(nodeId) || stored.blockCounts()[task] == 0) {
         nodeIds.add(nodeId);
-      } else if (isMirrored() && intact.test(mirrorNodeIds.get(lane))) {
-        nodeIds.add(mirrorNodeIds.get(lane));
+      } else if (isMirrored() && intact.test(mirrorNodeIds.get(task))) {
+        nodeIds.add(mirrorNodeIds.get(task));
       } else {
         return Optional.empty();
       }
     }
     // A mirror that was lost must not be trusted if its node returns.
     List<String> mirrors = new ArrayList<>();
-    for (int lane = 0; lane < mirrorNodeIds.size(); lane++) {
-      String mirrorId = mirrorNodeIds.get(lane);
-      mirrors.add(intact.test(mirrorId) ? mirrorId : nodeIds.get(lane));
+    for (int task = 0; task < mirrorNodeIds.size(); task++) {
+      String mirrorId = mirrorNodeIds.get(task);
+      mirrors.add(intact.test(mirrorId) ? mirrorId : nodeIds.get(task));
     }
     return Optional.of(
         new CommittedOutput(

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.trivet.io.NodeRates;
 import dev.trivet.node.QueryMessages.WorkerProgress;
-import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.TaskLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,10 +26,10 @@ final class DiskLagDetector {
   private final Map<String, Double> previousBusySeconds = new HashMap<>();
   private double previousSeconds;
 
-  DiskLagDetector(LaneLayout layout, Map<String, NodeRates> plannedRates) {
+  DiskLagDetector(TaskLayout layout, Map<String, NodeRates> plannedRates) {
     this.plannedRates = plannedRates;
-    for (int lane : layout.scanLanes()) {
-      bucketCounts.merge(layout.laneNodeIds().get(lane), 1, Integer::sum);
+    for (int task : layout.scanTasks()) {
+      bucketCounts.merge(layout.taskNodeIds().get(task), 1, Integer::sum);
     }
   }
 

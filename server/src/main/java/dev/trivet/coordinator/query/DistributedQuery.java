@@ -10,7 +10,7 @@ import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.query.QueryProgress.Phase;
 import dev.trivet.execution.MemoryPool;
-import dev.trivet.execution.TaskGroup;
+import dev.trivet.execution.ThreadScope;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Priority;
 import dev.trivet.node.QueryMessages.AbortAttempt;
@@ -155,20 +155,20 @@ final class DistributedQuery {
 
   /** Runs the remaining fragments on a thread that the failure of any worker interrupts. */
   private void runFragments(ResultSpool spool) {
-    TaskGroup tasks = new TaskGroup();
+    ThreadScope threads = new ThreadScope();
     Map<String, Long> incarnations = getIncarnations(workers);
     try (Membership.Subscription _ =
             runner.membership.addFailureListener(
                 worker -> {
                   if (incarnations.getOrDefault(worker.getNodeId(), 0L) == worker.incarnation()) {
-                    tasks.fail(createLossError(worker.getNodeId()));
+                    threads.fail(createLossError(worker.getNodeId()));
                   }
                 });
         Membership.Subscription _ =
             runner.stalls.addStallListener(
                 nodeId -> {
                   if (incarnations.containsKey(nodeId)) {
-                    tasks.fail(createLossError(nodeId));
+                    threads.fail(createLossError(nodeId));
                   }
                 })) {
       Map<String, Long> currentIncarnations = getIncarnations(selector.getResponsiveWorkers());
@@ -178,7 +178,7 @@ final class DistributedQuery {
               throw createLossError(nodeId);
             }
           });
-      tasks.run(() -> scheduler.getRemainingFragments().forEach(f -> runFragment(f, spool)));
+      threads.run(() -> scheduler.getRemainingFragments().forEach(f -> runFragment(f, spool)));
     }
   }
 
@@ -300,7 +300,7 @@ final class DistributedQuery {
   /** A revision has its first plan's workers, of which one may have been lost since. */
   private void restartWithRevision(OptimizedPlan plan) {
     boolean hasAllWorkers =
-        getIncarnations(workers).keySet().containsAll(plan.plan().layout().laneNodeIds());
+        getIncarnations(workers).keySet().containsAll(plan.plan().layout().taskNodeIds());
     restartWith(hasAllWorkers ? plan : runner.optimize(request, workers));
   }
 
@@ -363,9 +363,9 @@ final class DistributedQuery {
     return statistics;
   }
 
-  /** With a LIMIT, each lane first sends twice its even share, and more only on demand. */
+  /** With a LIMIT, each task first sends twice its even share, and more only on demand. */
   private static int getFirstBlockRowCount(QueryPlan plan) {
-    double share = ((double) plan.offset() + plan.limit()) / plan.layout().getLaneCount();
+    double share = ((double) plan.offset() + plan.limit()) / plan.layout().getTaskCount();
     return share > 1000 ? 0 : MIN_FIRST_BLOCK_ROW_COUNT + (int) (2 * share);
   }
 

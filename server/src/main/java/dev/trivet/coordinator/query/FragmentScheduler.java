@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.plan.Fragment;
-import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.TaskLayout;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 final class FragmentScheduler {
   private QueryPlan plan;
   private final Map<Integer, CommittedOutput> outputs = new HashMap<>();
-  private LaneLayout layout;
+  private TaskLayout layout;
   private Predicate<String> isUsable = _ -> true;
 
   FragmentScheduler(QueryPlan plan) {
@@ -28,7 +28,7 @@ final class FragmentScheduler {
     layout = plan.layout();
   }
 
-  LaneLayout getLayout() {
+  TaskLayout getLayout() {
     return layout;
   }
 
@@ -53,9 +53,9 @@ final class FragmentScheduler {
     return inputs;
   }
 
-  /** Returns for each lane the next worker in the layout, or nothing if no copy is to be made. */
+  /** Returns for each task the next worker in the layout, or nothing if no copy is to be made. */
   List<String> chooseMirrors(Fragment fragment) {
-    List<String> nodeIds = layout.laneNodeIds().stream().distinct().toList();
+    List<String> nodeIds = layout.taskNodeIds().stream().distinct().toList();
     if (!fragment.mirrored() || nodeIds.size() == 1) {
       return List.of();
     }
@@ -63,7 +63,7 @@ final class FragmentScheduler {
     for (int i = 0; i < nodeIds.size(); i++) {
       successors.put(nodeIds.get(i), nodeIds.get((i + 1) % nodeIds.size()));
     }
-    return layout.laneNodeIds().stream().map(successors::get).toList();
+    return layout.taskNodeIds().stream().map(successors::get).toList();
   }
 
   void commit(Fragment fragment, CommittedOutput output) {
@@ -106,17 +106,17 @@ final class FragmentScheduler {
   }
 
   /**
-   * Moves lanes off the workers that are not usable. Returns false, and moves none, if no committed
+   * Moves tasks off the workers that are not usable. Returns false, and moves none, if no committed
    * output would be lost by planning again.
    */
   boolean tryResume() {
-    List<String> nodeIds = layout.laneNodeIds().stream().distinct().toList();
+    List<String> nodeIds = layout.taskNodeIds().stream().distinct().toList();
     if (outputs.isEmpty() || nodeIds.stream().noneMatch(isUsable)) {
       return false;
     }
-    List<String> laneNodeIds =
-        layout.laneNodeIds().stream().map(id -> findSuccessor(id, nodeIds)).toList();
-    layout = new LaneLayout(laneNodeIds, layout.scanLanes(), layout.hashLanes());
+    List<String> taskNodeIds =
+        layout.taskNodeIds().stream().map(id -> findSuccessor(id, nodeIds)).toList();
+    layout = new TaskLayout(taskNodeIds, layout.scanTasks(), layout.hashTasks());
     return true;
   }
 
@@ -125,7 +125,7 @@ final class FragmentScheduler {
   }
 
   /**
-   * Continues with a plan that has the same lanes, and the same fragments up to the last committed.
+   * Continues with a plan that has the same tasks, and the same fragments up to the last committed.
    */
   void continueWith(QueryPlan revised) {
     plan = revised;

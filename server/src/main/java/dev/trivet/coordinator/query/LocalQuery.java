@@ -8,7 +8,7 @@ import dev.trivet.coordinator.query.QueryProgress.Phase;
 import dev.trivet.execution.ExecutionContext;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.SpillFile;
-import dev.trivet.execution.TaskGroup;
+import dev.trivet.execution.ThreadScope;
 import dev.trivet.execution.pipeline.FragmentAnalysis;
 import dev.trivet.execution.pipeline.FragmentExecutor;
 import dev.trivet.execution.pipeline.FragmentInputs;
@@ -26,7 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Runs a query that scans no table on one lane of the coordinator, so it needs no worker. */
+/** Runs a query that scans no table on one task of the coordinator, so it needs no worker. */
 final class LocalQuery implements FragmentInputs {
   private final QueryRunner runner;
   private final QueryRequest request;
@@ -58,7 +58,7 @@ final class LocalQuery implements FragmentInputs {
   }
 
   @Override
-  public BatchReader openOutput(ReadOutput node, int lane) {
+  public BatchReader openOutput(ReadOutput node, int task) {
     return requireNonNull(outputs.get(node.fragmentId())).openReader();
   }
 
@@ -68,12 +68,12 @@ final class LocalQuery implements FragmentInputs {
   }
 
   @Override
-  public BatchSink openSender(int exchangeId, int lane) {
+  public BatchSink openSender(int exchangeId, int task) {
     throw new IllegalStateException("a local plan sends to exchange " + exchangeId);
   }
 
   @Override
-  public BatchReader openReceiver(int exchangeId, int lane) {
+  public BatchReader openReceiver(int exchangeId, int task) {
     throw new IllegalStateException("a local plan receives from exchange " + exchangeId);
   }
 
@@ -92,7 +92,7 @@ final class LocalQuery implements FragmentInputs {
                     _ -> context.createSpillFile(Column.getTypes(fragment.root().outputs())));
         FragmentAnalysis analysis = new FragmentAnalysis(fragment);
         String nodeId = runner.transport.getNodeId();
-        new FragmentExecutor(analysis, plan.layout(), nodeId, context, this, new TaskGroup())
+        new FragmentExecutor(analysis, plan.layout(), nodeId, context, this, new ThreadScope())
             .run(_ -> sink, () -> {});
       }
     }

@@ -4,7 +4,7 @@
  *
  * <p>An attempt counts only when every worker has reported success, and the client sees no row
  * before the whole result is spooled, so a failure at any moment is repaired by running fragments
- * again. If mirrored outputs survive, the plan is kept and the lost worker's lanes move; otherwise
+ * again. If mirrored outputs survive, the plan is kept and the lost worker's tasks move; otherwise
  * the query is planned afresh for the remaining workers. A fragment is always rerun whole, so it
  * does not matter that its rows may take other routes the second time.
  *

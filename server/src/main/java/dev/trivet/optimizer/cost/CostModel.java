@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.optimizer.ClusterResources;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.optimizer.estimate.RowSize;
-import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.TaskLayout;
 import dev.trivet.plan.Routing;
 import dev.trivet.plan.Routing.Owners;
 import java.util.HashMap;
@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
-/** Prices data movement on one cluster under one {@link LaneLayout}. */
+/** Prices data movement on one cluster under one {@link TaskLayout}. */
 public final class CostModel {
   /** Leaves room for estimation errors and for the operators' small allocations. */
   private static final double USABLE_MEMORY_FRACTION = 0.75;
@@ -29,17 +29,17 @@ public final class CostModel {
   private static final double BYTES_PER_MESSAGE = 32 * 1024;
   private static final double RECEIVER_NANOS_PER_ROW = 100;
 
-  private final LaneLayout layout;
+  private final TaskLayout layout;
   private final Map<String, Worker> workers = new HashMap<>();
-  private final Map<Integer, Lanes> firstLanes = new HashMap<>();
+  private final Map<Integer, Tasks> firstTasks = new HashMap<>();
   private final double totalCpuCores;
   private final double cpuTimeFactor;
   private final double memoryLimitBytes;
-  private final Lanes scanLanes;
-  private final Lanes hashLanes;
-  private final Lanes everyWorker;
+  private final Tasks scanTasks;
+  private final Tasks hashTasks;
+  private final Tasks everyWorker;
 
-  public CostModel(ClusterResources resources, LaneLayout layout) {
+  public CostModel(ClusterResources resources, TaskLayout layout) {
     this.layout = layout;
     resources.workers().forEach(worker -> workers.put(worker.nodeId(), worker));
     totalCpuCores = resources.workers().stream().mapToDouble(Worker::cpuCores).sum();
@@ -47,11 +47,11 @@ public final class CostModel {
     memoryLimitBytes =
         USABLE_MEMORY_FRACTION
             * resources.workers().stream().mapToDouble(Worker::memoryBytes).min().orElseThrow();
-    scanLanes = createLanes(Owners.SCAN_LANES, layout.getLaneCount(), layout.scanLanes());
-    hashLanes = createLanes(Owners.HASH_LANES, layout.getLaneCount(), layout.hashLanes());
+    scanTasks = createTasks(Owners.SCAN_TASKS, layout.getTaskCount(), layout.scanTasks());
+    hashTasks = createTasks(Owners.HASH_TASKS, layout.getTaskCount(), layout.hashTasks());
     everyWorker =
-        new Lanes(
-            Owners.FIRST_LANES,
+        new Tasks(
+            Owners.FIRST_TASKS,
             workers.size(),
             1 / findLowestRate(Worker::diskBytesPerSecond),
             1 / findLowestRate(Worker::linkBytesPerSecond),
@@ -64,7 +64,7 @@ public final class CostModel {
     return memoryLimitBytes;
   }
 
-  public LaneLayout getLayout() {
+  public TaskLayout getLayout() {
     return layout;
   }
 
@@ -91,23 +91,23 @@ public final class CostModel {
 
   /** Returns the time to start a query and to bring its {@code result} to the coordinator. */
   public double getDeliverySeconds(RowSize result) {
-    return QUERY_LATENCY_SECONDS + result.getEncodedBytes() * getSingleLane().linkSecondsPerByte();
+    return QUERY_LATENCY_SECONDS + result.getEncodedBytes() * getSingleTask().linkSecondsPerByte();
   }
 
   /** Converts the busiest worker's CPU time to that of all workers, by {@link CpuCosts}. */
   public double getNominalCpuSeconds(Work work) {
-    return work.cpuSeconds() / hashLanes.cpuFactor();
+    return work.cpuSeconds() / hashTasks.cpuFactor();
   }
 
   /** Converts the busiest workers' {@code work} to that of an equal share at the median rates. */
   public Work getMedianWorkerDemand(Work work) {
     double diskSeconds =
         work.diskSeconds()
-            / scanLanes.diskSecondsPerByte()
+            / scanTasks.diskSecondsPerByte()
             / findMedianRate(Worker::diskBytesPerSecond);
     double linkSeconds =
         work.getNetworkSeconds()
-            / hashLanes.linkSecondsPerByte()
+            / hashTasks.linkSecondsPerByte()
             / findMedianRate(Worker::linkBytesPerSecond);
     double cpuSeconds =
         cpuTimeFactor * getNominalCpuSeconds(work) / findMedianRate(Worker::cpuCores);
@@ -115,75 +115,75 @@ public final class CostModel {
         .multiply(1.0 / workers.size());
   }
 
-  /** Returns whether bytes take clearly longer on the hash lanes' disks than on the scan lanes'. */
-  public boolean hasUnevenHashLaneDisks() {
-    return hashLanes.diskSecondsPerByte() > UNEVEN_DISK_RATIO * scanLanes.diskSecondsPerByte();
+  /** Returns whether bytes take clearly longer on the hash tasks' disks than on the scan tasks'. */
+  public boolean hasUnevenHashTaskDisks() {
+    return hashTasks.diskSecondsPerByte() > UNEVEN_DISK_RATIO * scanTasks.diskSecondsPerByte();
   }
 
   public int getBucketCount() {
-    return layout.scanLanes().length;
+    return layout.scanTasks().length;
   }
 
-  public Lanes getScanLanes() {
-    return scanLanes;
+  public Tasks getScanTasks() {
+    return scanTasks;
   }
 
-  public Lanes getHashLanes() {
-    return hashLanes;
+  public Tasks getHashTasks() {
+    return hashTasks;
   }
 
-  public Lanes getSingleLane() {
-    return getFirstLanes(1);
+  public Tasks getSingleTask() {
+    return getFirstTasks(1);
   }
 
   /** Returns the factors for work that every worker does in full, as on a replicated build side. */
-  public Lanes getEveryWorker() {
+  public Tasks getEveryWorker() {
     return everyWorker;
   }
 
   /**
-   * Returns the lanes that should receive a repartitioning of {@code bytes} and process {@code
+   * Returns the tasks that should receive a repartitioning of {@code bytes} and process {@code
    * rowCount} rows. With n of them, the work takes W / n and the messages take M n, so the sum is
    * least at the square root of W / M.
    */
-  public Lanes chooseReceivers(double bytes, double rowCount) {
+  public Tasks chooseReceivers(double bytes, double rowCount) {
     if (workers.size() <= MAX_WORKERS_WITH_FREE_MESSAGES) {
-      return hashLanes;
+      return hashTasks;
     }
-    Lanes single = getSingleLane();
+    Tasks single = getSingleTask();
     double workSeconds =
         bytes * single.linkSecondsPerByte()
             + single.getCpuWork(rowCount * RECEIVER_NANOS_PER_ROW).cpuSeconds();
     double secondsPerReceiver =
-        hashLanes.getCpuWork(workers.size() * CpuCosts.MESSAGE_NANOS).cpuSeconds();
-    double laneCount = Math.sqrt(workSeconds / secondsPerReceiver);
-    return 4 * laneCount > workers.size() || laneCount > getMaxDirectReceiverCount() / 2
-        ? hashLanes
-        : getFirstLanes(Integer.highestOneBit((int) Math.max(1, 1.5 * laneCount)));
+        hashTasks.getCpuWork(workers.size() * CpuCosts.MESSAGE_NANOS).cpuSeconds();
+    double taskCount = Math.sqrt(workSeconds / secondsPerReceiver);
+    return 4 * taskCount > workers.size() || taskCount > getMaxDirectReceiverCount() / 2
+        ? hashTasks
+        : getFirstTasks(Integer.highestOneBit((int) Math.max(1, 1.5 * taskCount)));
   }
 
   /**
-   * Returns {@code lanes} when one of them also has {@code fraction} of all rows, for one frequent
+   * Returns {@code tasks} when one of them also has {@code fraction} of all rows, for one frequent
    * key.
    */
-  public Lanes addSkew(Lanes lanes, double fraction) {
-    if (fraction * lanes.laneCount() < 0.05 || lanes.isSingle()) {
-      return lanes;
+  public Tasks addSkew(Tasks tasks, double fraction) {
+    if (fraction * tasks.taskCount() < 0.05 || tasks.isSingle()) {
+      return tasks;
     }
-    Lanes single = getSingleLane();
+    Tasks single = getSingleTask();
     double rest = 1 - fraction;
-    return new Lanes(
-        lanes.owners(),
-        lanes.laneCount(),
-        lanes.diskSecondsPerByte() * rest + single.diskSecondsPerByte() * fraction,
-        lanes.linkSecondsPerByte() * rest + single.linkSecondsPerByte() * fraction,
-        lanes.cpuFactor() * rest + single.cpuFactor() * fraction,
-        lanes.memoryFactor() * rest + fraction);
+    return new Tasks(
+        tasks.owners(),
+        tasks.taskCount(),
+        tasks.diskSecondsPerByte() * rest + single.diskSecondsPerByte() * fraction,
+        tasks.linkSecondsPerByte() * rest + single.linkSecondsPerByte() * fraction,
+        tasks.cpuFactor() * rest + single.cpuFactor() * fraction,
+        tasks.memoryFactor() * rest + fraction);
   }
 
   /** Returns the work of a repartitioning that grows with its rows. */
-  public Work getRepartitionWork(RowSize rows, Lanes senders, Lanes receivers) {
-    int hopCount = receivers.laneCount() > getMaxDirectReceiverCount() ? 2 : 1;
+  public Work getRepartitionWork(RowSize rows, Tasks senders, Tasks receivers) {
+    int hopCount = receivers.taskCount() > getMaxDirectReceiverCount() ? 2 : 1;
     double remoteBytes = hopCount * rows.getEncodedBytes() * (1 - 1.0 / workers.size());
     double messageNanos = remoteBytes / BYTES_PER_MESSAGE * CpuCosts.MESSAGE_NANOS / 2;
     double cpuNanos =
@@ -200,11 +200,11 @@ public final class CostModel {
    * Returns the work of one message from each sending worker to each receiving one, or of the fewer
    * that two hops need.
    */
-  public Work getMessageWork(Lanes senders, Lanes receivers) {
+  public Work getMessageWork(Tasks senders, Tasks receivers) {
     double pairCount =
-        (double) Math.min(senders.laneCount(), workers.size())
+        (double) Math.min(senders.taskCount(), workers.size())
             * Math.min(
-                Math.min(receivers.laneCount(), workers.size()), getMaxDirectReceiverCount());
+                Math.min(receivers.taskCount(), workers.size()), getMaxDirectReceiverCount());
     return Work.ofCpu(
         pairCount
             * CpuCosts.MESSAGE_NANOS
@@ -228,13 +228,13 @@ public final class CostModel {
   }
 
   /**
-   * Returns the work of writing {@code rows} to the disks of {@code lanes}, or of reading them
+   * Returns the work of writing {@code rows} to the disks of {@code tasks}, or of reading them
    * back.
    */
-  public static Work getFileWork(RowSize rows, Lanes lanes) {
-    return lanes
+  public static Work getFileWork(RowSize rows, Tasks tasks) {
+    return tasks
         .getDiskWork(rows.getEncodedBytes())
-        .add(lanes.getCpuWork(CpuCosts.getTransferNanos(rows)));
+        .add(tasks.getCpuWork(CpuCosts.getTransferNanos(rows)));
   }
 
   /**
@@ -246,33 +246,33 @@ public final class CostModel {
         : 4 * Math.sqrt(workers.size());
   }
 
-  private Lanes getFirstLanes(int laneCount) {
-    return firstLanes.computeIfAbsent(
-        laneCount,
-        _ -> createLanes(Owners.FIRST_LANES, laneCount, IntStream.range(0, laneCount).toArray()));
+  private Tasks getFirstTasks(int taskCount) {
+    return firstTasks.computeIfAbsent(
+        taskCount,
+        _ -> createTasks(Owners.FIRST_TASKS, taskCount, IntStream.range(0, taskCount).toArray()));
   }
 
-  private Lanes createLanes(Owners owners, int laneCount, int[] bucketLanes) {
-    double[] laneShares = new double[layout.getLaneCount()];
-    for (int lane : bucketLanes) {
-      laneShares[lane] += 1.0 / bucketLanes.length;
+  private Tasks createTasks(Owners owners, int taskCount, int[] bucketTasks) {
+    double[] taskShares = new double[layout.getTaskCount()];
+    for (int task : bucketTasks) {
+      taskShares[task] += 1.0 / bucketTasks.length;
     }
     Map<String, Double> workerShares = new HashMap<>();
     double cpuFactor = 0;
-    for (int lane = 0; lane < laneShares.length; lane++) {
-      Worker worker = requireNonNull(workers.get(layout.laneNodeIds().get(lane)));
-      workerShares.merge(worker.nodeId(), laneShares[lane], Double::sum);
-      // A lane is one thread. While few lanes run, they can use the cores that the others leave
+    for (int task = 0; task < taskShares.length; task++) {
+      Worker worker = requireNonNull(workers.get(layout.taskNodeIds().get(task)));
+      workerShares.merge(worker.nodeId(), taskShares[task], Double::sum);
+      // A task is one thread. While few tasks run, they can use the cores that the others leave
       // idle.
-      double laneCores =
-          laneCount < laneShares.length
-              ? totalCpuCores / laneCount
+      double taskCores =
+          taskCount < taskShares.length
+              ? totalCpuCores / taskCount
               : worker.cpuCores() / worker.laneCount();
-      cpuFactor = Math.max(cpuFactor, laneShares[lane] / Math.min(1, laneCores));
+      cpuFactor = Math.max(cpuFactor, taskShares[task] / Math.min(1, taskCores));
     }
-    return new Lanes(
+    return new Tasks(
         owners,
-        laneCount,
+        taskCount,
         findHighestLoad(workerShares, Worker::diskBytesPerSecond),
         findHighestLoad(workerShares, Worker::linkBytesPerSecond),
         cpuTimeFactor * cpuFactor,

@@ -2,7 +2,7 @@ package dev.trivet.optimizer.cost;
 
 import dev.trivet.optimizer.estimate.RowSize;
 
-/** The CPU nanoseconds of each operator, summed over all lanes. */
+/** The CPU nanoseconds of each operator, summed over all tasks. */
 public final class CpuCosts {
   /** One message, at the sender and the receiver together. */
   static final double MESSAGE_NANOS = 60_000;
@@ -65,7 +65,7 @@ public final class CpuCosts {
   }
 
   /**
-   * Returns the time to find the first {@code keptRowCount} of {@code rowCount} rows on each lane.
+   * Returns the time to find the first {@code keptRowCount} of {@code rowCount} rows on each task.
    */
   public static double getSortNanos(double rowCount, double keptRowCount) {
     return rowCount

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /**
  * How much work each worker should get, relative to the typical worker.
  *
- * @param scanWeights for scans and what follows them on the same lane
+ * @param scanWeights for scans and what follows them on the same task
  * @param hashWeights for repartitioned rows, which need no disk
  */
 public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {

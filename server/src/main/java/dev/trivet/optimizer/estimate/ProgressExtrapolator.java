@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.optimizer.estimate.Observation.Part;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentProgress;
-import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.TaskLayout;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Filter;
@@ -30,11 +30,11 @@ public final class ProgressExtrapolator {
   /** Limits how far the first rows of a scan are extrapolated. */
   private static final double MIN_FRACTION = 0.02;
 
-  /** So many rows on each lane show that the rows read so far are not all without a match. */
-  private static final long MIN_MATCHED_LANE_ROW_COUNT = 2048;
+  /** So many rows on each task show that the rows read so far are not all without a match. */
+  private static final long MIN_MATCHED_TASK_ROW_COUNT = 2048;
 
   /** With fewer rows, those that are still inside a pipeline's operators are not negligible. */
-  private static final long MIN_REPRESENTATIVE_LANE_ROW_COUNT = 16_384;
+  private static final long MIN_REPRESENTATIVE_TASK_ROW_COUNT = 16_384;
 
   /**
    * A node's output so far.
@@ -45,7 +45,7 @@ public final class ProgressExtrapolator {
   private record Output(double rowCount, double fraction, boolean isReliable) {}
 
   private final Optional<TopBounds> topBounds;
-  private final LaneLayout layout;
+  private final TaskLayout layout;
   private final FragmentProgress progress;
   private final ToLongFunction<Scan> tableRowCounts;
   private final IdentityHashMap<PlanNode, Output> outputs = new IdentityHashMap<>();
@@ -54,7 +54,7 @@ public final class ProgressExtrapolator {
 
   private ProgressExtrapolator(
       Fragment fragment,
-      LaneLayout layout,
+      TaskLayout layout,
       FragmentProgress progress,
       ToLongFunction<Scan> tableRowCounts) {
     topBounds = fragment.findTopBounds();
@@ -66,7 +66,7 @@ public final class ProgressExtrapolator {
   /** Returns what {@code progress} shows about the output and the joins of {@code fragment}. */
   public static List<Observation> extrapolate(
       Fragment fragment,
-      LaneLayout layout,
+      TaskLayout layout,
       FragmentProgress progress,
       ToLongFunction<Scan> tableRowCounts) {
     PlanNode root = fragment.root();
@@ -86,12 +86,12 @@ public final class ProgressExtrapolator {
   /** An exchange's rows are counted where they enter it: earlier, and not once for each worker. */
   private Observation observe(int joinId, Part part, PlanNode node) {
     Output output = getOutput(node instanceof Exchange exchange ? exchange.input() : node);
-    // Buckets are sorted, so less than one on each lane may hold none of the matching rows.
+    // Buckets are sorted, so less than one on each task may hold none of the matching rows.
     double minFraction =
-        output.rowCount >= (double) MIN_MATCHED_LANE_ROW_COUNT * layout.getLaneCount()
+        output.rowCount >= (double) MIN_MATCHED_TASK_ROW_COUNT * layout.getTaskCount()
             ? MIN_FRACTION
             : Math.clamp(
-                (double) layout.getLaneCount() / layout.scanLanes().length, MIN_FRACTION, 1);
+                (double) layout.getTaskCount() / layout.scanTasks().length, MIN_FRACTION, 1);
     return new Observation(
         joinId,
         part,
@@ -109,7 +109,7 @@ public final class ProgressExtrapolator {
       addOutputs(child, node instanceof PerBucket || (isPerBucket && !(node instanceof Exchange)));
     }
     Output output = computeOutput(node, (double) progress.rowCounts()[index]);
-    int instanceCount = isPerBucket ? layout.scanLanes().length : layout.getLaneCount();
+    int instanceCount = isPerBucket ? layout.scanTasks().length : layout.getTaskCount();
     outputs.put(
         node,
         progress.finishCounts()[index] == instanceCount
@@ -156,7 +156,7 @@ public final class ProgressExtrapolator {
   }
 
   private boolean isRepresentative(double rowCount) {
-    return rowCount >= (double) MIN_REPRESENTATIVE_LANE_ROW_COUNT * layout.getLaneCount();
+    return rowCount >= (double) MIN_REPRESENTATIVE_TASK_ROW_COUNT * layout.getTaskCount();
   }
 
   private Output getOutput(PlanNode node) {

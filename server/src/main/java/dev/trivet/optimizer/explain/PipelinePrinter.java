@@ -197,9 +197,9 @@ final class PipelinePrinter {
     }
     String owners =
         switch (hash.owners()) {
-          case SCAN_LANES -> " to the table's buckets";
-          case HASH_LANES -> "";
-          case FIRST_LANES -> " to " + hash.laneCount() + " lanes";
+          case SCAN_TASKS -> " to the table's buckets";
+          case HASH_TASKS -> "";
+          case FIRST_TASKS -> " to " + hash.taskCount() + " tasks";
         };
     int hotKeyCount = hash.hotKeyHashes().size();
     return "Repartition"

@@ -103,7 +103,7 @@ final class TextExplainer {
             .formatted(
                 Formats.formatName(plan.settings().strategy()),
                 Formats.formatCounted(
-                    Set.copyOf(queryPlan.layout().laneNodeIds()).size(), "worker"),
+                    Set.copyOf(queryPlan.layout().taskNodeIds()).size(), "worker"),
                 Formats.formatSeconds(prediction.seconds()),
                 Formats.formatBytes((double) queryPlan.memoryBytes())));
     QueryStatistics statistics = measurements.statistics();

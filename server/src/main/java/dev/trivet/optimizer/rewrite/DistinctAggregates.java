@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites DISTINCT calls as two levels of grouping. The inner level also groups by the distinct
- * arguments, so it is partitioned by them and no lane has to hold one group's whole value set.
+ * arguments, so it is partitioned by them and no task has to hold one group's whole value set.
  */
 final class DistinctAggregates {
   private static final Set<String> DUPLICATE_INSENSITIVE =

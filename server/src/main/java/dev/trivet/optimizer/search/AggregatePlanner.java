@@ -4,7 +4,7 @@ import dev.trivet.execution.aggregation.SplitAggregates;
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
-import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.ColumnEstimate;
 import dev.trivet.optimizer.estimate.Estimate;
@@ -71,7 +71,7 @@ final class AggregatePlanner {
       if (partial == null
           || partial.size().rowCount()
               > MAX_PARTIAL_OUTPUT_FRACTION * narrowed.size().rowCount()
-                  + narrowed.getLanes().laneCount()) {
+                  + narrowed.getTasks().taskCount()) {
         addExchanged(narrowed, aggregate.calls(), colocatingKeys, /* isPartial= */ false);
       }
     }
@@ -85,39 +85,39 @@ final class AggregatePlanner {
       boolean isPartial) {
     List<Column> keys = aggregate.keys();
     RowSize rows = candidate.size();
-    Lanes lanes =
+    Tasks tasks =
         keys.isEmpty()
-            ? model.getSingleLane()
+            ? model.getSingleTask()
             : model.chooseReceivers(rows.getEncodedBytes(), rows.rowCount());
-    results.add(addFinalStep(repartition(candidate, keys, lanes, isPartial), calls));
+    results.add(addFinalStep(repartition(candidate, keys, tasks, isPartial), calls));
     for (List<Column> colocating : colocatingKeys) {
       if (keys.containsAll(colocating)) {
         results.add(
             addFinalStep(
-                repartition(candidate, colocating, model.getScanLanes(), isPartial), calls));
+                repartition(candidate, colocating, model.getScanTasks(), isPartial), calls));
       }
     }
   }
 
-  /** All rows of one key value reach one lane, and NULL is a value like any other. */
+  /** All rows of one key value reach one task, and NULL is a value like any other. */
   private Candidate repartition(
-      Candidate candidate, List<Column> keys, Lanes lanes, boolean isPartial) {
+      Candidate candidate, List<Column> keys, Tasks tasks, boolean isPartial) {
     double hotFraction = 1;
     for (Column key : keys) {
       ColumnEstimate column = input.getColumn(key);
       hotFraction *= Math.max(column.nullFraction(), column.getLargestFraction());
     }
     if (isPartial) {
-      // Each lane sends one row for each of the value's groups.
+      // Each task sends one row for each of the value's groups.
       List<Column> otherKeys =
           aggregate.keys().stream().filter(key -> !keys.contains(key)).toList();
-      double rowCount = candidate.getLanes().laneCount() * input.countKeyCombinations(otherKeys);
+      double rowCount = candidate.getTasks().taskCount() * input.countKeyCombinations(otherKeys);
       hotFraction = Math.min(hotFraction, rowCount / candidate.size().rowCount());
     }
     double largestFraction =
         Math.max(
             hotFraction, 1 / Math.min(outputSize.rowCount(), input.countKeyCombinations(keys)));
-    return candidate.repartition(keys, model.addSkew(lanes, largestFraction), model);
+    return candidate.repartition(keys, model.addSkew(tasks, largestFraction), model);
   }
 
   /** Returns null if a partial step is impossible or would not reduce the rows. */
@@ -125,24 +125,24 @@ final class AggregatePlanner {
     if (split == null) {
       return null;
     }
-    int laneCount = candidate.getLanes().laneCount();
-    double laneRowCount = candidate.size().rowCount() / laneCount;
-    double laneGroupCount =
-        Estimate.countDistinctDraws(input.countKeyCombinations(aggregate.keys()), laneRowCount);
+    int taskCount = candidate.getTasks().taskCount();
+    double taskRowCount = candidate.size().rowCount() / taskCount;
+    double taskGroupCount =
+        Estimate.countDistinctDraws(input.countKeyCombinations(aggregate.keys()), taskRowCount);
     if (hasComputedKey()) {
       // Its distinct count is only an upper bound, and a partial step that does not reduce bypasses
       // itself.
-      laneGroupCount = Math.min(laneGroupCount, MAX_PARTIAL_OUTPUT_FRACTION * laneRowCount);
+      taskGroupCount = Math.min(taskGroupCount, MAX_PARTIAL_OUTPUT_FRACTION * taskRowCount);
     }
     if (!aggregate.keys().isEmpty()
-        && laneGroupCount > MAX_PARTIAL_OUTPUT_FRACTION * laneRowCount) {
+        && taskGroupCount > MAX_PARTIAL_OUTPUT_FRACTION * taskRowCount) {
       return null;
     }
     List<AggregateCall> calls = split.partialCalls();
     List<Column> outputs =
         PlanNodes.concat(aggregate.keys(), calls.stream().map(AggregateCall::output).toList());
-    RowSize partialSize = input.getSize(outputs).withRowCount(laneGroupCount * laneCount);
-    double workerBytes = partialSize.getTableBytes() * candidate.getLanes().memoryFactor();
+    RowSize partialSize = input.getSize(outputs).withRowCount(taskGroupCount * taskCount);
+    double workerBytes = partialSize.getTableBytes() * candidate.getTasks().memoryFactor();
     double residentFraction = model.getResidentFraction(candidate.cost().heldBytes(), workerBytes);
     // A table that does not fit is flushed whenever it is full, and then reduces less.
     partialSize =
@@ -152,13 +152,13 @@ final class AggregatePlanner {
                 partialSize.rowCount() / Math.max(0.01, residentFraction)));
     Work work =
         candidate
-            .getLanes()
-            .getCpuWork(getAggregationNanos(candidate.size(), partialSize, laneCount, calls));
+            .getTasks()
+            .getCpuWork(getAggregationNanos(candidate.size(), partialSize, taskCount, calls));
     return new Candidate(
         new Step.Operator(
             candidate, node -> new Aggregate(node, aggregate.keys(), calls, true), false),
         partialSize,
-        Distribution.ofLanes(candidate.getLanes()),
+        Distribution.ofTasks(candidate.getTasks()),
         candidate.cost().addStage(work, workerBytes * residentFraction),
         new BitSet());
   }
@@ -177,16 +177,16 @@ final class AggregatePlanner {
                 aggregate.outputs(),
                 definitions);
     Distribution distribution = candidate.distribution();
-    Lanes lanes = distribution.lanes();
+    Tasks tasks = distribution.tasks();
     if (distribution.bucketLocal()) {
       double cpuNanos =
           getAggregationNanos(candidate.size(), outputSize, model.getBucketCount(), calls);
       double workerBytes =
           outputSize.getTableBytes()
               / model.getBucketCount()
-              * lanes.laneCount()
-              * lanes.memoryFactor();
-      Cost cost = candidate.cost().addStage(lanes.getCpuWork(cpuNanos), workerBytes);
+              * tasks.taskCount()
+              * tasks.memoryFactor();
+      Cost cost = candidate.cost().addStage(tasks.getCpuWork(cpuNanos), workerBytes);
       return new Candidate(
           new Step.Operator(candidate, factory, true),
           outputSize,
@@ -194,7 +194,7 @@ final class AggregatePlanner {
           cost,
           candidate.sourceIds());
     }
-    double cpuNanos = getAggregationNanos(candidate.size(), outputSize, lanes.laneCount(), calls);
+    double cpuNanos = getAggregationNanos(candidate.size(), outputSize, tasks.taskCount(), calls);
     double stateBytes =
         split == null ? candidate.size().getTableBytes() : outputSize.getTableBytes();
     return candidate.addBlockingOperator(

@@ -2,7 +2,7 @@ package dev.trivet.optimizer.search;
 
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CostModel;
-import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.plan.Column;
@@ -19,8 +19,8 @@ import java.util.function.UnaryOperator;
  *     test
  */
 record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, BitSet sourceIds) {
-  Lanes getLanes() {
-    return distribution.lanes();
+  Tasks getTasks() {
+    return distribution.tasks();
   }
 
   /** Adds an operator that handles each row as it passes. */
@@ -30,7 +30,7 @@ record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, 
         new Step.Operator(this, factory, false),
         outputSize,
         output,
-        cost.addStage(getLanes().getCpuWork(cpuNanos), 0),
+        cost.addStage(getTasks().getCpuWork(cpuNanos), 0),
         sourceIds);
   }
 
@@ -45,12 +45,12 @@ record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, 
       double cpuNanos,
       double stateBytes,
       CostModel model) {
-    double workerBytes = stateBytes * getLanes().memoryFactor();
+    double workerBytes = stateBytes * getTasks().memoryFactor();
     double residentFraction = model.getResidentFraction(cost.heldBytes(), workerBytes);
     Work work =
-        getLanes()
+        getTasks()
             .getCpuWork(cpuNanos)
-            .add(CostModel.getFileWork(size, getLanes()).multiply(2 * (1 - residentFraction)));
+            .add(CostModel.getFileWork(size, getTasks()).multiply(2 * (1 - residentFraction)));
     return new Candidate(
         new Step.Operator(this, factory, false),
         outputSize,
@@ -61,35 +61,35 @@ record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, 
 
   /** Sends the rows to {@code target} by {@code routing}. */
   Candidate addExchange(Routing routing, Distribution target, CostModel model) {
-    Work work = model.getRepartitionWork(size, getLanes(), target.lanes());
+    Work work = model.getRepartitionWork(size, getTasks(), target.tasks());
     Cost total =
-        cost.addStage(work, 0).addFixedWork(model.getMessageWork(getLanes(), target.lanes()));
+        cost.addStage(work, 0).addFixedWork(model.getMessageWork(getTasks(), target.tasks()));
     return new Candidate(new Step.Transfer(this, routing), size, target, total, sourceIds);
   }
 
-  /** Returns this candidate with all rows on lane 0. */
+  /** Returns this candidate with all rows on task 0. */
   Candidate gather(CostModel model) {
     return distribution.isSingle()
         ? this
-        : addExchange(new Routing.Gather(), Distribution.ofLanes(model.getSingleLane()), model);
+        : addExchange(new Routing.Gather(), Distribution.ofTasks(model.getSingleTask()), model);
   }
 
-  /** Sends rows with equal {@code keys}, NULLs included, to the same one of {@code lanes}. */
-  Candidate repartition(List<Column> keys, Lanes lanes, CostModel model) {
-    if (lanes.isSingle()) {
+  /** Sends rows with equal {@code keys}, NULLs included, to the same one of {@code tasks}. */
+  Candidate repartition(List<Column> keys, Tasks tasks, CostModel model) {
+    if (tasks.isSingle()) {
       return gather(model);
     }
     Routing routing =
-        new Routing.Hash(keys, lanes.owners(), lanes.laneCount(), false, List.of(), false);
+        new Routing.Hash(keys, tasks.owners(), tasks.taskCount(), false, List.of(), false);
     return addExchange(
-        routing, new Distribution(lanes, Distribution.createKeys(keys), false, false), model);
+        routing, new Distribution(tasks, Distribution.createKeys(keys), false, false), model);
   }
 
   /**
-   * Ends the fragment here. Each lane stores its rows, {@code residentFraction} of them in memory.
+   * Ends the fragment here. Each task stores its rows, {@code residentFraction} of them in memory.
    */
   Candidate materialize(double residentFraction) {
-    Work fileWork = CostModel.getFileWork(size, getLanes());
+    Work fileWork = CostModel.getFileWork(size, getTasks());
     Work work =
         new Work(fileWork.diskSeconds() * (1 - residentFraction), 0, 0, fileWork.cpuSeconds());
     double residentBytes = getWorkerBytes() * residentFraction;
@@ -128,6 +128,6 @@ record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, 
   }
 
   private double getWorkerBytes() {
-    return size.getEncodedBytes() * getLanes().memoryFactor();
+    return size.getEncodedBytes() * getTasks().memoryFactor();
   }
 }

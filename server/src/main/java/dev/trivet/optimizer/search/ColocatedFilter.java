@@ -14,16 +14,16 @@ import org.jspecify.annotations.Nullable;
 final class ColocatedFilter {
   private ColocatedFilter() {}
 
-  static boolean isAvailable(JoinTask task, Candidate probe, Candidate build) {
-    if (task.matchFraction() > RuntimeFilterPlacer.MAX_MATCH_FRACTION
-        || task.type().keepsUnmatchedLeft()
+  static boolean isAvailable(JoinProblem problem, Candidate probe, Candidate build) {
+    if (problem.matchFraction() > RuntimeFilterPlacer.MAX_MATCH_FRACTION
+        || problem.type().keepsUnmatchedLeft()
         || !(probe.step() instanceof Step.Transfer)
-        || build.getLanes().owners() != Owners.SCAN_LANES) {
+        || build.getTasks().owners() != Owners.SCAN_TASKS) {
       return false;
     }
     Candidate scan = findScan(probe);
     List<BitSet> scanKeys = scan == null ? List.of() : scan.distribution().keys();
-    List<JoinTask.Key> keys = task.findPartitioningKeys(build.distribution(), JoinTask.Side.BUILD);
+    List<JoinProblem.Key> keys = problem.findPartitioningKeys(build.distribution(), JoinProblem.Side.BUILD);
     return !keys.isEmpty()
         && keys.size() == scanKeys.size()
         && IntStream.range(0, keys.size())

@@ -1,6 +1,6 @@
 package dev.trivet.optimizer.search;
 
-import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.plan.Column;
 import java.util.BitSet;
 import java.util.Collection;
@@ -12,12 +12,12 @@ import java.util.function.UnaryOperator;
  *
  * @param keys for each column that the rows are hash-partitioned by, in hash order, the ids of the
  *     columns that equal it. Empty if the rows have no usable partitioning.
- * @param nullsScattered whether rows with a NULL key can be on any lane
+ * @param nullsScattered whether rows with a NULL key can be on any task
  * @param bucketLocal whether each bucket's rows can be computed from that bucket alone
  */
-record Distribution(Lanes lanes, List<BitSet> keys, boolean nullsScattered, boolean bucketLocal) {
-  static Distribution ofLanes(Lanes lanes) {
-    return new Distribution(lanes, List.of(), false, false);
+record Distribution(Tasks tasks, List<BitSet> keys, boolean nullsScattered, boolean bucketLocal) {
+  static Distribution ofTasks(Tasks tasks) {
+    return new Distribution(tasks, List.of(), false, false);
   }
 
   static BitSet getIds(Collection<Column> columns) {
@@ -31,10 +31,10 @@ record Distribution(Lanes lanes, List<BitSet> keys, boolean nullsScattered, bool
   }
 
   boolean isSingle() {
-    return lanes.isSingle();
+    return tasks.isSingle();
   }
 
-  /** Returns whether rows that agree on {@code columns}, NULLs included, are on the same lane. */
+  /** Returns whether rows that agree on {@code columns}, NULLs included, are on the same task. */
   boolean keepsGroupsTogether(List<Column> columns) {
     BitSet ids = getIds(columns);
     return isSingle()
@@ -48,22 +48,22 @@ record Distribution(Lanes lanes, List<BitSet> keys, boolean nullsScattered, bool
   Distribution mapKeys(UnaryOperator<BitSet> mapper) {
     List<BitSet> mapped = keys.stream().map(mapper).toList();
     return mapped.stream().anyMatch(BitSet::isEmpty)
-        ? ofLanes(lanes)
-        : new Distribution(lanes, mapped, nullsScattered, bucketLocal);
+        ? ofTasks(tasks)
+        : new Distribution(tasks, mapped, nullsScattered, bucketLocal);
   }
 
   /** Forgets the partitioning unless each key has a column among {@code usefulIds}. */
   Distribution retainIfUseful(BitSet usefulIds) {
     for (BitSet key : keys) {
       if (!key.intersects(usefulIds)) {
-        return ofLanes(lanes);
+        return ofTasks(tasks);
       }
     }
     return this;
   }
 
   Distribution endBucketLocality() {
-    return bucketLocal ? new Distribution(lanes, keys, nullsScattered, false) : this;
+    return bucketLocal ? new Distribution(tasks, keys, nullsScattered, false) : this;
   }
 
   /**
@@ -72,10 +72,10 @@ record Distribution(Lanes lanes, List<BitSet> keys, boolean nullsScattered, bool
    */
   boolean subsumes(Distribution other) {
     if (other.keys.isEmpty() && !other.isSingle()) {
-      return lanes.laneCount() >= other.lanes.laneCount()
-          && lanes.cpuFactor() <= other.lanes.cpuFactor() * 1.25;
+      return tasks.taskCount() >= other.tasks.taskCount()
+          && tasks.cpuFactor() <= other.tasks.cpuFactor() * 1.25;
     }
-    return lanes.hasSameOwners(other.lanes)
+    return tasks.hasSameOwners(other.tasks)
         && (isSingle() || keys.equals(other.keys))
         && (!nullsScattered || other.nullsScattered)
         && (bucketLocal || !other.bucketLocal);

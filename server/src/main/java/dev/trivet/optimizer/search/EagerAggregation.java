@@ -27,7 +27,7 @@ import java.util.stream.LongStream;
  * exact even if a late input has duplicate keys, because each duplicate repeats a whole group.
  */
 final class EagerAggregation {
-  /** Groups that fit in the processor's caches on every lane. */
+  /** Groups that fit in the processor's caches on every task. */
   private static final double FEW_GROUPS = 50_000;
 
   private static final double MIN_REDUCTION = 4;

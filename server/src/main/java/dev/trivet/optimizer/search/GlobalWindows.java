@@ -37,17 +37,17 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads a large window without PARTITION BY over all lanes.
+ * Spreads a large window without PARTITION BY over all tasks.
  *
  * <p>An aggregate over all rows is computed once and joined. For ranks and running totals, the
  * first sort key's domain is cut into ranges, which become the partitions. A row's result is then
  * its result within its range plus the totals of all preceding ranges.
  */
 public final class GlobalWindows {
-  /** Below this, one lane sorts the rows faster than a second fragment can start. */
+  /** Below this, one task sorts the rows faster than a second fragment can start. */
   private static final double MIN_ROW_COUNT = 200_000;
 
-  /** Ranges reach lanes by their hash, so it takes many to even out. */
+  /** Ranges reach tasks by their hash, so it takes many to even out. */
   private static final int RANGE_COUNT = 1 << 14;
 
   private static final Frame PRECEDING_ROWS =

@@ -4,7 +4,7 @@ import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
-import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.plan.JoinType;
@@ -22,7 +22,7 @@ final class JoinCosts {
    */
   private static final double MIN_GLOBAL_FILTER_TABLE_BYTES = 256 * 1024;
 
-  /** A lane builds the next bucket's table while it probes this one's. */
+  /** A task builds the next bucket's table while it probes this one's. */
   private static final int CONCURRENT_BUCKET_COUNT = 2;
 
   /** The pool grants about this much more than the limit for plans. */
@@ -31,7 +31,7 @@ final class JoinCosts {
   /** Which rows one hash table holds. */
   enum Locality {
     REPLICATED,
-    PER_LANE,
+    PER_TASK,
     PER_BUCKET
   }
 
@@ -39,20 +39,20 @@ final class JoinCosts {
 
   /** Returns the join, with a global runtime filter if that is faster. */
   static Candidate createJoin(
-      SearchContext context, JoinTask task, Candidate probe, Candidate build, Locality locality) {
+      SearchContext context, JoinProblem problem, Candidate probe, Candidate build, Locality locality) {
     CostModel model = context.model();
-    Lanes lanes = probe.getLanes();
+    Tasks tasks = probe.getTasks();
     double totalBytes = build.size().getTableBytes();
     double tableBytes =
         switch (locality) {
           case REPLICATED -> totalBytes;
-          case PER_LANE -> totalBytes / lanes.laneCount();
+          case PER_TASK -> totalBytes / tasks.taskCount();
           case PER_BUCKET -> totalBytes / model.getBucketCount();
         };
     double workerBytes =
-        build.getLanes().memoryFactor()
+        build.getTasks().memoryFactor()
             * (locality == Locality.PER_BUCKET
-                ? tableBytes * lanes.laneCount() * CONCURRENT_BUCKET_COUNT
+                ? tableBytes * tasks.taskCount() * CONCURRENT_BUCKET_COUNT
                 : totalBytes);
     double freeBytes =
         model.getTableCapacityBytes(
@@ -64,30 +64,30 @@ final class JoinCosts {
       // The published rule: end the segment on disk when the next table does not fit.
       return createJoin(
           context,
-          task,
+          problem,
           probe.materialize(0),
           build,
-          locality == Locality.PER_BUCKET ? Locality.PER_LANE : locality);
+          locality == Locality.PER_BUCKET ? Locality.PER_TASK : locality);
     }
-    Work buildWork = build.getLanes().getCpuWork(CpuCosts.getBuildNanos(build.size(), tableBytes));
-    Work probeWork = lanes.getCpuWork(getProbeNanos(task, probe.size(), build.size(), tableBytes));
+    Work buildWork = build.getTasks().getCpuWork(CpuCosts.getBuildNanos(build.size(), tableBytes));
+    Work probeWork = tasks.getCpuWork(getProbeNanos(problem, probe.size(), build.size(), tableBytes));
     Cost buildCost =
         locality == Locality.PER_BUCKET
             ? build.cost().addStage(buildWork, memory.heldBytes())
             : build.cost().closePipeline(buildWork, memory.heldBytes());
     Cost cost = probe.cost().combine(buildCost).addStage(probeWork, 0);
     boolean globalFilter = false;
-    if (locality == Locality.PER_LANE
+    if (locality == Locality.PER_TASK
         && context.usesRuntimeFilters()
-        && ColocatedFilter.isAvailable(task, probe, build)) {
+        && ColocatedFilter.isAvailable(problem, probe, build)) {
       cost =
-          filterScan(model, task, probe, build.size().rowCount() / lanes.laneCount())
+          filterScan(model, problem, probe, build.size().rowCount() / tasks.taskCount())
               .combine(buildCost)
-              .addStage(probeWork.multiply(task.matchFraction()), 0);
-    } else if (locality == Locality.PER_LANE && canUseGlobalFilter(context, task, probe, build)) {
+              .addStage(probeWork.multiply(problem.matchFraction()), 0);
+    } else if (locality == Locality.PER_TASK && canUseGlobalFilter(context, problem, probe, build)) {
       Cost filtered =
-          applyGlobalFilter(model, task, probe, build.size(), buildCost)
-              .addStage(probeWork.multiply(task.matchFraction()), 0);
+          applyGlobalFilter(model, problem, probe, build.size(), buildCost)
+              .addStage(probeWork.multiply(problem.matchFraction()), 0);
       globalFilter = filtered.getSeconds() < cost.getSeconds();
       cost = globalFilter ? filtered : cost;
     }
@@ -99,30 +99,30 @@ final class JoinCosts {
     }
     return new Candidate(
         new Step.HashJoin(
-            task,
+            problem,
             probe,
             build,
             locality == Locality.PER_BUCKET,
             globalFilter,
             memory.maxTableBytes()),
-        task.outputSize(),
-        getDistribution(task.type(), probe.distribution(), build.distribution(), locality),
+        problem.outputSize(),
+        getDistribution(problem.type(), probe.distribution(), build.distribution(), locality),
         cost,
         probe.sourceIds());
   }
 
   private static double getProbeNanos(
-      JoinTask task, RowSize probe, RowSize build, double tableBytes) {
+      JoinProblem problem, RowSize probe, RowSize build, double tableBytes) {
     double pairCount =
-        task.keys().isEmpty()
+        problem.keys().isEmpty()
             ? probe.rowCount() * build.rowCount()
-            : Math.max(task.outputSize().rowCount(), probe.rowCount() * task.matchFraction());
+            : Math.max(problem.outputSize().rowCount(), probe.rowCount() * problem.matchFraction());
     // A join that keeps each probe row once passes the probe columns on without copying them.
     boolean keepsProbeRows =
-        Math.abs(task.outputSize().rowCount() - probe.rowCount()) < 0.01 * probe.rowCount();
-    RowSize copied = keepsProbeRows ? build.withRowCount(probe.rowCount()) : task.outputSize();
-    return CpuCosts.getLookupNanos(probe.rowCount(), task.keys().size(), tableBytes)
-        + CpuCosts.getExpressionNanos(pairCount, 1 + 3L * task.residual().size())
+        Math.abs(problem.outputSize().rowCount() - probe.rowCount()) < 0.01 * probe.rowCount();
+    RowSize copied = keepsProbeRows ? build.withRowCount(probe.rowCount()) : problem.outputSize();
+    return CpuCosts.getLookupNanos(probe.rowCount(), problem.keys().size(), tableBytes)
+        + CpuCosts.getExpressionNanos(pairCount, 1 + 3L * problem.residual().size())
         + CpuCosts.getCopyNanos(copied);
   }
 
@@ -130,8 +130,8 @@ final class JoinCosts {
   private static Cost addSpill(
       Cost cost, Candidate probe, Candidate build, double spilledFraction) {
     Work fileWork =
-        CostModel.getFileWork(probe.size(), probe.getLanes())
-            .add(CostModel.getFileWork(build.size(), build.getLanes()))
+        CostModel.getFileWork(probe.size(), probe.getTasks())
+            .add(CostModel.getFileWork(build.size(), build.getTasks()))
             .multiply(spilledFraction);
     return cost.addStage(fileWork, 0).addSerialWork(fileWork);
   }
@@ -150,32 +150,32 @@ final class JoinCosts {
   }
 
   private static boolean canUseGlobalFilter(
-      SearchContext context, JoinTask task, Candidate probe, Candidate build) {
+      SearchContext context, JoinProblem problem, Candidate probe, Candidate build) {
     if (!context.usesRuntimeFilters()
-        || task.matchFraction() > MAX_GLOBAL_FILTER_MATCH_FRACTION
-        || task.type().keepsUnmatchedLeft()
+        || problem.matchFraction() > MAX_GLOBAL_FILTER_MATCH_FRACTION
+        || problem.type().keepsUnmatchedLeft()
         || build.size().rowCount() > MAX_GLOBAL_FILTER_KEY_COUNT
         || (build.size().getTableBytes() < MIN_GLOBAL_FILTER_TABLE_BYTES
-            && !task.type().tracksRightMatches())
+            && !problem.type().tracksRightMatches())
         || probe.cost().streamWork().sendSeconds() == 0) {
       return false;
     }
-    for (JoinTask.Key key : task.keys()) {
+    for (JoinProblem.Key key : problem.keys()) {
       if (key.nullSafe() || !key.probe().equalIds().intersects(probe.sourceIds())) {
         return false;
       }
     }
-    return !task.keys().isEmpty();
+    return !problem.keys().isEmpty();
   }
 
   /** Every worker receives the build keys and tests its scan's rows against them. */
   private static Cost applyGlobalFilter(
-      CostModel model, JoinTask task, Candidate probe, RowSize build, Cost buildCost) {
+      CostModel model, JoinProblem problem, Candidate probe, RowSize build, Cost buildCost) {
     double keyBits = 0;
-    for (JoinTask.Key key : task.keys()) {
+    for (JoinProblem.Key key : problem.keys()) {
       keyBits += Math.log(key.build().estimate().keySpaceSize()) / Math.log(2) + 1;
     }
-    RowSize keys = new RowSize(build.rowCount(), task.keys().size(), keyBits, 0);
+    RowSize keys = new RowSize(build.rowCount(), problem.keys().size(), keyBits, 0);
     double filterBytes = FILTER_BYTES_PER_KEY * keys.rowCount();
     Work spreadWork =
         model
@@ -184,20 +184,20 @@ final class JoinCosts {
                 model
                     .getEveryWorker()
                     .getCpuWork(CpuCosts.getFilterTestNanos(keys.rowCount(), filterBytes)));
-    return filterScan(model, task, probe, keys.rowCount())
+    return filterScan(model, problem, probe, keys.rowCount())
         .combine(buildCost.closePipeline(spreadWork, buildCost.heldBytes() + filterBytes));
   }
 
   /**
    * Returns the cost of {@code probe} when a filter of {@code keyCount} keys tests its scan's rows.
    */
-  private static Cost filterScan(CostModel model, JoinTask task, Candidate probe, double keyCount) {
+  private static Cost filterScan(CostModel model, JoinProblem problem, Candidate probe, double keyCount) {
     double testNanos =
         CpuCosts.getFilterTestNanos(probe.size().rowCount(), FILTER_BYTES_PER_KEY * keyCount);
     return probe
         .cost()
-        .filterSource(task.matchFraction())
-        .addFixedWork(model.getScanLanes().getCpuWork(testNanos));
+        .filterSource(problem.matchFraction())
+        .addFixedWork(model.getScanTasks().getCpuWork(testNanos));
   }
 
   /**
@@ -209,12 +209,12 @@ final class JoinCosts {
       return probe;
     }
     if (type == JoinType.FULL) {
-      return Distribution.ofLanes(probe.lanes());
+      return Distribution.ofTasks(probe.tasks());
     }
     Distribution preserved = type.tracksRightMatches() ? build : probe;
     boolean keepsUnmatchedRows = type.keepsUnmatchedLeft() || type.keepsUnmatchedRight();
     return new Distribution(
-        probe.lanes(),
+        probe.tasks(),
         preserved.keys(),
         preserved.nullsScattered() && keepsUnmatchedRows,
         locality == Locality.PER_BUCKET);

@@ -1,7 +1,7 @@
 package dev.trivet.optimizer.search;
 
 import dev.trivet.optimizer.cost.CostModel;
-import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.optimizer.estimate.FrequentKeys;
 import dev.trivet.optimizer.estimate.FrequentKeys.FrequentKey;
 import dev.trivet.plan.Column;
@@ -14,18 +14,18 @@ import java.util.Map;
 
 /** The exchanges that bring a join's inputs together. */
 final class JoinExchanges {
-  /** A key is hot if it alone adds this much to one lane's even share. */
-  private static final double HOT_KEY_LANE_SHARE = 0.3;
+  /** A key is hot if it alone adds this much to one task's even share. */
+  private static final double HOT_KEY_TASK_SHARE = 0.3;
 
   private final CostModel model;
 
-  private final JoinTask task;
+  private final JoinProblem problem;
   private final FrequentKeys finder;
-  private final Map<JoinTask.Side, List<FrequentKey>> frequentKeys =
-      new EnumMap<>(JoinTask.Side.class);
+  private final Map<JoinProblem.Side, List<FrequentKey>> frequentKeys =
+      new EnumMap<>(JoinProblem.Side.class);
 
-  JoinExchanges(SearchContext context, JoinTask task) {
-    this.task = task;
+  JoinExchanges(SearchContext context, JoinProblem problem) {
+    this.problem = problem;
     model = context.model();
     finder = context.estimator().getFrequentKeys();
   }
@@ -38,16 +38,16 @@ final class JoinExchanges {
     return new Candidate(
         new Step.Transfer(build, new Routing.Broadcast((long) build.size().getEncodedBytes())),
         build.size(),
-        Distribution.ofLanes(model.getEveryWorker()),
+        Distribution.ofTasks(model.getEveryWorker()),
         build
             .cost()
             .addStage(model.getBroadcastWork(build.size().withRowCount(pessimisticRowCount)), 0),
         build.sourceIds());
   }
 
-  /** Sends one side's rows to the owners of {@code keys} among {@code lanes}. */
-  Candidate repartition(Candidate input, JoinTask.Side side, List<JoinTask.Key> keys, Lanes lanes) {
-    if (lanes.isSingle()) {
+  /** Sends one side's rows to the owners of {@code keys} among {@code tasks}. */
+  Candidate repartition(Candidate input, JoinProblem.Side side, List<JoinProblem.Key> keys, Tasks tasks) {
+    if (tasks.isSingle()) {
       return input.gather(model);
     }
     List<Column> columns = new ArrayList<>(keys.size());
@@ -55,8 +55,8 @@ final class JoinExchanges {
 
     boolean hasNulls = false;
     boolean nullSafe = false;
-    for (JoinTask.Key key : keys) {
-      JoinTask.Operand operand = key.getOperand(side);
+    for (JoinProblem.Key key : keys) {
+      JoinProblem.Operand operand = key.getOperand(side);
       columns.add(operand.column());
       equalIds.add(operand.equalIds());
 
@@ -66,50 +66,50 @@ final class JoinExchanges {
     boolean nullKeysLocal = hasNulls && !nullSafe;
     Routing routing =
         new Routing.Hash(
-            columns, lanes.owners(), lanes.laneCount(), nullKeysLocal, List.of(), false);
+            columns, tasks.owners(), tasks.taskCount(), nullKeysLocal, List.of(), false);
     return input.addExchange(
         routing,
         new Distribution(
-            model.addSkew(lanes, estimateLargestFraction(side, keys)),
+            model.addSkew(tasks, estimateLargestFraction(side, keys)),
             equalIds,
             nullKeysLocal,
             false),
         model);
   }
 
-  /** Returns the hashes of the probe keys that would overload one of {@code lanes}. */
-  List<Long> findHotHashes(Lanes lanes) {
-    return getFrequentKeys(JoinTask.Side.PROBE).stream()
-        .takeWhile(frequent -> frequent.fraction() * lanes.laneCount() >= HOT_KEY_LANE_SHARE)
+  /** Returns the hashes of the probe keys that would overload one of {@code tasks}. */
+  List<Long> findHotHashes(Tasks tasks) {
+    return getFrequentKeys(JoinProblem.Side.PROBE).stream()
+        .takeWhile(frequent -> frequent.fraction() * tasks.taskCount() >= HOT_KEY_TASK_SHARE)
         .map(FrequentKey::hash)
         .toList();
   }
 
   /**
-   * Repartitions one side, except that hot probe rows stay and their build rows go to every lane.
+   * Repartitions one side, except that hot probe rows stay and their build rows go to every task.
    */
   Candidate repartitionAroundHotKeys(
-      Candidate input, JoinTask.Side side, List<Long> hotHashes, Lanes lanes) {
+      Candidate input, JoinProblem.Side side, List<Long> hotHashes, Tasks tasks) {
     Routing routing =
         new Routing.Hash(
-            task.keys().stream().map(key -> key.getOperand(side).column()).toList(),
-            lanes.owners(),
-            lanes.laneCount(),
+            problem.keys().stream().map(key -> key.getOperand(side).column()).toList(),
+            tasks.owners(),
+            tasks.taskCount(),
             !isNullSafe(),
             hotHashes,
-            side == JoinTask.Side.BUILD);
-    Lanes receivers = lanes;
-    if (side == JoinTask.Side.BUILD) {
-      double hotFraction = estimateLargestFraction(side, task.keys()) * hotHashes.size();
-      receivers = model.addSkew(lanes, Math.min(1, hotFraction));
+            side == JoinProblem.Side.BUILD);
+    Tasks receivers = tasks;
+    if (side == JoinProblem.Side.BUILD) {
+      double hotFraction = estimateLargestFraction(side, problem.keys()) * hotHashes.size();
+      receivers = model.addSkew(tasks, Math.min(1, hotFraction));
     }
-    return input.addExchange(routing, Distribution.ofLanes(receivers), model);
+    return input.addExchange(routing, Distribution.ofTasks(receivers), model);
   }
 
   /** Returns the part of one side's rows that has the most frequent value of {@code keys}. */
-  private double estimateLargestFraction(JoinTask.Side side, List<JoinTask.Key> keys) {
+  private double estimateLargestFraction(JoinProblem.Side side, List<JoinProblem.Key> keys) {
     double independentFraction = 1;
-    for (JoinTask.Key key : keys) {
+    for (JoinProblem.Key key : keys) {
       independentFraction *= key.getOperand(side).estimate().getLargestFraction();
     }
     // Rows that agree on all of the join's keys also agree on some of them.
@@ -117,18 +117,18 @@ final class JoinExchanges {
     return Math.max(independentFraction, frequent.isEmpty() ? 0 : frequent.getFirst().fraction());
   }
 
-  private List<FrequentKey> getFrequentKeys(JoinTask.Side side) {
+  private List<FrequentKey> getFrequentKeys(JoinProblem.Side side) {
     return frequentKeys.computeIfAbsent(
         side,
         _ ->
             finder.find(
-                task.estimator(),
-                side == JoinTask.Side.PROBE ? task.probeMask() : task.buildMask(),
-                task.keys().stream().map(key -> key.getOperand(side).definition()).toList(),
+                problem.estimator(),
+                side == JoinProblem.Side.PROBE ? problem.probeMask() : problem.buildMask(),
+                problem.keys().stream().map(key -> key.getOperand(side).definition()).toList(),
                 isNullSafe()));
   }
 
   private boolean isNullSafe() {
-    return task.keys().stream().anyMatch(JoinTask.Key::nullSafe);
+    return problem.keys().stream().anyMatch(JoinProblem.Key::nullSafe);
   }
 }

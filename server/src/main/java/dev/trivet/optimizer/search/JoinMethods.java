@@ -3,7 +3,7 @@ package dev.trivet.optimizer.search;
 import dev.trivet.optimizer.PlannerSettings.JoinDistribution;
 import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.cost.CostModel;
-import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.RowSize;
 import java.util.List;
@@ -11,13 +11,13 @@ import java.util.function.Consumer;
 
 /** Offers every way in which the candidates for a join's two inputs can meet. */
 final class JoinMethods {
-  /** Repartitioning by one key of several is even enough with this many values for each lane. */
-  private static final double MIN_KEY_VALUES_PER_LANE = 100;
+  /** Repartitioning by one key of several is even enough with this many values for each task. */
+  private static final double MIN_KEY_VALUES_PER_TASK = 100;
 
   private final SearchContext context;
   private final CostModel model;
   private final JoinExchanges exchanges;
-  private final JoinTask task;
+  private final JoinProblem problem;
   private final Frontier probes;
   private final Frontier builds;
   private final Consumer<Candidate> results;
@@ -25,27 +25,27 @@ final class JoinMethods {
 
   JoinMethods(
       SearchContext context,
-      JoinTask task,
+      JoinProblem problem,
       Frontier probes,
       Frontier builds,
       Consumer<Candidate> results) {
     this.context = context;
-    this.task = task;
+    this.problem = problem;
     this.probes = probes;
     this.builds = builds;
     this.results = results;
     model = context.model();
-    exchanges = new JoinExchanges(context, task);
+    exchanges = new JoinExchanges(context, problem);
   }
 
   void offerAll() {
-    boolean hasKeys = !task.keys().isEmpty();
-    if (model.getHashLanes().isSingle() || (!hasKeys && task.type().tracksRightMatches())) {
-      offerRepartitioned(task.keys(), model.getSingleLane());
+    boolean hasKeys = !problem.keys().isEmpty();
+    if (model.getHashTasks().isSingle() || (!hasKeys && problem.type().tracksRightMatches())) {
+      offerRepartitioned(problem.keys(), model.getSingleTask());
       return;
     }
     if (hasKeys && context.settings().joinDistribution() == JoinDistribution.REPARTITION) {
-      offerRepartitioned(task.keys(), model.getHashLanes());
+      offerRepartitioned(problem.keys(), model.getHashTasks());
       return;
     }
     if (!hasKeys || context.settings().allows(Optimization.REPLICATION)) {
@@ -64,15 +64,15 @@ final class JoinMethods {
 
   private void offerReplicated() {
     boolean fits = builds.getFastest().size().getTableBytes() < model.getMemoryLimitBytes();
-    if (task.type().tracksRightMatches() || (!fits && !task.keys().isEmpty())) {
+    if (problem.type().tracksRightMatches() || (!fits && !problem.keys().isEmpty())) {
       return;
     }
     for (Candidate source : builds.getExchangeSources()) {
       Candidate build =
           exchanges.broadcast(
               source,
-              task.estimator()
-                  .estimatePessimisticRowCount(task.buildMask(), source.size().rowCount()));
+              problem.estimator()
+                  .estimatePessimisticRowCount(problem.buildMask(), source.size().rowCount()));
       for (Candidate probe : probes.getCandidates()) {
         offer(probe, build, JoinCosts.Locality.REPLICATED);
       }
@@ -82,8 +82,8 @@ final class JoinMethods {
   /** The probe rows stay, and the build rows are either already beside them or sent there. */
   private void offerInProbePartitioning() {
     for (Candidate probe : probes.getCandidates()) {
-      List<JoinTask.Key> keys =
-          task.findPartitioningKeys(probe.distribution(), JoinTask.Side.PROBE);
+      List<JoinProblem.Key> keys =
+          problem.findPartitioningKeys(probe.distribution(), JoinProblem.Side.PROBE);
       if (keys.isEmpty() && !probe.distribution().isSingle()) {
         continue;
       }
@@ -95,28 +95,28 @@ final class JoinMethods {
           offer(
               probe,
               build,
-              perBucket ? JoinCosts.Locality.PER_BUCKET : JoinCosts.Locality.PER_LANE);
+              perBucket ? JoinCosts.Locality.PER_BUCKET : JoinCosts.Locality.PER_TASK);
         }
       }
       for (Candidate build : builds.getExchangeSources()) {
         offer(
             probe,
-            exchanges.repartition(build, JoinTask.Side.BUILD, keys, probe.getLanes()),
-            JoinCosts.Locality.PER_LANE);
+            exchanges.repartition(build, JoinProblem.Side.BUILD, keys, probe.getTasks()),
+            JoinCosts.Locality.PER_TASK);
       }
     }
   }
 
   private boolean isColocated(
-      Distribution probe, List<JoinTask.Key> probeKeys, Distribution build) {
-    if (!probe.lanes().hasSameOwners(build.lanes()) || probe.isSingle()) {
+      Distribution probe, List<JoinProblem.Key> probeKeys, Distribution build) {
+    if (!probe.tasks().hasSameOwners(build.tasks()) || probe.isSingle()) {
       return probe.isSingle() && build.isSingle();
     }
     if (build.keys().size() != probeKeys.size()) {
       return false;
     }
     for (int index = 0; index < probeKeys.size(); index++) {
-      JoinTask.Key key = probeKeys.get(index);
+      JoinProblem.Key key = probeKeys.get(index);
       if (!build.keys().get(index).get(key.build().column().id())
           || (key.nullSafe() && build.nullsScattered())) {
         return false;
@@ -127,14 +127,14 @@ final class JoinMethods {
 
   private void offerInBuildPartitioning() {
     for (Candidate build : builds.getCandidates()) {
-      List<JoinTask.Key> keys =
-          task.findPartitioningKeys(build.distribution(), JoinTask.Side.BUILD);
+      List<JoinProblem.Key> keys =
+          problem.findPartitioningKeys(build.distribution(), JoinProblem.Side.BUILD);
       if (!keys.isEmpty() || build.distribution().isSingle()) {
         for (Candidate probe : probes.getExchangeSources()) {
           offer(
-              exchanges.repartition(probe, JoinTask.Side.PROBE, keys, build.getLanes()),
+              exchanges.repartition(probe, JoinProblem.Side.PROBE, keys, build.getTasks()),
               build,
-              JoinCosts.Locality.PER_LANE);
+              JoinCosts.Locality.PER_TASK);
         }
       }
     }
@@ -143,56 +143,56 @@ final class JoinMethods {
   private void offerRepartitioningBoth() {
     RowSize probe = probes.getFastest().size();
     RowSize build = builds.getFastest().size();
-    Lanes lanes =
+    Tasks tasks =
         model.chooseReceivers(
             probe.getEncodedBytes() + build.getTableBytes(),
-            probe.rowCount() + build.rowCount() + task.outputSize().rowCount());
+            probe.rowCount() + build.rowCount() + problem.outputSize().rowCount());
     // Moving co-located rows only evens out the work of a fan-out, which is a doubtful estimate.
     if (!hasColocatedInputs
-        || task.outputSize().rowCount()
+        || problem.outputSize().rowCount()
             <= JoinEstimator.MAX_TRUSTED_FAN_OUT * Math.max(probe.rowCount(), build.rowCount())) {
-      offerRepartitioned(task.keys(), lanes);
+      offerRepartitioned(problem.keys(), tasks);
     }
-    for (JoinTask.Key key : task.keys()) {
+    for (JoinProblem.Key key : problem.keys()) {
       // A later join or aggregate may need only this key, and then needs no exchange.
-      if (task.keys().size() > 1
+      if (problem.keys().size() > 1
           && key.probe().estimate().distinctCount()
-              > MIN_KEY_VALUES_PER_LANE * lanes.laneCount() * lanes.laneCount()) {
-        offerRepartitioned(List.of(key), lanes);
+              > MIN_KEY_VALUES_PER_TASK * tasks.taskCount() * tasks.taskCount()) {
+        offerRepartitioned(List.of(key), tasks);
       }
     }
-    if (!task.type().tracksRightMatches()
-        && !lanes.isSingle()
+    if (!problem.type().tracksRightMatches()
+        && !tasks.isSingle()
         && context.settings().allows(Optimization.HOT_KEYS)) {
-      offerAroundHotKeys(lanes);
+      offerAroundHotKeys(tasks);
     }
   }
 
-  private void offerRepartitioned(List<JoinTask.Key> keys, Lanes lanes) {
+  private void offerRepartitioned(List<JoinProblem.Key> keys, Tasks tasks) {
     for (Candidate source : builds.getExchangeSources()) {
-      Candidate build = exchanges.repartition(source, JoinTask.Side.BUILD, keys, lanes);
+      Candidate build = exchanges.repartition(source, JoinProblem.Side.BUILD, keys, tasks);
       for (Candidate probe : probes.getExchangeSources()) {
         offer(
-            exchanges.repartition(probe, JoinTask.Side.PROBE, keys, lanes),
+            exchanges.repartition(probe, JoinProblem.Side.PROBE, keys, tasks),
             build,
-            JoinCosts.Locality.PER_LANE);
+            JoinCosts.Locality.PER_TASK);
       }
     }
   }
 
-  private void offerAroundHotKeys(Lanes lanes) {
-    List<Long> hotHashes = exchanges.findHotHashes(lanes);
+  private void offerAroundHotKeys(Tasks tasks) {
+    List<Long> hotHashes = exchanges.findHotHashes(tasks);
     if (!hotHashes.isEmpty()) {
       offer(
           exchanges.repartitionAroundHotKeys(
-              probes.getFastest(), JoinTask.Side.PROBE, hotHashes, lanes),
+              probes.getFastest(), JoinProblem.Side.PROBE, hotHashes, tasks),
           exchanges.repartitionAroundHotKeys(
-              builds.getFastest(), JoinTask.Side.BUILD, hotHashes, lanes),
-          JoinCosts.Locality.PER_LANE);
+              builds.getFastest(), JoinProblem.Side.BUILD, hotHashes, tasks),
+          JoinCosts.Locality.PER_TASK);
     }
   }
 
   private void offer(Candidate probe, Candidate build, JoinCosts.Locality locality) {
-    results.accept(JoinCosts.createJoin(context, task, probe, build, locality));
+    results.accept(JoinCosts.createJoin(context, problem, probe, build, locality));
   }
 }

@@ -38,19 +38,19 @@ final class JoinPair {
 
   /** One key, with the distinct values that each side has left. */
   private record KeyPair(
-      JoinTask.Operand left,
-      JoinTask.Operand right,
+      JoinProblem.Operand left,
+      JoinProblem.Operand right,
       boolean nullSafe,
       double leftCount,
       double rightCount) {
-    JoinTask.Key orient(boolean swapped) {
+    JoinProblem.Key orient(boolean swapped) {
       double keySpaceSize =
           Math.max(left.estimate().keySpaceSize(), right.estimate().keySpaceSize());
-      JoinTask.Operand probe = swapped ? right : left;
+      JoinProblem.Operand probe = swapped ? right : left;
       double matchFraction =
           Math.min(1, (swapped ? leftCount : rightCount) / keySpaceSize)
               * (1 - probe.estimate().nullFraction());
-      return new JoinTask.Key(probe, swapped ? left : right, nullSafe, matchFraction);
+      return new JoinProblem.Key(probe, swapped ? left : right, nullSafe, matchFraction);
     }
   }
 
@@ -99,10 +99,10 @@ final class JoinPair {
   void offerCandidates(boolean swapped) {
     Frontier leftFrontier = addComputedKeys(left, computedLeftKeys);
     Frontier rightFrontier = addComputedKeys(right, computedRightKeys);
-    JoinTask task = createTask(swapped);
+    JoinProblem problem = createProblem(swapped);
     new JoinMethods(
             context,
-            task,
+            problem,
             swapped ? rightFrontier : leftFrontier,
             swapped ? leftFrontier : rightFrontier,
             this::addResult)
@@ -128,9 +128,9 @@ final class JoinPair {
                 candidate.distribution().retainIfUseful(result.columnIds())));
   }
 
-  private JoinTask createTask(boolean swapped) {
+  private JoinProblem createProblem(boolean swapped) {
     JoinType type = dependentJoin == null ? JoinType.INNER : dependentJoin.type();
-    List<JoinTask.Key> orientedKeys = new ArrayList<>(keys.size());
+    List<JoinProblem.Key> orientedKeys = new ArrayList<>(keys.size());
     double matchFraction = 1;
     for (KeyPair key : keys) {
       orientedKeys.add(key.orient(swapped));
@@ -147,7 +147,7 @@ final class JoinPair {
       outputs = List.copyOf(PlanNodes.findColumns(PlanNodes.concat(outputs, filters)));
       outputSize = outputSize.withRowCount(Math.max(outputSize.rowCount(), left.size().rowCount()));
     }
-    return new JoinTask(
+    return new JoinProblem(
         swapped ? requireNonNull(PlanNodes.findSwappedType(type)) : type,
         orientedKeys,
         residual,
@@ -186,8 +186,8 @@ final class JoinPair {
       residual.add(condition.predicate());
       return;
     }
-    JoinTask.Operand leftOperand = createOperand(equality.left(), computedLeftKeys);
-    JoinTask.Operand rightOperand = createOperand(equality.right(), computedRightKeys);
+    JoinProblem.Operand leftOperand = createOperand(equality.left(), computedLeftKeys);
+    JoinProblem.Operand rightOperand = createOperand(equality.right(), computedRightKeys);
     keys.add(
         new KeyPair(
             leftOperand,
@@ -197,16 +197,16 @@ final class JoinPair {
             Math.min(right.size().rowCount(), rightOperand.estimate().distinctCount())));
   }
 
-  private JoinTask.Operand createOperand(
+  private JoinProblem.Operand createOperand(
       Expression expression, Map<Column, Expression> computedKeys) {
     if (expression instanceof Column column) {
-      return new JoinTask.Operand(
+      return new JoinProblem.Operand(
           column, column, columns.getEqualIds(column), estimator.describe(column));
     }
     Column key =
         context.allocator().allocate(ExpressionPrinter.print(expression), expression.type());
     computedKeys.put(key, expression);
-    return new JoinTask.Operand(
+    return new JoinProblem.Operand(
         key, expression, Distribution.getIds(List.of(key)), estimator.describe(expression));
   }
 

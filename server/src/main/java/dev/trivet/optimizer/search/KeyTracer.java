@@ -24,7 +24,7 @@ import java.util.List;
  * row whose value has no match at that join then changes nothing but the work.
  */
 final class KeyTracer {
-  /** A scan column, and whether rows change lanes between the scan and the join. */
+  /** A scan column, and whether rows change tasks between the scan and the join. */
   record Origin(Scan scan, Column column, boolean crossesExchange) {}
 
   /** A join whose build side has every value of a column in its key at {@code keyIndex}. */

@@ -151,7 +151,7 @@ final class PlanBuilder {
   private boolean shouldMirror(Candidate output) {
     double seconds = output.cost().getSeconds();
     double mirrorSeconds =
-        CostModel.getFileWork(output.size(), output.getLanes()).getElapsedSeconds();
+        CostModel.getFileWork(output.size(), output.getTasks()).getElapsedSeconds();
     return !context.model().getEveryWorker().isSingle()
         && switch (context.settings().mirrorOutputs()) {
           case ON -> true;
@@ -228,12 +228,12 @@ final class PlanBuilder {
   }
 
   private PlanNode buildJoin(Candidate candidate, Step.HashJoin step, Position position) {
-    JoinTask task = step.task();
+    JoinProblem problem = step.problem();
     int id = allocateNodeId(candidate, position);
     trace.joins.put(id, step);
     position.segment().joinCount++;
     double passFraction =
-        position.passFraction() * (step.globalFilter() ? task.matchFraction() : 1);
+        position.passFraction() * (step.globalFilter() ? problem.matchFraction() : 1);
     PlanNode probe =
         build(
             step.probe(),
@@ -246,7 +246,7 @@ final class PlanBuilder {
           position.segment().nestedWork.add(step.build().cost().getFragmentWork());
     }
     if (context.limitsBroadcasts()
-        && !task.keys().isEmpty()
+        && !problem.keys().isEmpty()
         && build instanceof Exchange exchange
         && exchange.routing() instanceof Routing.Broadcast broadcast) {
       Routing limited =
@@ -255,18 +255,18 @@ final class PlanBuilder {
       build = new Exchange(exchange.id(), exchange.input(), limited);
     }
     List<JoinKey> keys =
-        task.keys().stream()
+        problem.keys().stream()
             .map(key -> new JoinKey(key.probe().column(), key.build().column(), key.nullSafe()))
             .toList();
     return new Join(
         id,
-        task.type(),
+        problem.type(),
         probe,
         build,
         keys,
-        Expressions.combineConjuncts(task.residual()),
-        task.outputs(),
-        task.mark(),
+        Expressions.combineConjuncts(problem.residual()),
+        problem.outputs(),
+        problem.mark(),
         List.of(),
         step.maxResidentBytes());
   }
@@ -288,7 +288,7 @@ final class PlanBuilder {
     // The run shows only a lower bound of the row count.
 
     Set<PlanNode> inputs =
-        step.task().estimator().getGraph().identifyInputs(step.task().buildMask());
+        step.problem().estimator().getGraph().identifyInputs(step.problem().buildMask());
     corrections.put(
         joinId, new RowCountCorrection(inputs, inputs, MIN_BROADCAST_EXCESS * maxRowCount, true));
     return (long) maxRowCount;

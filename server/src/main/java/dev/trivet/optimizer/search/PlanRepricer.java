@@ -70,25 +70,25 @@ final class PlanRepricer {
   }
 
   private Candidate repriceJoin(Candidate planned, Step.HashJoin join) {
-    JoinTask task = join.task();
-    double outputRatio = computeRatio(task, task.probeMask() | task.buildMask());
-    double probeRatio = computeRatio(task, task.probeMask());
+    JoinProblem problem = join.problem();
+    double outputRatio = computeRatio(problem, problem.probeMask() | problem.buildMask());
+    double probeRatio = computeRatio(problem, problem.probeMask());
     boolean isReplicated =
         join.build().step() instanceof Step.Transfer transfer
             && transfer.routing() instanceof Routing.Broadcast;
     Candidate repriced =
         JoinCosts.createJoin(
-            join.globalFilter() || ColocatedFilter.isAvailable(task, join.probe(), join.build())
+            join.globalFilter() || ColocatedFilter.isAvailable(problem, join.probe(), join.build())
                 ? context
                 : contextWithoutFilters,
-            task.withOutput(
-                scaleRows(task.outputSize(), outputRatio),
-                Math.min(1, task.matchFraction() * outputRatio / probeRatio)),
+            problem.withOutput(
+                scaleRows(problem.outputSize(), outputRatio),
+                Math.min(1, problem.matchFraction() * outputRatio / probeRatio)),
             repriceSide(join.probe(), probeRatio),
-            repriceSide(join.build(), computeRatio(task, task.buildMask())),
+            repriceSide(join.build(), computeRatio(problem, problem.buildMask())),
             isReplicated
                 ? JoinCosts.Locality.REPLICATED
-                : join.perBucket() ? JoinCosts.Locality.PER_BUCKET : JoinCosts.Locality.PER_LANE);
+                : join.perBucket() ? JoinCosts.Locality.PER_BUCKET : JoinCosts.Locality.PER_TASK);
     return repriced.withDistribution(planned.distribution());
   }
 
@@ -102,8 +102,8 @@ final class PlanRepricer {
         : replaceCost(planned, size, reprice(planned).cost());
   }
 
-  private double computeRatio(JoinTask task, long mask) {
-    JoinEstimator planned = task.estimator();
+  private double computeRatio(JoinProblem problem, long mask) {
+    JoinEstimator planned = problem.estimator();
     return context.estimator().findCounterpart(planned).estimateRowCount(mask)
         / planned.estimateRowCount(mask);
   }

@@ -48,7 +48,7 @@ public final class PlanSearch {
       best =
           planner
               .plan(sort.input())
-              .map(candidate -> new SortPlanner(context).sortEachLane(candidate, sort))
+              .map(candidate -> new SortPlanner(context).sortEachTask(candidate, sort))
               .getFastest();
     }
     List<SortKey> order = sort == null || best.distribution().isSingle() ? List.of() : sort.keys();

@@ -33,8 +33,8 @@ public final class PlanTrace {
 
   /** A set of a join graph's inputs, and the step that emits its rows before any exchange. */
   private record Relation(JoinEstimator estimator, long mask, Step source) {
-    static Relation ofSide(JoinTask task, long mask, Candidate side) {
-      return new Relation(task.estimator(), mask, side.skipTransfer().step());
+    static Relation ofSide(JoinProblem problem, long mask, Candidate side) {
+      return new Relation(problem.estimator(), mask, side.skipTransfer().step());
     }
 
     /** Returns the inputs that the keys of the last join read, or else all. */
@@ -42,11 +42,11 @@ public final class PlanTrace {
       Step last = source instanceof Step.Materialize stored ? stored.input().step() : source;
       if (!(last instanceof Step.HashJoin join)
           || Long.bitCount(mask) == 1
-          || join.task().keys().isEmpty()) {
+          || join.problem().keys().isEmpty()) {
         return mask;
       }
       List<Expression> operands =
-          join.task().keys().stream()
+          join.problem().keys().stream()
               .flatMap(key -> Stream.of(key.probe().definition(), key.build().definition()))
               .toList();
       return estimator.getGraph().getMask(PlanNodes.findColumns(operands));
@@ -124,17 +124,17 @@ public final class PlanTrace {
           ? streamSides().filter(side -> readsOutput(side, fragmentId)).toList()
           : List.of();
     }
-    JoinTask task = join.task();
-    long mask = task.probeMask() | task.buildMask();
+    JoinProblem problem = join.problem();
+    long mask = problem.probeMask() | problem.buildMask();
     return switch (observation.part()) {
-      case PROBE -> List.of(Relation.ofSide(task, task.probeMask(), join.probe()));
-      case BUILD -> List.of(Relation.ofSide(task, task.buildMask(), join.build()));
+      case PROBE -> List.of(Relation.ofSide(problem, problem.probeMask(), join.probe()));
+      case BUILD -> List.of(Relation.ofSide(problem, problem.buildMask(), join.build()));
       // Conditions on the columns of an outer join are applied after it, to more rows than the
       // set's.
       default ->
-          task.outputSize().rowCount() > task.estimator().estimateRowCount(mask)
+          problem.outputSize().rowCount() > problem.estimator().estimateRowCount(mask)
               ? List.of()
-              : List.of(new Relation(task.estimator(), mask, join));
+              : List.of(new Relation(problem.estimator(), mask, join));
     };
   }
 
@@ -164,8 +164,8 @@ public final class PlanTrace {
         .flatMap(
             join ->
                 Stream.of(
-                    Relation.ofSide(join.task(), join.task().probeMask(), join.probe()),
-                    Relation.ofSide(join.task(), join.task().buildMask(), join.build())));
+                    Relation.ofSide(join.problem(), join.problem().probeMask(), join.probe()),
+                    Relation.ofSide(join.problem(), join.problem().buildMask(), join.build())));
   }
 
   private int getFragmentId(Step materialize) {

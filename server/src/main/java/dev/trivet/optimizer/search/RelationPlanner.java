@@ -3,7 +3,7 @@ package dev.trivet.optimizer.search;
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
-import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.estimate.JoinEstimator;
@@ -83,7 +83,7 @@ final class RelationPlanner {
       case Values values ->
           createFrontier(
               createSource(
-                  values, estimator.estimateSize(values), model.getSingleLane(), Work.NONE));
+                  values, estimator.estimateSize(values), model.getSingleTask(), Work.NONE));
       case Filter filter -> planFilter(filter, plan(filter.input(), colocatingKeys));
       case Project project ->
           planProjections(
@@ -216,17 +216,17 @@ final class RelationPlanner {
   private Candidate planUnion(Union union) {
     List<Candidate> inputs =
         union.children().stream().map(child -> plan(child).getFastest()).toList();
-    // The widest input's lanes include lane 0, so the union is on one lane only if every input is.
-    Lanes lanes =
+    // The widest input's tasks include task 0, so the union is on one task only if every input is.
+    Tasks tasks =
         inputs.stream()
-            .map(Candidate::getLanes)
-            .max(Comparator.comparingInt(Lanes::laneCount))
+            .map(Candidate::getTasks)
+            .max(Comparator.comparingInt(Tasks::taskCount))
             .orElseThrow();
     Cost cost = inputs.stream().map(Candidate::cost).reduce(Cost::combine).orElseThrow();
     return new Candidate(
         new Step.Concatenate(inputs, union.outputs()),
         estimator.estimateSize(union),
-        Distribution.ofLanes(lanes),
+        Distribution.ofTasks(tasks),
         cost,
         new BitSet());
   }
@@ -244,16 +244,16 @@ final class RelationPlanner {
     ReadOutput read =
         new ReadOutput(stored.read().fragmentId(), shared.outputs(), stored.read().domains());
     List<List<Expression>> renaming = List.of(List.copyOf(stored.read().outputs()));
-    return createSource(read, candidate.size(), candidate.getLanes(), candidate.cost().fixedWork())
+    return createSource(read, candidate.size(), candidate.getTasks(), candidate.cost().fixedWork())
         .withDistribution(
             candidate.distribution().mapKeys(ids -> findCopies(ids, shared.outputs(), renaming)));
   }
 
-  private static Candidate createSource(PlanNode leaf, RowSize size, Lanes lanes, Work work) {
+  private static Candidate createSource(PlanNode leaf, RowSize size, Tasks tasks, Work work) {
     return new Candidate(
         new Step.Source(leaf),
         size,
-        Distribution.ofLanes(lanes),
+        Distribution.ofTasks(tasks),
         Cost.ofSource(work),
         new BitSet());
   }

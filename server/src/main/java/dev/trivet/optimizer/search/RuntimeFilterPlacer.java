@@ -89,11 +89,11 @@ final class RuntimeFilterPlacer {
                 remoteScans.contains(scan)));
   }
 
-  /** Adds a target if it pays. A scan {@code isRemote} if its rows meet other lanes' build rows. */
+  /** Adds a target if it pays. A scan {@code isRemote} if its rows meet other tasks' build rows. */
   private void offerTarget(
       Join join, List<Integer> keyIndexes, Scan scan, List<Column> columns, boolean isRemote) {
     Step.HashJoin step = requireNonNull(steps.get(join.id()));
-    double matchFraction = estimateMatchFraction(step.task(), keyIndexes);
+    double matchFraction = estimateMatchFraction(step.problem(), keyIndexes);
     boolean global =
         isRemote && !join.isReplicated() && !isColocated(step, keyIndexes, scan, columns);
     if (matchFraction <= MAX_MATCH_FRACTION
@@ -103,18 +103,18 @@ final class RuntimeFilterPlacer {
   }
 
   /**
-   * Returns whether each row of {@code scan} is read on the lane that has the build rows of its
+   * Returns whether each row of {@code scan} is read on the task that has the build rows of its
    * key.
    */
   private boolean isColocated(
       Step.HashJoin step, List<Integer> keyIndexes, Scan scan, List<Column> columns) {
     Distribution build = step.build().distribution();
     List<Integer> positions =
-        step.task().findPartitioningKeys(build, JoinTask.Side.BUILD).stream()
-            .map(key -> keyIndexes.indexOf(step.task().keys().indexOf(key)))
+        step.problem().findPartitioningKeys(build, JoinProblem.Side.BUILD).stream()
+            .map(key -> keyIndexes.indexOf(step.problem().keys().indexOf(key)))
             .toList();
     return !step.perBucket()
-        && build.lanes().owners() == Owners.SCAN_LANES
+        && build.tasks().owners() == Owners.SCAN_TASKS
         && !positions.isEmpty()
         && !positions.contains(-1)
         && positions.stream()
@@ -129,7 +129,7 @@ final class RuntimeFilterPlacer {
     double droppedRowCount = context.estimator().estimate(scan).rowCount() * (1 - matchFraction);
     return !step.perBucket()
         && keyCount <= JoinCosts.MAX_GLOBAL_FILTER_KEY_COUNT
-        && keyCount * context.model().getEveryWorker().laneCount() * MIN_DROPPED_ROWS_PER_KEY
+        && keyCount * context.model().getEveryWorker().taskCount() * MIN_DROPPED_ROWS_PER_KEY
             <= droppedRowCount;
   }
 
@@ -170,11 +170,11 @@ final class RuntimeFilterPlacer {
     return false;
   }
 
-  private static double estimateMatchFraction(JoinTask task, List<Integer> keyIndexes) {
-    return keyIndexes.size() == task.keys().size()
-        ? task.matchFraction()
+  private static double estimateMatchFraction(JoinProblem problem, List<Integer> keyIndexes) {
+    return keyIndexes.size() == problem.keys().size()
+        ? problem.matchFraction()
         : keyIndexes.stream()
-            .mapToDouble(index -> task.keys().get(index).matchFraction())
+            .mapToDouble(index -> problem.keys().get(index).matchFraction())
             .reduce(1, (first, second) -> first * second);
   }
 

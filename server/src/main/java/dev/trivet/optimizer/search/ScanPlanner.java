@@ -2,7 +2,7 @@ package dev.trivet.optimizer.search;
 
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CpuCosts;
-import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.optimizer.estimate.ColumnEstimate;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
@@ -32,7 +32,7 @@ final class ScanPlanner {
   /** Plans a scan of which runtime filters leave {@code joinPageFraction} of the pages. */
   Candidate planScan(Scan scan, double joinPageFraction) {
     ScanEstimator estimator = context.estimator().getScanEstimator(scan);
-    Lanes lanes = context.model().getScanLanes();
+    Tasks tasks = context.model().getScanTasks();
     double pageFraction =
         Math.min(1, Math.min(estimator.getPageFraction(), joinPageFraction) + PAGE_FRACTION_SLACK);
     double storedBytes = estimator.getStoredBytes() * pageFraction;
@@ -46,8 +46,8 @@ final class ScanPlanner {
         new Step.Source(scan),
         context.estimator().estimateSize(scan),
         new Distribution(
-            lanes, Distribution.createKeys(keys), false, !keys.isEmpty() && !lanes.isSingle()),
-        Cost.ofSource(lanes.getDiskWork(storedBytes).add(lanes.getCpuWork(cpuNanos))),
+            tasks, Distribution.createKeys(keys), false, !keys.isEmpty() && !tasks.isSingle()),
+        Cost.ofSource(tasks.getDiskWork(storedBytes).add(tasks.getCpuWork(cpuNanos))),
         Distribution.getIds(scan.outputs()));
   }
 

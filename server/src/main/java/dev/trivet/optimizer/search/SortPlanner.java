@@ -2,7 +2,7 @@ package dev.trivet.optimizer.search;
 
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
-import dev.trivet.optimizer.cost.Lanes;
+import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.optimizer.rewrite.PlanNodes;
@@ -23,8 +23,8 @@ final class SortPlanner {
     model = context.model();
   }
 
-  /** Adds {@code sort} on each lane, which keeps the rows that the offset and limit could need. */
-  Candidate sortEachLane(Candidate input, Sort sort) {
+  /** Adds {@code sort} on each task, which keeps the rows that the offset and limit could need. */
+  Candidate sortEachTask(Candidate input, Sort sort) {
     if (input.distribution().isSingle()) {
       return addSort(input, sort.keys(), sort.offset(), sort.limit());
     }
@@ -40,12 +40,12 @@ final class SortPlanner {
     if (keys.isEmpty()) {
       partitioned = input.gather(model);
     } else if (!input.distribution().keepsGroupsTogether(keys)) {
-      Lanes lanes = model.chooseReceivers(rows.getEncodedBytes(), rows.rowCount());
+      Tasks tasks = model.chooseReceivers(rows.getEncodedBytes(), rows.rowCount());
       partitioned =
           input.repartition(
               keys,
               model.addSkew(
-                  lanes, 1 / estimator.estimate(window.input()).countKeyCombinations(keys)),
+                  tasks, 1 / estimator.estimate(window.input()).countKeyCombinations(keys)),
               model);
     }
     return partitioned.addBlockingOperator(
@@ -63,13 +63,13 @@ final class SortPlanner {
    */
   Candidate planInnerSort(Sort sort, Candidate input) {
     if (input.distribution().isSingle()) {
-      return sortEachLane(input, sort);
+      return sortEachTask(input, sort);
     }
     if (!PlanNodes.dropsRows(sort)) {
       return input;
     }
-    Candidate reduced = sort.limit() == Sort.NO_LIMIT ? input : sortEachLane(input, sort);
-    return sortEachLane(reduced.gather(model), sort);
+    Candidate reduced = sort.limit() == Sort.NO_LIMIT ? input : sortEachTask(input, sort);
+    return sortEachTask(reduced.gather(model), sort);
   }
 
   private Candidate addSort(Candidate input, List<SortKey> keys, long offset, long limit) {
@@ -77,7 +77,7 @@ final class SortPlanner {
     RowSize kept =
         input
             .size()
-            .withRowCount(Math.min(rowCount, (double) limit * input.getLanes().laneCount()));
+            .withRowCount(Math.min(rowCount, (double) limit * input.getTasks().taskCount()));
     return input.addBlockingOperator(
         node ->
             keys.isEmpty() && offset == 0 && limit == Sort.NO_LIMIT
@@ -91,7 +91,7 @@ final class SortPlanner {
   }
 
   /**
-   * Filters on every lane, then on fewer lanes if one could not receive all that is left, then on
+   * Filters on every task, then on fewer tasks if one could not receive all that is left, then on
    * one.
    */
   Candidate planTopFilter(TopFilter top, Candidate input) {
@@ -100,10 +100,10 @@ final class SortPlanner {
       return filtered;
     }
     Candidate direct = addTopFilter(top, filtered.gather(model));
-    Lanes lanes =
+    Tasks tasks =
         model.chooseReceivers(filtered.size().getEncodedBytes(), filtered.size().rowCount());
     Candidate refiltered =
-        addTopFilter(top, filtered.repartition(List.of(top.key().column()), lanes, model));
+        addTopFilter(top, filtered.repartition(List.of(top.key().column()), tasks, model));
     Candidate staged = addTopFilter(top, refiltered.gather(model));
     return staged.cost().getSeconds() < direct.cost().getSeconds() ? staged : direct;
   }
@@ -112,7 +112,7 @@ final class SortPlanner {
     double rowCount = input.size().rowCount();
     double keptRowCount =
         estimator.estimate(top).rowCount()
-            + (double) top.limit() * (input.getLanes().laneCount() - 1);
+            + (double) top.limit() * (input.getTasks().taskCount() - 1);
     RowSize kept = input.size().withRowCount(Math.min(rowCount, keptRowCount));
     return input.addBlockingOperator(
         node -> PlanNodes.replaceInput(top, node),

@@ -26,7 +26,7 @@ sealed interface Step {
    * worker.
    */
   record HashJoin(
-      JoinTask task,
+      JoinProblem problem,
       Candidate probe,
       Candidate build,
       boolean perBucket,

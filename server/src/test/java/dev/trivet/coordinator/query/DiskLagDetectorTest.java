@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.io.NodeRates;
 import dev.trivet.node.QueryMessages.WorkerProgress;
 import dev.trivet.plan.FragmentProgress;
-import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.TaskLayout;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DiskLagDetectorTest {
   /** Worker c has half the buckets of the others. */
-  private static final LaneLayout LAYOUT =
-      new LaneLayout(List.of("a", "b", "c"), new int[] {0, 0, 1, 1, 2}, new int[5]);
+  private static final TaskLayout LAYOUT =
+      new TaskLayout(List.of("a", "b", "c"), new int[] {0, 0, 1, 1, 2}, new int[5]);
 
   @Test
   void reportsADiskThatSlowsDownDuringTheAttemptOnce() {

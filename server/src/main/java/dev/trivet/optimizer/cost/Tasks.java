@@ -3,27 +3,27 @@ package dev.trivet.optimizer.cost;
 import dev.trivet.plan.Routing.Owners;
 
 /**
- * The lanes that hold a relation's rows, and what work on those rows costs the busiest worker. Each
+ * The tasks that hold a relation's rows, and what work on those rows costs the busiest worker. Each
  * factor is the maximum over workers of the worker's share of the rows divided by its rate, so
  * pricing a plan takes constant time at any cluster size.
  *
  * @param cpuFactor busy seconds per CPU second
  * @param memoryFactor the largest share of one worker
  */
-public record Lanes(
+public record Tasks(
     Owners owners,
-    int laneCount,
+    int taskCount,
     double diskSecondsPerByte,
     double linkSecondsPerByte,
     double cpuFactor,
     double memoryFactor) {
   public boolean isSingle() {
-    return laneCount == 1;
+    return taskCount == 1;
   }
 
-  /** Returns whether equal keys go to the same lane under both. */
-  public boolean hasSameOwners(Lanes other) {
-    return laneCount == other.laneCount && (owners == other.owners || isSingle());
+  /** Returns whether equal keys go to the same task under both. */
+  public boolean hasSameOwners(Tasks other) {
+    return taskCount == other.taskCount && (owners == other.owners || isSingle());
   }
 
   public Work getCpuWork(double nanos) {

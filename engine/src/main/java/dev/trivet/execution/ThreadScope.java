@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Virtual threads that fail together: the first error interrupts all the others. */
-public final class TaskGroup {
+public final class ThreadScope {
   private final Set<Thread> threads = new HashSet<>();
   private volatile CompletableFuture<Void> completion = new CompletableFuture<>();
   private @Nullable TrivetException failure;

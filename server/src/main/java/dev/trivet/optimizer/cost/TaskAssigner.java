@@ -2,7 +2,7 @@ package dev.trivet.optimizer.cost;
 
 import dev.trivet.optimizer.ClusterResources;
 import dev.trivet.optimizer.ClusterResources.Worker;
-import dev.trivet.plan.LaneLayout;
+import dev.trivet.plan.TaskLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -13,63 +13,63 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
-/** Gives each bucket to a lane so that the highest load, in buckets over weight, is least. */
-public final class LaneAssigner {
+/** Gives each bucket to a task so that the highest load, in buckets over weight, is least. */
+public final class TaskAssigner {
   private static final int MAX_CACHED_LAYOUT_COUNT = 32;
 
   /** The assignment takes milliseconds at hundreds of workers, and its inputs rarely change. */
-  private static final Map<Problem, LaneLayout> LAYOUTS = new ConcurrentHashMap<>();
+  private static final Map<Problem, TaskLayout> LAYOUTS = new ConcurrentHashMap<>();
 
   private record Problem(
       List<String> nodeIds,
-      List<Integer> laneCounts,
+      List<Integer> taskCounts,
       NodeWeights weights,
       List<List<String>> replicas) {}
 
-  private LaneAssigner() {}
+  private TaskAssigner() {}
 
   /**
-   * Returns the layout for {@code weights}. The first lanes lie on different workers.
+   * Returns the layout for {@code weights}. The first tasks lie on different workers.
    *
    * @param replicas for each bucket, the workers that store it. Any worker may scan a bucket that
    *     has no replica among {@code resources}.
    */
-  public static LaneLayout assignLanes(
+  public static TaskLayout assignTasks(
       ClusterResources resources, NodeWeights weights, List<List<String>> replicas) {
     List<String> nodeIds = resources.workers().stream().map(Worker::nodeId).toList();
-    List<Integer> laneCounts = resources.workers().stream().map(Worker::laneCount).toList();
+    List<Integer> taskCounts = resources.workers().stream().map(Worker::laneCount).toList();
     if (LAYOUTS.size() > MAX_CACHED_LAYOUT_COUNT) {
       LAYOUTS.clear();
     }
     return LAYOUTS.computeIfAbsent(
-        new Problem(nodeIds, laneCounts, weights, replicas), LaneAssigner::solve);
+        new Problem(nodeIds, taskCounts, weights, replicas), TaskAssigner::solve);
   }
 
-  private static LaneLayout solve(Problem problem) {
+  private static TaskLayout solve(Problem problem) {
     List<Integer> workerOrder =
         IntStream.range(0, problem.nodeIds().size())
             .boxed()
             .sorted(
                 Comparator.comparingDouble(worker -> -problem.weights().hashWeights().get(worker)))
             .toList();
-    List<String> laneNodeIds = new ArrayList<>();
-    int[][] workerLanes = problem.laneCounts().stream().map(int[]::new).toArray(int[][]::new);
-    for (int round = 0; round < Collections.max(problem.laneCounts()); round++) {
+    List<String> taskNodeIds = new ArrayList<>();
+    int[][] workerTasks = problem.taskCounts().stream().map(int[]::new).toArray(int[][]::new);
+    for (int round = 0; round < Collections.max(problem.taskCounts()); round++) {
       for (int worker : workerOrder) {
-        if (round < workerLanes[worker].length) {
-          workerLanes[worker][round] = laneNodeIds.size();
-          laneNodeIds.add(problem.nodeIds().get(worker));
+        if (round < workerTasks[worker].length) {
+          workerTasks[worker][round] = taskNodeIds.size();
+          taskNodeIds.add(problem.nodeIds().get(worker));
         }
       }
     }
     int[][] unrestricted = new int[problem.replicas().size()][0];
-    return new LaneLayout(
-        laneNodeIds,
-        dealToLanes(
+    return new TaskLayout(
+        taskNodeIds,
+        dealToTasks(
             new BucketMatcher(problem.weights().scanWeights(), findUsableReplicas(problem)).match(),
-            workerLanes),
-        dealToLanes(
-            new BucketMatcher(problem.weights().hashWeights(), unrestricted).match(), workerLanes));
+            workerTasks),
+        dealToTasks(
+            new BucketMatcher(problem.weights().hashWeights(), unrestricted).match(), workerTasks));
   }
 
   private static int[][] findUsableReplicas(Problem problem) {
@@ -95,13 +95,13 @@ public final class LaneAssigner {
     return problem.weights().hashWeights().get(worker) <= NodeWeights.MAX_SLOW_RATE_FRACTION;
   }
 
-  private static int[] dealToLanes(int[] bucketWorkers, int[][] workerLanes) {
-    int[] dealtCounts = new int[workerLanes.length];
-    int[] bucketLanes = new int[bucketWorkers.length];
-    for (int bucket = 0; bucket < bucketLanes.length; bucket++) {
+  private static int[] dealToTasks(int[] bucketWorkers, int[][] workerTasks) {
+    int[] dealtCounts = new int[workerTasks.length];
+    int[] bucketTasks = new int[bucketWorkers.length];
+    for (int bucket = 0; bucket < bucketTasks.length; bucket++) {
       int worker = bucketWorkers[bucket];
-      bucketLanes[bucket] = workerLanes[worker][dealtCounts[worker]++ % workerLanes[worker].length];
+      bucketTasks[bucket] = workerTasks[worker][dealtCounts[worker]++ % workerTasks[worker].length];
     }
-    return bucketLanes;
+    return bucketTasks;
   }
 }

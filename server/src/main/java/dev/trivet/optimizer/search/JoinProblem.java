@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param matchFraction the part of the probe rows whose keys have a match
  */
-record JoinTask(
+record JoinProblem(
     JoinType type,
     List<Key> keys,
     List<Expression> residual,
@@ -43,8 +43,8 @@ record JoinTask(
     BUILD
   }
 
-  JoinTask withOutput(RowSize newOutputSize, double newMatchFraction) {
-    return new JoinTask(
+  JoinProblem withOutput(RowSize newOutputSize, double newMatchFraction) {
+    return new JoinProblem(
         type,
         keys,
         residual,

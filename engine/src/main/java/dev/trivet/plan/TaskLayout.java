@@ -1,0 +1,23 @@
+package dev.trivet.plan;
+
+import java.util.List;
+
+/**
+ * A query's assignment of work to tasks. A task is a single-threaded instance of the plan; a worker
+ * runs one or more, and a task keeps its index if it moves to another worker after a failure.
+ *
+ * @param taskNodeIds the worker of each task
+ * @param scanTasks for each bucket, the task that scans it
+ * @param hashTasks for each bucket, the task that owns it when both sides of a join or the input of
+ *     an aggregate are repartitioned
+ */
+public record TaskLayout(List<String> taskNodeIds, int[] scanTasks, int[] hashTasks) {
+  public int getTaskCount() {
+    return taskNodeIds.size();
+  }
+
+  /** Returns this layout with each bucket's repartitioned rows on the task that scans it. */
+  public TaskLayout withHashingOnScanTasks() {
+    return new TaskLayout(taskNodeIds, scanTasks, scanTasks);
+  }
+}
