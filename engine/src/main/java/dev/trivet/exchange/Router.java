@@ -2,8 +2,8 @@ package dev.trivet.exchange;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.KeyHasher;
-import dev.trivet.plan.TaskLayout;
 import dev.trivet.plan.Routing;
+import dev.trivet.plan.TaskLayout;
 import java.util.Arrays;
 
 /** Chooses the target task of each row of one sender. */

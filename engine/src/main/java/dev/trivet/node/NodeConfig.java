@@ -1,5 +1,6 @@
 package dev.trivet.node;
 
+import dev.trivet.io.Sizing;
 import dev.trivet.io.Tls;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -141,6 +142,10 @@ public record NodeConfig(
 
   public String getNodeId() {
     return address.nodeId();
+  }
+
+  public Sizing getSizing() {
+    return new Sizing(memoryBytes, laneCount);
   }
 
   public List<String> getCoordinatorIds() {

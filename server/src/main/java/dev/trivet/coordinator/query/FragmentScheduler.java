@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.plan.Fragment;
-import dev.trivet.plan.TaskLayout;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
+import dev.trivet.plan.TaskLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

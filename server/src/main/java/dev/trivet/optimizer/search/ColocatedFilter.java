@@ -23,7 +23,8 @@ final class ColocatedFilter {
     }
     Candidate scan = findScan(probe);
     List<BitSet> scanKeys = scan == null ? List.of() : scan.distribution().keys();
-    List<JoinProblem.Key> keys = problem.findPartitioningKeys(build.distribution(), JoinProblem.Side.BUILD);
+    List<JoinProblem.Key> keys =
+        problem.findPartitioningKeys(build.distribution(), JoinProblem.Side.BUILD);
     return !keys.isEmpty()
         && keys.size() == scanKeys.size()
         && IntStream.range(0, keys.size())

@@ -39,7 +39,11 @@ final class JoinCosts {
 
   /** Returns the join, with a global runtime filter if that is faster. */
   static Candidate createJoin(
-      SearchContext context, JoinProblem problem, Candidate probe, Candidate build, Locality locality) {
+      SearchContext context,
+      JoinProblem problem,
+      Candidate probe,
+      Candidate build,
+      Locality locality) {
     CostModel model = context.model();
     Tasks tasks = probe.getTasks();
     double totalBytes = build.size().getTableBytes();
@@ -70,7 +74,8 @@ final class JoinCosts {
           locality == Locality.PER_BUCKET ? Locality.PER_TASK : locality);
     }
     Work buildWork = build.getTasks().getCpuWork(CpuCosts.getBuildNanos(build.size(), tableBytes));
-    Work probeWork = tasks.getCpuWork(getProbeNanos(problem, probe.size(), build.size(), tableBytes));
+    Work probeWork =
+        tasks.getCpuWork(getProbeNanos(problem, probe.size(), build.size(), tableBytes));
     Cost buildCost =
         locality == Locality.PER_BUCKET
             ? build.cost().addStage(buildWork, memory.heldBytes())
@@ -84,7 +89,8 @@ final class JoinCosts {
           filterScan(model, problem, probe, build.size().rowCount() / tasks.taskCount())
               .combine(buildCost)
               .addStage(probeWork.multiply(problem.matchFraction()), 0);
-    } else if (locality == Locality.PER_TASK && canUseGlobalFilter(context, problem, probe, build)) {
+    } else if (locality == Locality.PER_TASK
+        && canUseGlobalFilter(context, problem, probe, build)) {
       Cost filtered =
           applyGlobalFilter(model, problem, probe, build.size(), buildCost)
               .addStage(probeWork.multiply(problem.matchFraction()), 0);
@@ -191,7 +197,8 @@ final class JoinCosts {
   /**
    * Returns the cost of {@code probe} when a filter of {@code keyCount} keys tests its scan's rows.
    */
-  private static Cost filterScan(CostModel model, JoinProblem problem, Candidate probe, double keyCount) {
+  private static Cost filterScan(
+      CostModel model, JoinProblem problem, Candidate probe, double keyCount) {
     double testNanos =
         CpuCosts.getFilterTestNanos(probe.size().rowCount(), FILTER_BYTES_PER_KEY * keyCount);
     return probe

@@ -46,7 +46,8 @@ final class JoinExchanges {
   }
 
   /** Sends one side's rows to the owners of {@code keys} among {@code tasks}. */
-  Candidate repartition(Candidate input, JoinProblem.Side side, List<JoinProblem.Key> keys, Tasks tasks) {
+  Candidate repartition(
+      Candidate input, JoinProblem.Side side, List<JoinProblem.Key> keys, Tasks tasks) {
     if (tasks.isSingle()) {
       return input.gather(model);
     }

@@ -71,7 +71,8 @@ final class JoinMethods {
       Candidate build =
           exchanges.broadcast(
               source,
-              problem.estimator()
+              problem
+                  .estimator()
                   .estimatePessimisticRowCount(problem.buildMask(), source.size().rowCount()));
       for (Candidate probe : probes.getCandidates()) {
         offer(probe, build, JoinCosts.Locality.REPLICATED);
