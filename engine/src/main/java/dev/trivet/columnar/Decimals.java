@@ -53,7 +53,7 @@ public final class Decimals {
     BigDecimal scaled = value.scale() < 0 ? value.setScale(0) : value;
     if (scaled.scale() > 255) {
       throw new TrivetException(
-          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
           "numeric scale " + scaled.scale() + " exceeds the limit of 255");
     }
     byte[] unscaled = scaled.unscaledValue().toByteArray();

@@ -29,6 +29,8 @@ final class DecimalFunctions {
             "*", BigDecimal::multiply,
             "/", NumericMath::divide,
             "div", DecimalFunctions::divideToInteger,
+            "gcd", DecimalFunctions::computeGcd,
+            "lcm", DecimalFunctions::computeLcm,
             "^ power pow", Transcendentals::computePower,
             "log", Transcendentals::computeLogarithm)
         .forEach(
@@ -122,6 +124,19 @@ final class DecimalFunctions {
       throw Errors.createDivisionByZero();
     }
     return dividend.divide(divisor, 0, RoundingMode.DOWN);
+  }
+
+  private static BigDecimal computeGcd(BigDecimal left, BigDecimal right) {
+    int scale = Math.max(left.scale(), right.scale());
+    return new BigDecimal(
+        left.setScale(scale).unscaledValue().gcd(right.setScale(scale).unscaledValue()), scale);
+  }
+
+  private static BigDecimal computeLcm(BigDecimal left, BigDecimal right) {
+    BigDecimal divisor = computeGcd(left, right);
+    return divisor.signum() == 0
+        ? divisor
+        : divideToInteger(left, divisor).multiply(right).abs().setScale(divisor.scale());
   }
 
   private static BigDecimal computeRemainder(BigDecimal dividend, BigDecimal divisor) {

@@ -7,12 +7,11 @@ import static dev.trivet.columnar.DataType.REAL;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import java.math.BigDecimal;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
+import java.util.function.ToDoubleFunction;
 
 /** Operators and functions on REAL and DOUBLE PRECISION, which report overflow as an error. */
 final class FloatFunctions {
@@ -28,8 +27,6 @@ final class FloatFunctions {
       defineUnary(registry, "-", type, value -> -value);
       defineUnary(registry, "abs @", type, Math::abs);
     }
-    defineBinary(registry, "^ power pow", DOUBLE, FloatFunctions::computePower);
-    defineBinary(registry, "atan2", DOUBLE, StrictMath::atan2);
     defineUnary(registry, "round", DOUBLE, Math::rint);
     defineUnary(
         registry, "trunc", DOUBLE, value -> value < 0 ? Math.ceil(value) : Math.floor(value));
@@ -38,39 +35,9 @@ final class FloatFunctions {
     defineUnary(
         registry, "sign", DOUBLE, value -> Double.isNaN(value) ? 0 : Math.signum(value) + 0.0);
     defineUnary(registry, "sqrt |/", DOUBLE, value -> Math.sqrt(checkSquareRoot(value)));
-    // StrictMath gives the same bits on every node, compiled or interpreted, so keys agree.
-    defineUnary(registry, "cbrt ||/", DOUBLE, StrictMath::cbrt);
-    defineUnary(registry, "exp", DOUBLE, value -> checkUnderflow(StrictMath.exp(value), 1, value));
-    defineUnary(registry, "ln", DOUBLE, value -> StrictMath.log(checkLogarithm(value)));
-    defineUnary(registry, "log log10", DOUBLE, value -> StrictMath.log10(checkLogarithm(value)));
     defineUnary(registry, "degrees", DOUBLE, value -> value / (Math.PI / 180));
     defineUnary(registry, "radians", DOUBLE, Math::toRadians);
-    Map.<String, DoubleUnaryOperator>of(
-            "sin",
-            StrictMath::sin,
-            "cos",
-            StrictMath::cos,
-            "tan",
-            StrictMath::tan,
-            "asin",
-            StrictMath::asin,
-            "acos",
-            StrictMath::acos,
-            "atan",
-            StrictMath::atan,
-            "sinh",
-            StrictMath::sinh,
-            "cosh",
-            StrictMath::cosh,
-            "tanh",
-            StrictMath::tanh,
-            "cot",
-            value -> 1 / StrictMath.tan(value))
-        .forEach(
-            (name, function) ->
-                registry
-                    .define(name, DOUBLE, DOUBLE)
-                    .computeDouble(row -> applyWithinDomain(function, row.getDouble(0))));
+    registerTranscendentals(registry);
     registry.define("pi", DOUBLE).computeDouble(_ -> Math.PI);
     registry
         .define("random", DOUBLE)
@@ -78,10 +45,24 @@ final class FloatFunctions {
         .computeDouble(_ -> ThreadLocalRandom.current().nextDouble());
     registry
         .define("width_bucket", INTEGER, DOUBLE, DOUBLE, DOUBLE, INTEGER)
-        .computeObject(
-            row ->
-                DecimalFunctions.findBucket(
-                    getFinite(row, 0), getFinite(row, 1), getFinite(row, 2), row.getInt(3)));
+        .computeLong(FloatFunctions::findBucket);
+  }
+
+  private static void registerTranscendentals(FunctionRegistry registry) {
+    for (String name : "cbrt ||/ sin cos tan asin acos atan sinh cosh tanh".split(" ", -1)) {
+      MathLibrary function = MathLibrary.findBySqlName(name);
+      defineNative(registry, name, row -> applyWithinDomain(function, row), DOUBLE);
+    }
+    defineNative(registry, "cot", row -> 1 / applyWithinDomain(MathLibrary.TAN, row), DOUBLE);
+    defineNative(registry, "ln", row -> computeLogarithm(MathLibrary.LOG, row), DOUBLE);
+    defineNative(registry, "log log10", row -> computeLogarithm(MathLibrary.LOG10, row), DOUBLE);
+    defineNative(
+        registry,
+        "exp",
+        row -> checkRange(MathLibrary.EXP.applyToRow(row), 1, row.getDouble(0)),
+        DOUBLE);
+    defineNative(registry, "^ power pow", FloatFunctions::computePower, DOUBLE, DOUBLE);
+    defineNative(registry, "atan2", MathLibrary.ATAN2::applyToRow, DOUBLE, DOUBLE);
   }
 
   static double divide(double dividend, double divisor) {
@@ -117,27 +98,62 @@ final class FloatFunctions {
     }
   }
 
-  private static double computePower(double base, double exponent) {
+  private static double computePower(Arguments row) {
+    double base = row.getDouble(0);
+    double exponent = row.getDouble(1);
     checkPower(base, exponent, Double.isNaN(exponent) || exponent == Math.rint(exponent));
-    // Java differs from C for 1 to the power of NaN and for -1 to the power of infinity.
-    boolean isOne = base == 1 || (base == -1 && Double.isInfinite(exponent));
-    return isOne ? 1 : checkUnderflow(StrictMath.pow(base, exponent), base, exponent);
+    return checkRange(MathLibrary.POW.applyToRow(row), base, exponent);
   }
 
-  private static double applyWithinDomain(DoubleUnaryOperator function, double value) {
-    double result = function.applyAsDouble(value);
-    if (Double.isNaN(result) && !Double.isNaN(value)) {
+  private static double computeLogarithm(MathLibrary function, Arguments row) {
+    checkLogarithm(row.getDouble(0));
+    return function.applyToRow(row);
+  }
+
+  private static double applyWithinDomain(MathLibrary function, Arguments row) {
+    double result = function.applyToRow(row);
+    if (Double.isNaN(result) && !Double.isNaN(row.getDouble(0))) {
       throw Errors.createNumericRangeError("input is out of range");
     }
     return result;
   }
 
-  private static BigDecimal getFinite(Arguments row, int index) {
-    if (!Double.isFinite(row.getDouble(index))) {
+  /** The operations have PostgreSQL's order, because rounding decides a value on a boundary. */
+  private static long findBucket(Arguments row) {
+    double value = row.getDouble(0);
+    double start = row.getDouble(1);
+    double end = row.getDouble(2);
+    int count = row.getInt(3);
+    if (count <= 0
+        || Double.isNaN(value)
+        || !Double.isFinite(start)
+        || !Double.isFinite(end)
+        || start == end) {
       throw new TrivetException(
-          SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET, "operand and bounds must be finite");
+          SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET,
+          "width_bucket needs a positive count, an operand that is not NaN, and two different finite bounds");
     }
-    return BigDecimal.valueOf(row.getDouble(index));
+    if (start < end ? value < start : value > start) {
+      return 0;
+    }
+    if (start < end ? value < end : value > end) {
+      return (long) (count * (value - start) / (end - start) + 1);
+    }
+    if (count == Integer.MAX_VALUE) {
+      throw Errors.createOutOfRange(INTEGER);
+    }
+    return count + 1L;
+  }
+
+  private static void defineNative(
+      FunctionRegistry registry,
+      String names,
+      ToDoubleFunction<Arguments> function,
+      DataType... parameters) {
+    registry
+        .define(names, DOUBLE, parameters)
+        .withTraits(Overload.Trait.NATIVE)
+        .computeDouble(function);
   }
 
   private static void defineUnary(
@@ -158,6 +174,10 @@ final class FloatFunctions {
               double right = row.getDouble(1);
               return checkOverflow(function.applyAsDouble(left, right), left, right);
             });
+  }
+
+  private static double checkRange(double result, double left, double right) {
+    return checkOverflow(checkUnderflow(result, left, right), left, right);
   }
 
   private static double checkOverflow(double result, double left, double right) {

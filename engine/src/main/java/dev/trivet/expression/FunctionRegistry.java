@@ -16,7 +16,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
 /** The overloads of all functions and operators that {@link RowEvaluator} runs. */
-final class FunctionRegistry {
+public final class FunctionRegistry {
   private static final FunctionRegistry INSTANCE = createRegistry();
 
   private final Map<String, List<Overload>> overloads = new HashMap<>();
@@ -34,6 +34,10 @@ final class FunctionRegistry {
     DateTimeFunctions.register(registry);
     FormattingFunctions.register(registry);
     return registry;
+  }
+
+  public static Set<String> listNames() {
+    return Set.copyOf(INSTANCE.overloads.keySet());
   }
 
   static List<Overload> getOverloads(String name) {

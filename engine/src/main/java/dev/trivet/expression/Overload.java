@@ -25,6 +25,8 @@ record Overload(
     VARIADIC,
     /** A resolved call has the session's time zone as an extra, last argument. */
     ZONED,
+    /** A resolved call has a {@link MathLibrary} fingerprint as an extra, last argument. */
+    NATIVE,
     /** No arguments make it raise an error. */
     INFALLIBLE
   }
@@ -41,7 +43,8 @@ record Overload(
 
   /** Returns whether the arguments of a resolved call have this overload's physical types. */
   boolean matchesResolved(List<Expression> arguments) {
-    int count = arguments.size() - (traits.contains(Trait.ZONED) ? 1 : 0);
+    int count =
+        arguments.size() - (traits.contains(Trait.ZONED) || traits.contains(Trait.NATIVE) ? 1 : 0);
     return acceptsCount(count)
         && IntStream.range(0, count)
             .allMatch(index -> isPassedAsIs(arguments.get(index).type(), getParameter(index)));

@@ -32,6 +32,11 @@ final class OverloadResolver {
     if (overload.traits().contains(Overload.Trait.ZONED)) {
       coerced.add(TimeZones.toConstant(zone));
     }
+    if (overload.traits().contains(Overload.Trait.NATIVE)) {
+      coerced.add(
+          Expression.Constant.ofLong(
+              DataType.BIGINT, MathLibrary.findBySqlName(name).getFingerprint()));
+    }
     return new Call(name, List.copyOf(coerced), type);
   }
 

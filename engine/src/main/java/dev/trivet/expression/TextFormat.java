@@ -110,15 +110,21 @@ public record TextFormat(DataType type, ZoneId zone) {
   private long parseInteger(String text) {
     String trimmed = text.strip();
     int firstDigit = trimmed.startsWith("-") || trimmed.startsWith("+") ? 1 : 0;
-    if (trimmed.length() == firstDigit
-        || !trimmed.chars().skip(firstDigit).allMatch(c -> c >= '0' && c <= '9')) {
-      throw Errors.createInvalidText(type, text);
+    int end = firstDigit;
+    while (end < trimmed.length() && trimmed.charAt(end) >= '0' && trimmed.charAt(end) <= '9') {
+      end++;
     }
+    long value;
     try {
-      return TypeRanges.check(type, Long.parseLong(trimmed));
+      // PostgreSQL reports an overflow of the digits before it looks at what follows them.
+      value = end == firstDigit ? 0 : TypeRanges.check(type, Long.parseLong(trimmed, 0, end, 10));
     } catch (NumberFormatException | TrivetException _) {
       throw Errors.createNumericRangeError(
           "value \"" + text + "\" is out of range for type " + type);
     }
+    if (end == firstDigit || end < trimmed.length()) {
+      throw Errors.createInvalidText(type, text);
+    }
+    return value;
   }
 }

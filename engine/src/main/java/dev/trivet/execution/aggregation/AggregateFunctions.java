@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,14 +52,15 @@ public final class AggregateFunctions {
   private static final Map<String, String> ALIASES =
       Map.of("every", "bool_and", "stddev", "stddev_samp", "variance", "var_samp");
 
+  public static final Set<String> NAMES =
+      Stream.of(GENERAL, ALIASES.keySet(), VARIANCES, REGRESSIONS, ORDERED_SETS)
+          .flatMap(Set::stream)
+          .collect(Collectors.toUnmodifiableSet());
+
   private AggregateFunctions() {}
 
   public static boolean isAggregate(String name) {
-    return GENERAL.contains(name)
-        || ALIASES.containsKey(name)
-        || VARIANCES.contains(name)
-        || REGRESSIONS.contains(name)
-        || isOrderedSet(name);
+    return NAMES.contains(name);
   }
 
   /** Returns whether {@code name} requires {@code WITHIN GROUP}. */
@@ -122,7 +125,10 @@ public final class AggregateFunctions {
             type = BOOLEAN;
             yield givenType.equals(BOOLEAN) || isUnknown(givenType) ? BOOLEAN : null;
           }
-          default -> VARIANCES.contains(function) ? findStatisticType(type) : null;
+          default ->
+              VARIANCES.contains(function)
+                  ? findStatisticType(isUnknown(givenType) ? DOUBLE : type)
+                  : null;
         };
     if (resultType == null) {
       return null;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions that accept {@code OVER}, with PostgreSQL's argument and result types. */
 public final class WindowFunctions {
-  private static final Set<String> NAMES =
+  public static final Set<String> NAMES =
       Set.of(
           "row_number",
           "rank",

@@ -2,6 +2,7 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.execution.aggregation.Signature;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.ConstantFolder;
 import dev.trivet.plan.Column;
@@ -138,6 +139,9 @@ final class TableFunctions {
     return switch (bounds.kind()) {
       case DATE -> DataType.TIMESTAMPTZ;
       case TIMESTAMP, TIMESTAMPTZ -> bounds;
+      case BOOLEAN, INTERVAL, CHAR, VARCHAR, TEXT ->
+          throw Signature.createUndefinedError(
+              "generate_series", arguments.stream().map(Expression::type).toList());
       default -> {
         DataType type =
             Casts.findCommonType("generate_series", Plans.concatenate(arguments, List.of(ONE)));
