@@ -10,8 +10,14 @@ record Comparison(Kind kind, String detail, StatementResult expected, StatementR
     SKIPPED,
     /** Trivet answered with 0A000, or with the SQLSTATE of a documented limit. */
     REFUSED,
-    /** Both databases raise the error for a subexpression, but only one evaluated it. */
+    /** PostgreSQL cannot choose an overload, mostly because of one for a type that Trivet lacks. */
+    AMBIGUOUS_IN_POSTGRESQL,
+    /**
+     * Only one database evaluated an operand that fails in both, or each found another error first.
+     */
     EVALUATION_ORDER,
+    /** Trivet's result is PostgreSQL's for the region to which the JDK links a legacy zone. */
+    ZONE_DATABASE,
     WRONG_VALUE,
     WRONG_TYPE,
     WRONG_TYPE_MODIFIER,

@@ -50,6 +50,9 @@ record ResultComparator(Connection reference, StatementResult expected, Statemen
     if (expected.sqlState().matches("0A000|54...|57014")) {
       return Kind.SKIPPED;
     }
+    if (expected.sqlState().equals("42725") || expected.message().contains("polymorphic type")) {
+      return Kind.AMBIGUOUS_IN_POSTGRESQL;
+    }
     if (!actual.isError()) {
       return Kind.MISSING_ERROR;
     }

@@ -2,6 +2,8 @@ package dev.trivet.benchmark.differential;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Generated statements, and the session time zone in which they start. */
@@ -10,6 +12,9 @@ record Script(String zone, Sql body) {
   private static final String CALL_FORMAT = "(%s)";
 
   private static final String LEAF_FORMAT = "%s";
+
+  private static final Pattern SINGLE_ROW =
+      Pattern.compile("FROM (samples|extremes) WHERE id = (\\d+)");
 
   static Sql markCall(Sql expression) {
     return Sql.of(CALL_FORMAT, expression);
@@ -27,6 +32,20 @@ record Script(String zone, Sql body) {
 
   Script withBody(Sql newBody) {
     return new Script(zone, newBody);
+  }
+
+  /** Returns a matcher whose groups are the table and the id, if the script reads one row. */
+  Matcher matchSingleRow() {
+    return SINGLE_ROW.matcher(body.toString());
+  }
+
+  /** Returns a script that evaluates only {@code expression}, on the rows that this one reads. */
+  Script createProbe(Sql expression) {
+    Matcher source = matchSingleRow();
+    return withBody(
+        Sql.of(
+            "SELECT %s AS v " + (source.find() ? source.group() : "FROM samples ORDER BY id"),
+            expression));
   }
 
   List<String> listStatements() {

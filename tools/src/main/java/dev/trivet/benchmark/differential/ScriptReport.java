@@ -48,7 +48,8 @@ final class ScriptReport {
               .forEach(output::println);
         });
     refusals.forEach((message, count) -> output.println(count + " refused: " + message));
-    int comparedCount = sumCounts(kind -> kind != Kind.REFUSED && kind != Kind.SKIPPED);
+    int comparedCount =
+        sumCounts(kind -> kind == Kind.EQUAL || kind == Kind.EQUAL_ERROR || kind.isFailure());
     int failureCount = sumCounts(Kind::isFailure);
     output.printf(
         "%s%n%d statements compared, %d returned rows, %d failed, of %d kinds%n",

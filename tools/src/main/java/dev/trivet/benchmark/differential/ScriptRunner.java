@@ -11,8 +11,7 @@ import java.util.regex.Pattern;
 /** Runs scripts on one connection to Trivet and one to PostgreSQL. */
 final class ScriptRunner implements AutoCloseable {
   private static final Pattern RELATION =
-      Pattern.compile("\\b(samples|extremes|created|viewed)\\b");
-  private static final String TRIVET_ONLY = "/* Trivet */";
+      Pattern.compile("\\b(samples|extremes|created|viewed|base)\\b");
 
   private final Connection trivet;
   private final Connection reference;
@@ -36,21 +35,15 @@ final class ScriptRunner implements AutoCloseable {
     List<Comparison> comparisons = new ArrayList<>();
     List<String> statements = script.listStatements();
     for (String statement : statements) {
-      String sql = renameRelations(statement);
-      boolean isTrivetOnly = sql.startsWith(TRIVET_ONLY);
-      StatementResult expected = StatementResult.fetch(reference, isTrivetOnly ? "" : sql);
-      StatementResult actual = StatementResult.fetch(trivet, sql);
-      if (isTrivetOnly && actual.isError()) {
-        Jdbc.execute(trivet, "ROLLBACK");
-      }
-      comparisons.add(new ResultComparator(reference, expected, actual).compare());
-      if (!comparisons.getLast().isEqual()
-          || (actual.isError() && sql.matches("CREATE (TABLE|VIEW).*"))) {
+      Comparison comparison = compareStatement(renameRelations(statement));
+      comparisons.add(comparison);
+      if (!comparison.isEqual()
+          || (comparison.actual().isError() && statement.matches("CREATE (TABLE|VIEW).*"))) {
         break;
       }
     }
     if (statements.stream().anyMatch(statement -> statement.startsWith("CREATE"))) {
-      executeOnBoth("DROP VIEW IF EXISTS viewed; DROP TABLE IF EXISTS created");
+      executeOnBoth("DROP VIEW IF EXISTS viewed, base CASCADE; DROP TABLE IF EXISTS created");
     }
     return comparisons;
   }
@@ -61,6 +54,17 @@ final class ScriptRunner implements AutoCloseable {
         reference) {
       executeOnBoth("DROP TABLE IF EXISTS samples, extremes CASCADE");
     }
+  }
+
+  private Comparison compareStatement(String sql) throws SQLException {
+    StatementResult expected = StatementResult.fetch(reference, sql);
+    StatementResult actual = StatementResult.fetch(trivet, sql);
+    Comparison comparison = new ResultComparator(reference, expected, actual).compare();
+    // PostgreSQL's planner can add a modifier by folding a CASE. The prepared statement's counts.
+    return comparison.kind() == Comparison.Kind.WRONG_TYPE_MODIFIER
+        ? new ResultComparator(reference, expected.withPreparedColumns(reference, sql), actual)
+            .compare()
+        : comparison;
   }
 
   private void executeOnBoth(String sql) throws SQLException {

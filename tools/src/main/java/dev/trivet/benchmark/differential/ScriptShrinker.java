@@ -5,13 +5,9 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Reduces a failing script, if possible to one call on constants. */
 final class ScriptShrinker {
-  private static final Pattern SINGLE_ROW =
-      Pattern.compile("FROM (samples|extremes) WHERE id = (\\d+)");
-  private static final Pattern CONDITIONAL = Pattern.compile("CASE|coalesce");
   private static final int MAX_ATTEMPT_COUNT = 60;
 
   private final ScriptRunner runner;
@@ -32,18 +28,18 @@ final class ScriptShrinker {
   Finding shrink() throws SQLException {
     boolean isExpression = isolateExpression();
     applyReductions();
-    if (isolateExpression() || isExpression) {
-      inlineColumns();
-    }
+    boolean isConstantCall = (isolateExpression() || isExpression) && inlineColumns();
     tryScript(new Script("'UTC'", smallest.body()));
     return new Finding(
-        smallest, isEvaluationOrder() ? comparison.withKind(Kind.EVALUATION_ORDER) : comparison);
+        smallest,
+        comparison.withKind(
+            new FailureClassifier(runner, smallest, comparison).classify(isConstantCall)));
   }
 
   /** Finds the shortest expression that fails by itself, in at least as severe a way. */
   private boolean isolateExpression() throws SQLException {
     for (Sql expression : smallest.listExpressions()) {
-      Script probe = createProbe(expression);
+      Script probe = smallest.createProbe(expression);
       Comparison result = runner.run(probe).getLast();
       if (result.getSignature().equals(comparison.getSignature())
           || result.kind() == Kind.WRONG_VALUE
@@ -68,8 +64,8 @@ final class ScriptShrinker {
     }
   }
 
-  private void inlineColumns() throws SQLException {
-    Matcher source = SINGLE_ROW.matcher(smallest.toString());
+  private boolean inlineColumns() throws SQLException {
+    Matcher source = smallest.matchSingleRow();
     List<Map<String, String>> rows = tables.samples();
     if (source.find()) {
       rows =
@@ -80,9 +76,10 @@ final class ScriptShrinker {
     Sql expression = smallest.body().children().getFirst();
     for (Map<String, String> row : rows) {
       if (tryScript(smallest.withBody(Sql.of("SELECT %s AS v", replaceColumns(expression, row))))) {
-        return;
+        return true;
       }
     }
+    return false;
   }
 
   private static Sql replaceColumns(Sql node, Map<String, String> row) {
@@ -93,43 +90,6 @@ final class ScriptShrinker {
             node.format(),
             node.children().stream().map(child -> replaceColumns(child, row)).toList(),
             List.of());
-  }
-
-  /**
-   * Returns whether each data error comes from an operand that raises it in both databases. SQL
-   * does not say which operands are evaluated, except that a conditional guards its branches.
-   */
-  private boolean isEvaluationOrder() throws SQLException {
-    if (comparison.kind() == Kind.UNEXPECTED_ERROR
-        && CONDITIONAL.matcher(smallest.toString()).find()) {
-      return false;
-    }
-    StatementResult expected = comparison.expected();
-    StatementResult actual = comparison.actual();
-    return (expected.isError() || actual.isError())
-        && (!expected.isError() || isOperandError(expected.sqlState()))
-        && (!actual.isError() || isOperandError(actual.sqlState()));
-  }
-
-  private boolean isOperandError(String sqlState) throws SQLException {
-    if (!sqlState.startsWith("22") && comparison.kind() != Kind.WRONG_SQLSTATE) {
-      return false;
-    }
-    for (Sql expression : smallest.listExpressions()) {
-      Comparison result = runner.run(createProbe(expression)).getLast();
-      if (result.kind() == Kind.EQUAL_ERROR && result.actual().sqlState().equals(sqlState)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private Script createProbe(Sql expression) {
-    Matcher source = SINGLE_ROW.matcher(smallest.toString());
-    return smallest.withBody(
-        Sql.of(
-            "SELECT %s AS v " + (source.find() ? source.group() : "FROM samples ORDER BY id"),
-            expression));
   }
 
   private boolean tryScript(Script candidate) throws SQLException {

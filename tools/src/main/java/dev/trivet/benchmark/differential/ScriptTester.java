@@ -1,5 +1,6 @@
 package dev.trivet.benchmark.differential;
 
+import dev.trivet.benchmark.Jdbc;
 import dev.trivet.benchmark.differential.DifferentialTester.Options;
 import dev.trivet.benchmark.differential.DifferentialTester.Report;
 import dev.trivet.benchmark.differential.ScriptShrinker.Finding;
@@ -8,6 +9,7 @@ import dev.trivet.loader.SqlUrl;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -35,6 +37,7 @@ public final class ScriptTester {
   public Report run() throws IOException {
     try (PostgresServer reference = PostgresServer.start();
         ExecutorService clients = Executors.newFixedThreadPool(options.clientCount())) {
+      defineAnyValue(reference);
       LongStream.range(
               Math.floorDiv(options.firstSeed(), SCRIPTS_PER_TABLE_SEED),
               Math.ceilDiv(getEndSeed(), SCRIPTS_PER_TABLE_SEED))
@@ -43,6 +46,21 @@ public final class ScriptTester {
           .forEach(Futures::await);
     }
     return report.printSummary(output);
+  }
+
+  /** PostgreSQL has this aggregate from version 16, where it hides the one defined here. */
+  private static void defineAnyValue(Reference reference) {
+    try (Connection connection = reference.connect()) {
+      Jdbc.execute(
+          connection,
+          """
+          CREATE FUNCTION keep_first(anyelement, anyelement) RETURNS anyelement
+            LANGUAGE sql STRICT AS 'SELECT $1';
+          CREATE AGGREGATE any_value(anyelement) (SFUNC = keep_first, STYPE = anyelement)
+          """);
+    } catch (SQLException e) {
+      throw SqlUrl.translateError(e);
+    }
   }
 
   private long getEndSeed() {

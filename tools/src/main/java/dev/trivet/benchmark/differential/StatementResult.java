@@ -1,6 +1,7 @@
 package dev.trivet.benchmark.differential;
 
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -19,15 +20,13 @@ record StatementResult(
 
   /** Throws only if the connection is lost. */
   static StatementResult fetch(Connection connection, String sql) throws SQLException {
-    List<Column> columns = new ArrayList<>();
+    List<Column> columns = List.of();
     List<List<@Nullable String>> rows = new ArrayList<>();
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       if (statement.execute(sql)) {
         ResultSet results = statement.getResultSet();
-        for (int index = 1; index <= results.getMetaData().getColumnCount(); index++) {
-          columns.add(describeColumn(results.getMetaData(), index));
-        }
+        columns = describeColumns(results.getMetaData());
         while (results.next()) {
           List<@Nullable String> row = new ArrayList<>();
           for (int index = 1; index <= columns.size(); index++) {
@@ -46,6 +45,13 @@ record StatementResult(
     }
   }
 
+  /** Returns this result with the columns that {@code sql} has before it is planned. */
+  StatementResult withPreparedColumns(Connection connection, String sql) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      return new StatementResult(describeColumns(statement.getMetaData()), rows, sqlState, message);
+    }
+  }
+
   boolean isError() {
     return !sqlState.isEmpty();
   }
@@ -53,6 +59,14 @@ record StatementResult(
   /** Returns the error, or the first row. */
   String summarize() {
     return isError() ? sqlState + " " + message : "rows " + rows.stream().limit(1).toList();
+  }
+
+  private static List<Column> describeColumns(ResultSetMetaData metadata) throws SQLException {
+    List<Column> columns = new ArrayList<>();
+    for (int index = 1; index <= metadata.getColumnCount(); index++) {
+      columns.add(describeColumn(metadata, index));
+    }
+    return columns;
   }
 
   private static Column describeColumn(ResultSetMetaData metadata, int index) throws SQLException {
