@@ -133,3 +133,26 @@ power outlived their timeout. The checker reported each error planted in a copy 
   emptied their files. Both nodes refused to start, and SQL was down for four minutes until those
   files were restored.
 - **Not checked:** copy counts and leaks, and a worker that stays away for over 60 s.
+
+## Truncations, corrupt temporary files and foreign directories
+
+Over 1,000 schedules had passed while three reproduced faults lost rows or changed answers: no client
+destroyed rows, no fault touched a running query's files, and a worker only ever got its own old disk.
+
+- **Truncation needs no rule for rows.** Queries read the truncated table and its archive as one, so
+  the existing rules find a lost or repeated load. The new rule is for `40001`, which a system could
+  otherwise return every time: it needs a concurrent commit to that table.
+- **Foreign directories are made before the clients start.** A restore during the run would lose
+  acknowledged loads by design. The cluster loads the same tables with other rows, and is then erased
+  or restored, so the catalog versions repeat.
+
+| Build without | Reported with seed 0 |
+|---|---|
+| the conflict check at commit | 437 `DURABILITY` in 114 answers |
+| the cluster's identity | 2,747 `EXACT_ROWS`, and `FOREIGN_FILES` for 4 deleted files |
+| the history's identity | 2,948 `EXACT_ROWS` |
+| the checksum of temporary blocks (a planted bug) | 16 `EXACT_ROWS` in 6 faults |
+
+The planted bug was first **missed**. Each file got a random corruption every 2 ms, so it was probably
+truncated before any read, and that error needs no checksum. A fault now uses one kind throughout.
+Results here are too small for the coordinator's spool, so the check does not cover it.
