@@ -247,9 +247,10 @@ final class CatalogEditor {
   }
 
   private void requireSuperuser() {
-    if (users.values().stream().noneMatch(User::superuser)) {
+    if (users.values().stream().noneMatch(user -> user.superuser() && !user.noLogin())) {
       throw new TrivetException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "at least one superuser must remain");
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "at least one superuser must remain able to log in");
     }
   }
 

@@ -80,12 +80,17 @@ public sealed interface Precondition {
     }
   }
 
-  /** The user exists, and has at least these rights. */
-  record RetainedRights(String name, boolean superuser, boolean readOnly) implements Precondition {
+  /** The user exists, may log in, and has at least these rights. */
+  record RetainedRights(String name, long id, boolean superuser, boolean readOnly)
+      implements Precondition {
     @Override
     public void checkState(CatalogState state) {
       User user = state.users().get(name);
-      if (user == null || (superuser && !user.superuser()) || (!readOnly && user.readOnly())) {
+      if (user == null
+          || user.id() != id
+          || user.noLogin()
+          || (superuser && !user.superuser())
+          || (!readOnly && user.readOnly())) {
         throw createConflict("another transaction has revoked rights of role \"%s\"", name);
       }
     }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,7 +25,8 @@ record PgCatalogRows(CatalogSource source, List<Relation> relations) {
       case "pg_database" ->
           Stream.of(new CatalogRow().setValue("datname", source.getDatabaseName()));
       case "pg_tablespace" -> Stream.of(new CatalogRow());
-      case "pg_roles", "pg_user" -> describeUsers();
+      case "pg_roles" -> describeUsers(_ -> true);
+      case "pg_user" -> describeUsers(user -> !user.noLogin());
       case "pg_settings" -> source.getSettingRows();
       case "pg_tables" -> describeRelations(false, "tablename", "tableowner");
       case "pg_views" -> describeRelations(true, "viewname", "viewowner");
@@ -98,10 +100,11 @@ record PgCatalogRows(CatalogSource source, List<Relation> relations) {
         .setValue("typsqlname", type.getSqlName());
   }
 
-  private Stream<CatalogRow> describeUsers() {
+  private Stream<CatalogRow> describeUsers(Predicate<User> filter) {
     String ownerName = getOwnerName(source);
     Set<Integer> usedOids = new HashSet<>();
     return source.getSnapshot().getUsers().stream()
+        .filter(filter)
         .map(
             user -> {
               int oid =
@@ -113,6 +116,7 @@ record PgCatalogRows(CatalogSource source, List<Relation> relations) {
                   .setValue("rolname", user.name())
                   .setValue("rolsuper", user.superuser())
                   .setValue("rolcreaterole", user.superuser())
+                  .setValue("rolcanlogin", !user.noLogin())
                   .setValue("rolreadonly", user.readOnly())
                   .setValue("usesysid", oid)
                   .setValue("usename", user.name())

@@ -2,16 +2,25 @@ package dev.trivet.pgwire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.trivet.catalog.PasswordVerifier;
+import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.session.LoginThrottle;
 import dev.trivet.session.Session;
 import dev.trivet.session.SessionManager;
 import io.netty.buffer.Unpooled;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.Optional;
 
 /** The start of a connection: a login that opens a session, or a cancel request. */
-record Handshake(MessageQueue queue, MessageWriter writer, SessionManager sessions) {
+record Handshake(
+    MessageQueue queue,
+    MessageWriter writer,
+    SessionManager sessions,
+    LoginThrottle throttle,
+    InetAddress clientAddress) {
   /** Returns the session of an authenticated client, or nothing if no reply is expected. */
   Optional<Session> run() {
     return switch (queue.take()) {
@@ -32,13 +41,12 @@ record Handshake(MessageQueue queue, MessageWriter writer, SessionManager sessio
       writer.sendNegotiateProtocolVersion(protocolOptions);
     }
     StartupParameters parameters = StartupParameters.parse(startup.parameters());
-    authenticate(parameters.userName());
+    User user = authenticate(parameters.userName());
     return Optional.of(
-        sessions.openSession(
-            parameters.userName(), parameters.databaseName(), parameters.settings(), writer));
+        sessions.openSession(user, parameters.databaseName(), parameters.settings(), writer));
   }
 
-  private void authenticate(String userName) {
+  private User authenticate(String userName) {
     writer.sendSaslMechanism(ScramExchange.MECHANISM);
     MessageParser initialResponse = new MessageParser(Unpooled.wrappedBuffer(takeSaslResponse()));
     String mechanism = initialResponse.readString();
@@ -47,16 +55,19 @@ record Handshake(MessageQueue queue, MessageWriter writer, SessionManager sessio
           SqlState.PROTOCOL_VIOLATION, "SASL mechanism \"" + mechanism + "\" was not offered");
     }
     String clientFirst = new String(initialResponse.readBytes(initialResponse.readInt()), UTF_8);
-    ScramExchange exchange = new ScramExchange(sessions.getVerifier(userName), clientFirst);
+    Optional<User> user = sessions.findUser(userName);
+    ScramExchange exchange =
+        new ScramExchange(PasswordVerifier.forLogin(userName, user), clientFirst);
     writer.sendSaslChallenge(exchange.getServerFirstMessage());
-    writer.sendSaslSuccess(
-        exchange
-            .verifyProof(new String(takeSaslResponse(), UTF_8))
-            .orElseThrow(
-                () ->
-                    new TrivetException(
-                        SqlState.INVALID_PASSWORD,
-                        "password authentication failed for user \"" + userName + "\"")));
+    Optional<String> serverFinal = exchange.verifyProof(new String(takeSaslResponse(), UTF_8));
+    throttle.recordAttempt(clientAddress, userName, serverFinal.isPresent());
+    if (serverFinal.isEmpty()) {
+      throw new TrivetException(
+          SqlState.INVALID_PASSWORD,
+          "password authentication failed for user \"" + userName + "\"");
+    }
+    writer.sendSaslSuccess(serverFinal.get());
+    return user.orElseThrow();
   }
 
   private byte[] takeSaslResponse() {

@@ -2,6 +2,7 @@ package dev.trivet.pgwire;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.session.LoginThrottle;
 import dev.trivet.session.Session;
 import dev.trivet.session.SessionManager;
 import io.netty.bootstrap.ServerBootstrap;
@@ -15,6 +16,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
@@ -34,6 +36,7 @@ public final class PgServer implements AutoCloseable {
 
   private final SessionManager sessions;
   private final @Nullable SslContext sslContext;
+  private final LoginThrottle loginThrottle = new LoginThrottle();
   private final Semaphore handshakePermits = new Semaphore(MAX_HANDSHAKE_COUNT);
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(
@@ -105,7 +108,8 @@ public final class PgServer implements AutoCloseable {
     try {
       Optional<Session> login;
       try {
-        login = new Handshake(queue, writer, sessions).run();
+        InetAddress clientAddress = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+        login = new Handshake(queue, writer, sessions, loginThrottle, clientAddress).run();
       } finally {
         handshakePermits.release();
         handshakeTimeout.cancel(false);

@@ -69,11 +69,8 @@ public final class Coordinator implements AutoCloseable {
             transactions,
             options.workerCount(),
             () ->
-                new User(
-                    options.adminUser(),
-                    PasswordVerifier.create(adminPassword).format(),
-                    true,
-                    false)));
+                User.createAdministrator(
+                    options.adminUser(), PasswordVerifier.create(adminPassword).format())));
     admission =
         node.addService(
             new AdmissionService(

@@ -3,6 +3,7 @@ package dev.trivet.session;
 import dev.trivet.catalog.User;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Request;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -12,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists and cancels the queries of all coordinators. Each keeps the records of its own. */
 public final class ClusterQueries {
-  private static final long LIST_TIMEOUT_MILLIS = 2000;
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(2);
 
   /** The user who asks. One who is not a superuser sees and cancels only their own queries. */
-  public record Requester(String userName, boolean superuser) {
+  public record Requester(String userName, long userId, boolean superuser) {
     public static Requester of(User user) {
-      return new Requester(user.name(), user.superuser());
+      return new Requester(user.name(), user.id(), user.superuser());
     }
   }
 
@@ -56,7 +57,8 @@ public final class ClusterQueries {
 
   /** Sends {@code request} to the coordinator that runs the query {@code queryId}. */
   public <R> @Nullable R callOwner(long queryId, Request<R> request) {
-    return Futures.await(services.transport().call(services.findOwnerId(queryId), request));
+    return Futures.await(
+        services.transport().call(services.findOwnerId(queryId), request), REPLY_TIMEOUT);
   }
 
   /** Returns a query of this coordinator, if {@code requester} may see it. */
@@ -73,7 +75,7 @@ public final class ClusterQueries {
     return services
         .transport()
         .call(nodeId, request)
-        .orTimeout(LIST_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .orTimeout(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(_ -> List.of());
   }
 

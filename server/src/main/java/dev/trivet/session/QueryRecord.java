@@ -3,16 +3,21 @@ package dev.trivet.session;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.query.QueryProgress;
-import dev.trivet.sql.parser.ParsedStatement;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a statement, which other threads may observe and cancel. */
 public final class QueryRecord {
   public static final int MAX_TEXT_LENGTH = 20_000;
+
+  /** What can precede a password, even in a statement with a syntax error. */
+  private static final Pattern PASSWORD_PREFIX =
+      Pattern.compile("\\b(password|(create|alter)\\s+(user|role))\\b", Pattern.CASE_INSENSITIVE);
 
   /** The stages of a query. It ends in one of the last three. */
   public enum State {
@@ -33,21 +38,21 @@ public final class QueryRecord {
   private final QueryLog log;
   private final String coordinatorId;
   private final int processId;
-  private final String userName;
-  private final String text;
+  private final Login login;
   private final Instant startTime = Instant.now();
   private volatile QueryProgress progress = new QueryProgress();
+  private volatile String text;
   private volatile Runnable canceller;
   private volatile long id;
   private volatile long rowCount;
   private volatile @Nullable Outcome outcome;
 
-  QueryRecord(SessionState session, ParsedStatement statement, Runnable canceller) {
+  QueryRecord(SessionState session, String sql, Runnable canceller) {
     log = session.manager().getQueryLog();
     coordinatorId = session.getServices().transport().getNodeId();
     processId = session.processId();
-    userName = session.getUserName();
-    text = statement.text().substring(0, Math.min(MAX_TEXT_LENGTH, statement.text().length()));
+    login = session.login();
+    text = sql.substring(0, Math.min(MAX_TEXT_LENGTH, sql.length()));
     this.canceller = canceller;
   }
 
@@ -62,7 +67,7 @@ public final class QueryRecord {
         id,
         coordinatorId,
         processId,
-        userName,
+        login.userName(),
         getState().toString(),
         ChronoUnit.MICROS.between(Instant.EPOCH, startTime),
         getElapsedSeconds(),
@@ -96,7 +101,8 @@ public final class QueryRecord {
   }
 
   boolean isVisibleTo(ClusterQueries.Requester requester) {
-    return requester.superuser() || requester.userName().equals(userName);
+    return requester.superuser()
+        || (requester.userName().equals(login.userName()) && requester.userId() == login.userId());
   }
 
   /** Cancels this execution if it is still running. */
@@ -104,7 +110,7 @@ public final class QueryRecord {
     canceller.run();
   }
 
-  /** Adds this record to the log. Only statements that read or load rows appear there. */
+  /** Adds this record to the log. Only statements that read or load rows, or fail, appear there. */
   void publish() {
     if (id == 0) {
       log.addRecord(this);
@@ -129,7 +135,14 @@ public final class QueryRecord {
       outcome = new Outcome(Instant.now(), State.FINISHED, null);
     } else {
       State state = error.getSqlState() == SqlState.QUERY_CANCELED ? State.CANCELED : State.FAILED;
-      outcome = new Outcome(Instant.now(), state, error.getMessage());
+      String message = error.getMessage();
+      Matcher prefix = PASSWORD_PREFIX.matcher(text);
+      if (id == 0 && prefix.find()) {
+        text = text.substring(0, prefix.end()) + " [redacted]";
+        message = "SQLSTATE " + error.getSqlState().getCode();
+      }
+      outcome = new Outcome(Instant.now(), state, message);
+      publish();
     }
     // Through its thread, the canceller would keep a closed session reachable.
     canceller = () -> {};

@@ -65,7 +65,7 @@ public final class Session implements AutoCloseable {
   public void executeScript(String sql) {
     closePreparedStatement("");
     List<ParsedStatement> statements = new ArrayList<>();
-    runCancellable(() -> statements.addAll(SqlParser.parse(sql)));
+    runPreparation(sql, () -> statements.addAll(SqlParser.parse(sql)));
     if (statements.isEmpty()) {
       state.client().sendEmptyQueryResponse();
     }
@@ -78,7 +78,8 @@ public final class Session implements AutoCloseable {
 
   /** Parses and describes {@code sql}. A parameter of type UNKNOWN has its type inferred. */
   public void prepare(String name, String sql, List<ParameterType> declaredTypes) {
-    runCancellable(
+    runPreparation(
+        sql,
         () -> {
           List<ParsedStatement> statements = SqlParser.parse(sql);
           if (statements.size() > 1) {
@@ -156,6 +157,10 @@ public final class Session implements AutoCloseable {
     }
   }
 
+  Login getLogin() {
+    return state.login();
+  }
+
   boolean isBusy() {
     return state.transaction().isOpen();
   }
@@ -165,7 +170,26 @@ public final class Session implements AutoCloseable {
   }
 
   private void runCancellable(Runnable action) {
-    cancellation.runStatement(state.settings().getStatementTimeout(), action);
+    try {
+      cancellation.runStatement(state.settings().getStatementTimeout(), action);
+    } catch (TrivetException error) {
+      if (error.getSqlState() == SqlState.QUERY_CANCELED) {
+        // A revocation cancels the statement, and its error names the cause.
+        state.checkLocalAccess();
+      }
+      throw error;
+    }
+  }
+
+  /** Runs the parsing or description of {@code sql}, and logs a failure as that of a query. */
+  private void runPreparation(String sql, Runnable action) {
+    QueryRecord record = new QueryRecord(state, sql, () -> {});
+    try {
+      runCancellable(action);
+    } catch (RuntimeException | StackOverflowError failure) {
+      record.finish(TrivetException.from(failure));
+      throw failure;
+    }
   }
 
   private void executeSimple(ParsedStatement statement, boolean isLast) {
@@ -216,7 +240,7 @@ public final class Session implements AutoCloseable {
   }
 
   private Result executeLogged(ParsedStatement statement, List<Constant> parameters) {
-    QueryRecord record = new QueryRecord(state, statement, cancellation.getCanceller());
+    QueryRecord record = new QueryRecord(state, statement.text(), cancellation.getCanceller());
     try {
       Result result = executor.execute(statement, parameters, record);
       record.finish(null);

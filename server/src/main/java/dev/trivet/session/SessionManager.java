@@ -1,7 +1,7 @@
 package dev.trivet.session;
 
 import dev.trivet.catalog.CatalogSnapshot;
-import dev.trivet.catalog.PasswordVerifier;
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 
 /** The open sessions of one coordinator. Thread-safe. */
 public final class SessionManager implements AutoCloseable {
@@ -21,6 +22,7 @@ public final class SessionManager implements AutoCloseable {
 
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final long REVOCATION_POLL_MILLIS = 500;
 
   private final Services services;
   private final QueryLog queryLog;
@@ -37,6 +39,9 @@ public final class SessionManager implements AutoCloseable {
     queryLog = new QueryLog(services::createUniqueId);
     clusterQueries = new ClusterQueries(services, queryLog);
     timer.setRemoveOnCancelPolicy(true);
+    var _ =
+        timer.scheduleWithFixedDelay(
+            this::cancelRevokedStatements, 0, REVOCATION_POLL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   public Services getServices() {
@@ -55,28 +60,36 @@ public final class SessionManager implements AutoCloseable {
     return sessions.size();
   }
 
-  private Optional<User> findUser(String userName) {
+  public Optional<User> findUser(String userName) {
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
       return snapshot.findUser(userName);
     }
   }
 
-  /** Returns the verifier of a user's password. For an unknown user, no password matches it. */
-  public PasswordVerifier getVerifier(String userName) {
-    return PasswordVerifier.forLogin(userName, findUser(userName));
-  }
-
-  /** Opens a session for an authenticated user. */
+  /** Opens a session unless the role or its password has changed during the authentication. */
   public Session openSession(
-      String userName, String databaseName, Map<String, String> settingValues, Client client) {
+      User authenticatedUser,
+      String databaseName,
+      Map<String, String> settingValues,
+      Client client) {
     if (!databaseName.equals(DATABASE_NAME)) {
       throw new TrivetException(
           SqlState.INVALID_CATALOG_NAME,
           "database \"%s\" does not exist: the only database is \"%s\""
               .formatted(databaseName, DATABASE_NAME));
     }
-    User user = findUser(userName).orElseThrow(() -> UserCommands.createUnknownUser(userName));
-    return registerSession(new Settings(user, settingValues), client);
+    try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
+      Login login =
+          new Login(
+              authenticatedUser.name(), authenticatedUser.id(), snapshot.getState().version());
+      User user = login.getUser(snapshot.getState());
+      if (!user.verifier().equals(authenticatedUser.verifier())) {
+        throw new TrivetException(
+            SqlState.INVALID_PASSWORD,
+            "the password of user \"%s\" changed during the login".formatted(user.name()));
+      }
+      return registerSession(login, new Settings(user, settingValues), client);
+    }
   }
 
   /** Handles a cancel request of the protocol. A wrong {@code secretKey} has no effect. */
@@ -116,7 +129,14 @@ public final class SessionManager implements AutoCloseable {
     sessions.remove(processId);
   }
 
-  private synchronized Session registerSession(Settings settings, Client client) {
+  private void cancelRevokedStatements() {
+    CatalogState state = services.catalog().getLocalState();
+    sessions.values().stream()
+        .filter(session -> session.getLogin().findRevocation(state).isPresent())
+        .forEach(Session::cancelStatement);
+  }
+
+  private synchronized Session registerSession(Login login, Settings settings, Client client) {
     if (draining) {
       throw new TrivetException(SqlState.CANNOT_CONNECT_NOW, "the coordinator is shutting down");
     }
@@ -127,7 +147,8 @@ public final class SessionManager implements AutoCloseable {
     }
     int processId = (int) services.createUniqueId(++openedSessionCount);
     Session session =
-        new Session(SessionState.create(this, processId, settings, client), random.nextInt());
+        new Session(
+            SessionState.create(this, processId, login, settings, client), random.nextInt());
     sessions.put(processId, session);
     return session;
   }

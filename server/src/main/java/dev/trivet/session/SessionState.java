@@ -4,13 +4,14 @@ package dev.trivet.session;
 record SessionState(
     SessionManager manager,
     int processId,
+    Login login,
     Client client,
     Settings settings,
     NamedObjects objects,
     TransactionState transaction,
     LoadLabelGuard labelGuard) {
   static SessionState create(
-      SessionManager manager, int processId, Settings settings, Client client) {
+      SessionManager manager, int processId, Login login, Settings settings, Client client) {
     NamedObjects objects = new NamedObjects();
     LoadLabelGuard labelGuard = new LoadLabelGuard();
     TransactionState transaction =
@@ -21,7 +22,8 @@ record SessionState(
               objects.endTransaction(committed);
               labelGuard.endTransaction(committed, settings.getLoadLabel());
             });
-    return new SessionState(manager, processId, client, settings, objects, transaction, labelGuard);
+    return new SessionState(
+        manager, processId, login, client, settings, objects, transaction, labelGuard);
   }
 
   Services getServices() {
@@ -29,6 +31,11 @@ record SessionState(
   }
 
   String getUserName() {
-    return settings.getValue(SettingDefinitions.SESSION_USER);
+    return login.userName();
+  }
+
+  /** Needs no quorum, so it sees a revocation only once this coordinator has applied it. */
+  void checkLocalAccess() {
+    login.checkAccess(getServices().catalog().getLocalState());
   }
 }

@@ -1,6 +1,7 @@
 package dev.trivet.session;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -22,6 +23,7 @@ final class StatementContext implements SessionContext, AutoCloseable {
   private final Parameters parameters;
   private final SettingAssignments assignments = new SettingAssignments();
   private @Nullable CatalogSnapshot snapshot;
+  private @Nullable User user;
 
   StatementContext(SessionState session, Parameters parameters) {
     this.session = session;
@@ -41,11 +43,22 @@ final class StatementContext implements SessionContext, AutoCloseable {
     return snapshot;
   }
 
-  /** Returns the user as of the snapshot, so that a change of rights reaches open sessions. */
+  /** Returns the rights at the start of the statement. An older snapshot retains no revoked one. */
   User getUser() {
-    return getSnapshot()
-        .findUser(getUserName())
-        .orElseThrow(() -> UserCommands.createUnknownUser(getUserName()));
+    CatalogState state = getSnapshot().getState();
+    if (user == null) {
+      user = intersectWithLatestRights(session.login().getUser(state));
+    }
+    return user;
+  }
+
+  private User intersectWithLatestRights(User snapshotUser) {
+    if (!session.transaction().isRepeatableRead()) {
+      return snapshotUser;
+    }
+    try (CatalogSnapshot latest = session.getServices().catalog().openSnapshot()) {
+      return snapshotUser.intersectRights(session.login().getUser(latest.getState()));
+    }
   }
 
   SettingAssignments getAssignments() {

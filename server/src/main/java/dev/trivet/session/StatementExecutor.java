@@ -27,16 +27,22 @@ final class StatementExecutor {
     sessionCommands = new SessionCommands(session);
   }
 
-  /** Refuses a new transaction during shutdown, and in a failed block all but its rollback. */
+  /**
+   * Refuses a new transaction during shutdown. In a failed block, or once the session's access is
+   * revoked, refuses all but the end of the transaction.
+   */
   void checkTransactionStatus(Statement statement) {
+    boolean endsTransaction =
+        statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
+    if (!endsTransaction) {
+      session.checkLocalAccess();
+    }
     if (session.manager().isDraining() && !session.transaction().isOpen()) {
       throw new TrivetException(
           SqlState.ADMIN_SHUTDOWN, "the coordinator is shutting down: connect to another one");
     }
     if (session.transaction().getStatus() == TransactionStatus.FAILED
-        && !(statement instanceof Statement.Commit
-            || statement instanceof Statement.Rollback
-            || statement instanceof Statement.RollbackToSavepoint)) {
+        && !(endsTransaction || statement instanceof Statement.RollbackToSavepoint)) {
       throw new TrivetException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");

@@ -77,12 +77,14 @@ final class TransactionState {
     return getOpen().startTime;
   }
 
+  boolean isRepeatableRead() {
+    return settings.getValue(ISOLATION).equals(SettingDefinitions.REPEATABLE_READ);
+  }
+
   Transaction getTransaction() {
     Open current = getOpen();
     if (current.transaction == null) {
-      current.transaction =
-          transactions.begin(
-              settings.getValue(ISOLATION).equals(SettingDefinitions.REPEATABLE_READ));
+      current.transaction = transactions.begin(isRepeatableRead());
     }
     return current.transaction;
   }

@@ -8,11 +8,18 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.sql.ast.Statement;
+import java.security.SecureRandom;
+import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * The statements that manage logins. They need a superuser, except to change one's own password.
  */
 record UserCommands(StatementContext context) {
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final Pattern PASSWORD_HASH =
+      Pattern.compile("md5[0-9a-f]{32}|SCRAM-SHA-256\\$.*");
+
   static TrivetException createUnknownUser(String name) {
     return new TrivetException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist");
   }
@@ -23,21 +30,28 @@ record UserCommands(StatementContext context) {
       throw new TrivetException(
           SqlState.DUPLICATE_OBJECT, "role \"" + create.name() + "\" already exists");
     }
-    if (create.options().password() == null) {
+    User user =
+        applyOptions(
+            new User(create.name(), RANDOM.nextLong(1, Long.MAX_VALUE), "", false, false, false),
+            create.options());
+    if (user.verifier().isEmpty() && !user.noLogin()) {
       throw new TrivetException(SqlState.INVALID_PARAMETER_VALUE, "CREATE USER needs a PASSWORD");
     }
-    transaction.putUser(
-        applyOptions(new User(create.name(), "", false, false), create.options()), false);
+    transaction.putUser(user, false);
     return Result.ofTag("CREATE ROLE");
   }
 
   Result alterUser(Statement.AlterUser alter) {
     Statement.UserOptions options = alter.options();
     boolean isSelf = alter.name().equals(context.getUserName());
-    boolean changesRights = options.readOnly() != null || options.superuser() != null;
+    boolean changesRights =
+        options.readOnly() != null || options.superuser() != null || options.noLogin() != null;
     Transaction transaction = beginWrite("ALTER ROLE", !isSelf || changesRights);
     if (isSelf && Boolean.FALSE.equals(options.superuser())) {
       throw createSelfError("remove SUPERUSER from");
+    }
+    if (isSelf && Boolean.TRUE.equals(options.noLogin())) {
+      throw createSelfError("remove LOGIN from");
     }
     User user =
         context
@@ -72,9 +86,11 @@ record UserCommands(StatementContext context) {
   private static User applyOptions(User user, Statement.UserOptions options) {
     return new User(
         user.name(),
+        user.id(),
         options.password() == null ? user.verifier() : createVerifier(options.password()),
         requireNonNullElse(options.superuser(), user.superuser()),
-        requireNonNullElse(options.readOnly(), user.readOnly()));
+        requireNonNullElse(options.readOnly(), user.readOnly()),
+        requireNonNullElse(options.noLogin(), user.noLogin()));
   }
 
   /** psql's {@code \password} sends a verifier, so that the password never leaves the client. */
@@ -82,9 +98,14 @@ record UserCommands(StatementContext context) {
     if (password.isEmpty()) {
       throw new TrivetException(SqlState.INVALID_PARAMETER_VALUE, "the password is empty");
     }
-    return PasswordVerifier.parse(password)
-        .orElseGet(() -> PasswordVerifier.create(password))
-        .format();
+    Optional<PasswordVerifier> verifier = PasswordVerifier.parse(password);
+    if (verifier.isEmpty() && PASSWORD_HASH.matcher(password).matches()) {
+      throw new TrivetException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "this password hash is not supported: give the password itself, or a SCRAM-SHA-256"
+              + " verifier with a 16-byte salt and fewer than 100000 iterations");
+    }
+    return verifier.orElseGet(() -> PasswordVerifier.create(password)).format();
   }
 
   /** The refusal keeps the cluster from losing its last superuser by accident. */

@@ -75,7 +75,9 @@ class ListenerTest extends SqlClientTestBase {
   void refusesSessionsBeyondTheLimit() throws SQLException {
     List<Session> opened = new ArrayList<>();
     while (opened.size() < SessionManager.MAX_SESSION_COUNT) {
-      opened.add(sessions.openSession(InProcessCluster.USER, "trivet", Map.of(), null));
+      opened.add(
+          sessions.openSession(
+              sessions.findUser(InProcessCluster.USER).orElseThrow(), "trivet", Map.of(), null));
     }
     try (PgServer server = new PgServer(ANY_PORT, sessions, null)) {
       SqlClient.assertFailure(() -> connectTo(server, ""), "53300");

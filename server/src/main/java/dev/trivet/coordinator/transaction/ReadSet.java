@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -80,10 +81,9 @@ final class ReadSet {
   }
 
   void requireRights(String userName) {
-    User user = statementState.users().get(userName);
+    User user = Objects.requireNonNull(statementState.users().get(userName));
     preconditions.add(
-        new Precondition.RetainedRights(
-            userName, user != null && user.superuser(), user != null && user.readOnly()));
+        new Precondition.RetainedRights(userName, user.id(), user.superuser(), user.readOnly()));
   }
 
   void requireLabel(LoadRecord load) {

@@ -165,5 +165,8 @@ public sealed interface Statement {
 
   /** PASSWORD, READ ONLY or READ WRITE, and [NO]SUPERUSER. A null component was not specified. */
   record UserOptions(
-      @Nullable String password, @Nullable Boolean readOnly, @Nullable Boolean superuser) {}
+      @Nullable String password,
+      @Nullable Boolean readOnly,
+      @Nullable Boolean superuser,
+      @Nullable Boolean noLogin) {}
 }

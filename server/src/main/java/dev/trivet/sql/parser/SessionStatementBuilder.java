@@ -186,6 +186,10 @@ final class SessionStatementBuilder {
     String password = null;
     Boolean readOnly = null;
     Boolean superuser = null;
+    Boolean noLogin = null;
+    if (user.create != null) {
+      noLogin = user.getChild(1).getText().equalsIgnoreCase("role");
+    }
     for (UserOptionContext option : user.userOption()) {
       String word = option.getStart().getText().toUpperCase(Locale.ROOT);
       if (option.string() != null) {
@@ -194,10 +198,12 @@ final class SessionStatementBuilder {
         readOnly = option.accessMode().only != null;
       } else if (word.equals("SUPERUSER") || word.equals("NOSUPERUSER")) {
         superuser = word.equals("SUPERUSER");
-      } else if (!word.equals("LOGIN")) {
+      } else if (word.equals("LOGIN") || word.equals("NOLOGIN")) {
+        noLogin = word.equals("NOLOGIN");
+      } else {
         throw SqlException.unsupported("user option " + word, Tokens.getPosition(option));
       }
     }
-    return new Statement.UserOptions(password, readOnly, superuser);
+    return new Statement.UserOptions(password, readOnly, superuser, noLogin);
   }
 }

@@ -25,7 +25,7 @@ class CatalogImageTest {
   private static final Change INITIALIZE =
       new Change.Initialize(
           Placement.create(List.of(new Placement.Node("w", "host", 1))),
-          new User("admin", "verifier", true, false));
+          User.createAdministrator("admin", "verifier"));
 
   private CatalogImage image = CatalogImage.EMPTY;
 

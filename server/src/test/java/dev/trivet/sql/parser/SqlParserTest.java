@@ -113,7 +113,8 @@ final class SqlParserTest {
     assertThat(parseOne("FETCH FORWARD 10 FROM \"C\""))
         .isEqualTo(new Statement.Fetch("C", 10, false));
     assertThat(parseOne("ALTER USER ann PASSWORD 'x' READ ONLY"))
-        .isEqualTo(new Statement.AlterUser("ann", new Statement.UserOptions("x", true, null)));
+        .isEqualTo(
+            new Statement.AlterUser("ann", new Statement.UserOptions("x", true, null, null)));
   }
 
   @ParameterizedTest
