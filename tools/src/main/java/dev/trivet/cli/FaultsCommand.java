@@ -74,8 +74,14 @@ final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--kinds", paramLabel = "KIND", split = ",", description = "The faults to use.")
   List<FaultKind> kinds = List.of(FaultKind.values());
 
-  @Option(names = "--seconds", paramLabel = "N", description = "How long the clients of --url run.")
+  @Option(names = "--seconds", paramLabel = "N", description = "How long --url or --saturate runs.")
   int seconds = 60;
+
+  @Option(
+      names = "--saturate",
+      description =
+          "Inject no fault, but saturate this host's cores and the output directory's disk. Needs 4 GB there.")
+  boolean saturatesHost;
 
   @Option(names = "--base-port", paramLabel = "N", description = "The first port of --profile.")
   int basePort = LocalCluster.DEFAULT_BASE_PORT;
@@ -96,6 +102,9 @@ final class FaultsCommand implements Callable<Integer> {
           SqlState.INVALID_PARAMETER_VALUE,
           "--schedules must be at least 1, and --faults and --seconds at least 0");
     }
+    if (saturatesHost && mode.profile == null) {
+      throw new TrivetException(SqlState.INVALID_PARAMETER_VALUE, "--saturate needs --profile");
+    }
     Files.createDirectories(outputDirectory);
     int failedCount = 0;
     for (int index = 0; index < scheduleCount; index++) {
@@ -114,7 +123,11 @@ final class FaultsCommand implements Callable<Integer> {
     }
     Path directory = Files.createTempDirectory(outputDirectory, "seed-" + seed + "-");
     try (FaultTarget target = startTarget(directory.toAbsolutePath(), seed)) {
-      run.runSchedule(target, kinds, faultCount);
+      if (saturatesHost) {
+        run.runSaturated(target, directory, Duration.ofSeconds(seconds));
+      } else {
+        run.runSchedule(target, kinds, faultCount);
+      }
     }
     boolean passed = checkHistory(run.historyFile());
     if (passed) {

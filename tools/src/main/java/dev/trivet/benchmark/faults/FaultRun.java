@@ -21,6 +21,26 @@ public record FaultRun(long seed, Path historyFile) {
       throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
     List<FaultStep> steps = FaultStep.generateSchedule(target, kinds, faultCount, random);
+    runSteps(target, steps, random, () -> {});
+  }
+
+  /** Saturates the cores and the disk of {@code directory}. No fault excuses an error meanwhile. */
+  public void runSaturated(FaultTarget target, Path directory, Duration duration)
+      throws IOException {
+    runSteps(
+        target,
+        List.of(),
+        new SplittableRandom(seed),
+        () -> {
+          try (var _ = new HostSaturator(directory)) {
+            Clock.getSystemClock().sleep(duration);
+          }
+        });
+  }
+
+  private void runSteps(
+      FaultTarget target, List<FaultStep> steps, SplittableRandom random, Runnable beforeSteps)
+      throws IOException {
     try (History history = new History(historyFile)) {
       history.addEvent(new Event.Start(seed, true));
       ClusterInspector inspector = new ClusterInspector(target, history);
@@ -32,6 +52,7 @@ public record FaultRun(long seed, Path historyFile) {
       boolean isRecovered = true;
       try {
         clients.awaitProgress();
+        beforeSteps.run();
         for (int index = 0; index < steps.size() && isRecovered; index++) {
           isRecovered = runStep(steps.get(index), injector, clients, history);
         }
