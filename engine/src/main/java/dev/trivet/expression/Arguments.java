@@ -102,7 +102,9 @@ final class Arguments {
   String getString(int index) {
     ByteStringVector strings = (ByteStringVector) vectors[index];
     int start = strings.getStart(row);
-    return new String(strings.data(), start, strings.getEnd(row) - start, UTF_8);
+    int length = strings.getEnd(row) - start;
+    Strings.chargeLongOperation(length);
+    return new String(strings.data(), start, length, UTF_8);
   }
 
   /** Returns an optional string argument. */

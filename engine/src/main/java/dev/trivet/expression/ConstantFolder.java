@@ -3,6 +3,7 @@ package dev.trivet.expression;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
+import dev.trivet.io.Futures;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.And;
@@ -27,8 +28,8 @@ public final class ConstantFolder {
   private ConstantFolder() {}
 
   /**
-   * Simplifies {@code expression} and keeps its type. It never throws: a part that fails is left
-   * for run time, where no row may reach it.
+   * Simplifies {@code expression} and keeps its type. It throws only if canceled: a part that fails
+   * is left for run time, where no row may reach it.
    */
   public static Expression fold(Expression expression) {
     return foldNode(
@@ -69,6 +70,7 @@ public final class ConstantFolder {
     try {
       return evaluate(expression);
     } catch (TrivetException _) {
+      Futures.checkInterrupted();
       return expression;
     }
   }

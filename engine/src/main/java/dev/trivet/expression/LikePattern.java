@@ -102,6 +102,7 @@ final class LikePattern {
       } else if (retryIndex < 0) {
         return false;
       } else {
+        Strings.chargeLongOperation(tokens.length);
         retryOffset = findCandidate(data, retryOffset, end, tokens[retryIndex]);
         offset = retryOffset;
         index = retryIndex;

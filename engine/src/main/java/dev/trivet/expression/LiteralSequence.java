@@ -65,6 +65,7 @@ final class LiteralSequence {
   }
 
   private static boolean occursAt(byte[] literal, byte[] data, int offset) {
+    Strings.chargeLongOperation(literal.length);
     return ByteRanges.areEqual(literal, 0, literal.length, data, offset, offset + literal.length);
   }
 }

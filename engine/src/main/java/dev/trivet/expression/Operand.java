@@ -8,6 +8,8 @@ import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
+import dev.trivet.io.Futures;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -46,6 +48,7 @@ final class Operand {
   }
 
   Vector evaluate(Batch batch, int[] selection, int count) {
+    TimeSlice.checkpoint();
     Batch columns = batch.selectColumns(columnIndexes);
     int rowCount = batch.rowCount();
     if (trivial || count == rowCount) {
@@ -55,6 +58,7 @@ final class Operand {
       try {
         return evaluator.evaluate(columns);
       } catch (TrivetException _) {
+        Futures.checkInterrupted();
         // The failing row may be unselected. If it is selected, it fails again below.
         speculative = false;
       }

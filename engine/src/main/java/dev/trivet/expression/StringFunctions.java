@@ -9,6 +9,7 @@ import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.TimeSlice;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.ZoneOffset;
@@ -164,7 +165,7 @@ final class StringFunctions {
   }
 
   private static int findPosition(String text, String substring) {
-    int index = text.indexOf(substring);
+    int index = Strings.findSubstring(text, substring, 0);
     return index < 0 ? 0 : text.codePointCount(0, index) + 1;
   }
 
@@ -202,7 +203,8 @@ final class StringFunctions {
     }
     List<String> parts = new ArrayList<>();
     int start = 0;
-    for (int end; !delimiter.isEmpty() && (end = text.indexOf(delimiter, start)) >= 0; ) {
+    for (int end;
+        !delimiter.isEmpty() && (end = Strings.findSubstring(text, delimiter, start)) >= 0; ) {
       parts.add(text.substring(start, end));
       start = end + delimiter.length();
     }
@@ -225,18 +227,26 @@ final class StringFunctions {
     if (target.isEmpty()) {
       return text;
     }
-    if (replacement.length() > target.length()) {
-      long matchCount =
-          ((long) text.length() - text.replace(target, "").length()) / target.length();
-      Strings.checkLength(matchCount * replacement.length());
+    StringBuilder result = new StringBuilder();
+    int start = 0;
+    long insertedLength = 0;
+    for (int end;
+        (end = Strings.findSubstring(text, target, start)) >= 0;
+        start = end + target.length()) {
+      insertedLength += replacement.length();
+      if (replacement.length() > target.length()) {
+        Strings.checkLength(insertedLength);
+      }
+      result.append(text, start, end).append(replacement);
     }
-    return text.replace(target, replacement);
+    return start == 0 ? text : result.append(text, start, text.length()).toString();
   }
 
   private static String translate(String text, String from, String to) {
     StringBuilder result = new StringBuilder();
     for (int codePoint : text.codePoints().toArray()) {
       String character = Character.toString(codePoint);
+      TimeSlice.chargeWork(1L + from.length() + to.length());
       int position = findPosition(from, character);
       result.append(position == 0 ? character : Strings.slice(to, position - 1L, position));
     }

@@ -6,6 +6,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.TimeSlice;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.HexFormat;
@@ -15,7 +16,34 @@ final class Strings {
   /** The longest string that a function may build, in characters. */
   static final int MAX_LENGTH = 4 << 20;
 
+  /** Below this, the checkpoints between rows are frequent enough. */
+  private static final int MIN_CHARGED_LENGTH = 128;
+
+  private static final int MAX_COMPARISONS_PER_SEARCH = 1 << 20;
+
   private Strings() {}
+
+  /** Charges one pass over {@code length} characters to the thread's {@link TimeSlice}. */
+  static void chargeLongOperation(long length) {
+    if (length >= MIN_CHARGED_LENGTH) {
+      TimeSlice.chargeWork(length);
+    }
+  }
+
+  /** A preemptible {@link String#indexOf(String, int)}, whose worst case is quadratic. */
+  static int findSubstring(String text, String substring, int fromIndex) {
+    int length = substring.length();
+    int windowLength = 1 + MAX_COMPARISONS_PER_SEARCH / Math.max(1, length);
+    int start = fromIndex;
+    for (; start < text.length() - length - windowLength; start += windowLength) {
+      int index = text.indexOf(substring, start, start + windowLength + length);
+      chargeLongOperation((long) length * (index < 0 ? windowLength : index - start));
+      if (index >= 0) {
+        return index;
+      }
+    }
+    return text.indexOf(substring, start);
+  }
 
   static int getLength(String text) {
     return text.codePointCount(0, text.length());
@@ -33,13 +61,18 @@ final class Strings {
   static String trim(String text, String characters, boolean leading, boolean trailing) {
     int start = 0;
     int end = text.length();
-    while (leading && start < end && characters.indexOf(text.codePointAt(start)) >= 0) {
+    while (leading && start < end && containsCharacter(characters, text.codePointAt(start))) {
       start = text.offsetByCodePoints(start, 1);
     }
-    while (trailing && start < end && characters.indexOf(text.codePointBefore(end)) >= 0) {
+    while (trailing && start < end && containsCharacter(characters, text.codePointBefore(end))) {
       end = text.offsetByCodePoints(end, -1);
     }
     return text.substring(start, end);
+  }
+
+  private static boolean containsCharacter(String characters, int codePoint) {
+    chargeLongOperation(characters.length());
+    return characters.indexOf(codePoint) >= 0;
   }
 
   /** Applies an explicit cast to a string type, which truncates silently. */

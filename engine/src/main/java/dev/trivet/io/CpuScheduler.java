@@ -1,7 +1,6 @@
 package dev.trivet.io;
 
 import dev.trivet.io.Priority.ServiceClass;
-import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -11,52 +10,34 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import jdk.management.VirtualThreadSchedulerMXBean;
 
 /**
- * Applies {@link Priority} to a node's virtual threads, which the JDK never preempts.
+ * Applies {@link Priority} to a node's virtual threads, at the end of each {@link TimeSlice}.
  *
- * <p>After each time slice a thread defers for as long as threads that outrank it can fill all
- * carrier threads. No event reports that a thread has blocked, so one deferred thread at a time
- * polls. Once its timer has expired it waits for a carrier, and so starts when one becomes idle.
- *
- * <p>{@link Thread#yield} cannot do this: a carrier keeps draining the queue that the yielding
- * thread re-enters, and never reaches a thread that the event loop or a timer has woken.
+ * <p>A thread then defers for as long as threads that outrank it can fill all carrier threads. No
+ * event reports that a thread has blocked, so one deferred thread at a time polls. Once its timer
+ * has expired it waits for a carrier, and so starts when one becomes idle.
  */
 public final class CpuScheduler {
-  private static final long TIME_SLICE_NANOS = 2_000_000;
+
   private static final long POLL_INTERVAL_NANOS = 1_000_000;
 
-  /** How often a thread that nothing outranks lets all other runnable threads have the carrier. */
-  private static final long PAUSE_INTERVAL_NANOS = 20_000_000;
-
-  private static final VirtualThreadSchedulerMXBean JDK_SCHEDULER =
-      ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
-
-  private static final class TimeSlice {
-    long startNanos = System.nanoTime();
-    long lastPauseNanos = startNanos;
-  }
+  /** An outranked group gets one slice after this many polls, or about 2% of a carrier. */
+  private static final int DEFAULT_POLLS_PER_SLICE = 100;
 
   /** The threads of one fragment attempt. Each joins at its first {@link #checkpoint}. */
   public final class Group implements AutoCloseable {
     private final IoAccount account;
-    private final Queue<Thread> threads = new ConcurrentLinkedQueue<>();
-    private final ThreadLocal<TimeSlice> timeSlice = ThreadLocal.withInitial(this::addThread);
-    private final AtomicInteger pausedCount = new AtomicInteger();
+    private final Queue<TimeSlice> slices = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger pollCount = new AtomicInteger();
 
     private Group(IoAccount account) {
       this.account = account;
     }
 
-    /** Lets other threads run if the caller's time slice has ended. Call it once per batch. */
+    /** Runs a {@link TimeSlice#checkpoint} with this group's priority. */
     public void checkpoint() {
-      TimeSlice slice = timeSlice.get();
-      if (System.nanoTime() - slice.startNanos > TIME_SLICE_NANOS) {
-        deferWhile(() -> areCarriersFull(other -> other.outranks(account.getPriority())));
-        releaseCarrier(slice);
-        slice.startNanos = System.nanoTime();
-      }
+      TimeSlice.checkpointInGroup(this);
     }
 
     @Override
@@ -64,44 +45,46 @@ public final class CpuScheduler {
       groups.remove(this);
     }
 
-    @SuppressWarnings("ThreadPriorityCheck") // On a virtual thread, yield unmounts it.
-    private void releaseCarrier(TimeSlice slice) {
-      if (System.nanoTime() - slice.lastPauseNanos < PAUSE_INTERVAL_NANOS) {
-        Thread.yield();
-        return;
+    void deferWhileOutranked() {
+      BooleanSupplier isOutranked =
+          () -> areCarriersFull(other -> other.outranks(account.getPriority()));
+      while (isOutranked.getAsBoolean() && pollCount.incrementAndGet() % pollsPerSlice != 0) {
+        pauseIf(isOutranked);
       }
-      int pollerCount = 1 - pollPermit.availablePermits();
-      if (JDK_SCHEDULER.getQueuedVirtualThreadCount() > pollerCount) {
-        pausedCount.incrementAndGet();
-        LockSupport.parkNanos(1);
-        pausedCount.decrementAndGet();
-      }
-      slice.lastPauseNanos = System.nanoTime();
     }
 
-    private TimeSlice addThread() {
-      threads.removeIf(thread -> !thread.isAlive());
-      threads.add(Thread.currentThread());
-      return new TimeSlice();
+    int countPollingThreads() {
+      return 1 - pollPermit.availablePermits();
+    }
+
+    void addThread(TimeSlice slice) {
+      slices.removeIf(TimeSlice::hasThreadEnded);
+      slices.add(slice);
     }
 
     private int countRunnableThreads() {
-      int count = pausedCount.get();
-      for (Thread thread : threads) {
-        count += thread.getState() == Thread.State.RUNNABLE ? 1 : 0;
+      int count = 0;
+      for (TimeSlice slice : slices) {
+        count += slice.isThreadRunnable() ? 1 : 0;
       }
       return count;
     }
   }
 
   private final int carrierCount;
+  private final int pollsPerSlice;
   private final List<Group> groups = new CopyOnWriteArrayList<>();
 
   /** Fair, so that the deferred threads poll in turn. */
   private final Semaphore pollPermit = new Semaphore(1, true);
 
   public CpuScheduler(int carrierCount) {
+    this(carrierCount, DEFAULT_POLLS_PER_SLICE);
+  }
+
+  CpuScheduler(int carrierCount, int pollsPerSlice) {
     this.carrierCount = carrierCount;
+    this.pollsPerSlice = pollsPerSlice;
   }
 
   /** Returns a group that has the current priority of {@code account}. */
@@ -120,24 +103,27 @@ public final class CpuScheduler {
     long endNanos =
         nowNanos
             + (nowNanos - startNanos) * ServiceClass.RANKED.getWeight() / serviceClass.getWeight();
-    if (JDK_SCHEDULER.getQueuedVirtualThreadCount() > 0) {
+    if (TimeSlice.countQueuedThreads() > 0) {
       LockSupport.parkNanos(1);
     }
-    deferWhile(() -> System.nanoTime() - endNanos < 0 && areCarriersFull(_ -> true));
+    BooleanSupplier mustDefer =
+        () -> System.nanoTime() - endNanos < 0 && areCarriersFull(_ -> true);
+    while (mustDefer.getAsBoolean()) {
+      pauseIf(mustDefer);
+    }
   }
 
-  private void deferWhile(BooleanSupplier condition) {
-    while (condition.getAsBoolean()) {
-      try {
-        pollPermit.acquire();
-      } catch (InterruptedException e) {
-        throw Futures.restoreInterrupt(e);
-      }
-      if (condition.getAsBoolean()) {
-        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
-      }
-      pollPermit.release();
+  /** Waits for the caller's turn to poll, and then for one interval if {@code condition} holds. */
+  private void pauseIf(BooleanSupplier condition) {
+    try {
+      pollPermit.acquire();
+    } catch (InterruptedException e) {
+      throw Futures.restoreInterrupt(e);
     }
+    if (condition.getAsBoolean()) {
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+    }
+    pollPermit.release();
   }
 
   private boolean areCarriersFull(Predicate<Priority> isCounted) {

@@ -63,6 +63,15 @@ public final class Futures {
     return results;
   }
 
+  /** Returns whether all {@code futures} have succeeded or failed within {@code timeout}. */
+  public static boolean awaitQuietly(
+      Collection<? extends CompletableFuture<?>> futures, Duration timeout) {
+    return await(
+        CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
+            .handle((_, _) -> true)
+            .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
+  }
+
   /** Runs {@code task} on a new virtual thread. */
   public static <T> CompletableFuture<T> supplyAsync(Supplier<T> task) {
     return CompletableFuture.supplyAsync(task, Thread::startVirtualThread);

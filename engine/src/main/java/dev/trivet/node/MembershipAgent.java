@@ -3,8 +3,10 @@ package dev.trivet.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Transport;
+import dev.trivet.node.NodeMessages.AnnounceShutdown;
 import dev.trivet.node.NodeMessages.CalibrateWorker;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.HeartbeatReply;
@@ -36,6 +38,7 @@ public final class MembershipAgent implements AutoCloseable {
   private final Map<String, HeartbeatReply> lastReplies = new ConcurrentHashMap<>();
   private final Set<String> unreachableIds = ConcurrentHashMap.newKeySet();
   private final PeriodicTask heartbeats;
+  private final CarrierWatchdog watchdog;
   private final AtomicInteger quietIntervalCount = new AtomicInteger();
   private long sequence;
   private long lastLinkBytes;
@@ -58,6 +61,7 @@ public final class MembershipAgent implements AutoCloseable {
             config.laneCount(),
             node.getDisks().size(),
             config.memoryBytes());
+    watchdog = new CarrierWatchdog(config.timing());
     heartbeats =
         new PeriodicTask("heartbeat", config.timing().heartbeatInterval(), this::sendHeartbeats);
     transport.registerAction(SetAddresses.class, this::setAddresses);
@@ -71,16 +75,30 @@ public final class MembershipAgent implements AutoCloseable {
   public void close() {
     closed = true;
     heartbeats.close();
+    // After a crash the transport is already closed, so these calls fail.
+    Futures.awaitQuietly(
+        transport
+            .callAll(lastReplies.keySet(), new AnnounceShutdown(description.incarnation()))
+            .values(),
+        node.getConfig().timing().heartbeatInterval());
   }
 
   private void sendHeartbeats() {
+    if (watchdog.advanceTick()) {
+      LOG.error("omitting a heartbeat, because no carrier thread accepts new work");
+      return;
+    }
     sequence++;
     long clusterId = historyFile.getHistory().clusterId();
     int quietCount = countQuietIntervals();
     boolean idle = quietCount >= QUIET_INTERVALS_UNTIL_IDLE;
+    boolean isDue = !idle || quietCount % Heartbeat.IDLE_INTERVAL_COUNT == 0;
+    if (isDue) {
+      watchdog.startProbe();
+    }
     for (String coordinatorId : node.getConfig().getCoordinatorIds()) {
       HeartbeatReply lastReply = lastReplies.get(coordinatorId);
-      if (!idle || lastReply == null || quietCount % Heartbeat.IDLE_INTERVAL_COUNT == 0) {
+      if (isDue || lastReply == null) {
         NodeRates rates = isCalibrated ? rateService.updateRates() : null;
         var _ =
             transport

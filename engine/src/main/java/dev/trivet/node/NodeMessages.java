@@ -43,6 +43,9 @@ public final class NodeMessages {
   /** Any node answers it on its event loop, however busy its lanes are. */
   public record Ping() implements Request<Boolean> {}
 
+  /** From a worker that was told to stop, so that no query is blamed for its exit. */
+  public record AnnounceShutdown(long incarnation) implements Request<Void> {}
+
   /** Tells a worker that it belongs to the cluster, and where the other workers listen. */
   public record SetAddresses(List<NodeAddress> addresses) implements Request<Void> {}
 

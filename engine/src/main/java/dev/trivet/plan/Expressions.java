@@ -2,6 +2,7 @@ package dev.trivet.plan;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Expression.And;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Case;
@@ -21,9 +22,13 @@ import java.util.function.UnaryOperator;
 public final class Expressions {
   private static final int MAX_TERM_COUNT = 200_000;
 
+  /** Every traversal charges this for a term, which makes all rewrites preemptible. */
+  private static final int OPERATIONS_PER_TERM = 64;
+
   private Expressions() {}
 
   public static List<Expression> getChildren(Expression expression) {
+    TimeSlice.chargeWork(OPERATIONS_PER_TERM);
     return switch (expression) {
       case Column _, Constant _ -> List.of();
       case Call call -> call.arguments();
@@ -43,6 +48,7 @@ public final class Expressions {
 
   /** Returns {@code expression} with {@code mapper} applied to each direct child. */
   public static Expression mapChildren(Expression expression, UnaryOperator<Expression> mapper) {
+    TimeSlice.chargeWork(OPERATIONS_PER_TERM);
     return switch (expression) {
       case Column _, Constant _ -> expression;
       case Call call -> new Call(call.function(), mapAll(call.arguments(), mapper), call.type());

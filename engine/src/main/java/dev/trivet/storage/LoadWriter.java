@@ -13,6 +13,7 @@ import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.BucketPartitioner.Partitions;
 import java.util.HashMap;
@@ -80,6 +81,7 @@ public final class LoadWriter implements BatchSink {
       bufferedBytes += measureBytes(batch.getColumn(column), batch.rowCount());
     }
     bufferedBytes += (long) batch.rowCount() * ROW_OVERHEAD_BYTES;
+    TimeSlice.checkpoint();
     buffer.append(batch);
     if (bufferedBytes >= bufferBytes) {
       flush();

@@ -2,7 +2,7 @@ package dev.trivet.storage;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
-import dev.trivet.io.Futures;
+import dev.trivet.io.TimeSlice;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +88,7 @@ final class TableScan implements BatchReader {
   }
 
   private boolean startNextSlice() {
-    Futures.checkInterrupted();
+    TimeSlice.checkpoint();
     SliceRead slice = readAhead.takeSlice();
     if (slice != null) {
       cursor.startSlice(slice);

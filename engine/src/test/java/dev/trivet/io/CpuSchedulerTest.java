@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class CpuSchedulerTest {
   private static final long BUSY_NANOS = 50_000_000;
 
-  private final CpuScheduler cpu = new CpuScheduler(1);
+  private CpuScheduler cpu = new CpuScheduler(1, Integer.MAX_VALUE);
   private final List<String> events = new CopyOnWriteArrayList<>();
 
   @Test
@@ -42,6 +42,32 @@ class CpuSchedulerTest {
             }));
 
     assertThat(events).containsExactly("first blocks", "second continues");
+  }
+
+  @Test
+  void anOutrankedThreadProgressesBesideAnEndlessOne() {
+    cpu = new CpuScheduler(1);
+    CpuScheduler.Group first = openGroup(1);
+    CpuScheduler.Group second = openGroup(2);
+    CompletableFuture<Boolean> secondEnded = new CompletableFuture<>();
+    Runnable outranked =
+        () -> {
+          second.checkpoint();
+          Clock.getSystemClock().sleep(Duration.ofMillis(5));
+          second.checkpoint();
+          secondEnded.complete(true);
+        };
+
+    Thread.startVirtualThread(
+        () -> {
+          first.checkpoint();
+          Thread.startVirtualThread(outranked);
+          while (!secondEnded.isDone()) {
+            first.checkpoint();
+          }
+        });
+
+    assertThat(Futures.await(secondEnded, Duration.ofSeconds(30))).isTrue();
   }
 
   @Test

@@ -15,6 +15,9 @@ final class MessageQueue {
   private static final int CAPACITY_BYTES = 1 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
+  /** How long the statements that precede a Terminate message may outlive the connection. */
+  private static final long TERMINATE_GRACE_MILLIS = 1000;
+
   private record Entry(FrontendMessage message, int sizeBytes) {}
 
   private final Channel channel;
@@ -27,7 +30,7 @@ final class MessageQueue {
     this.channel = channel;
   }
 
-  /** Sets what runs if the connection closes without a Terminate message. */
+  /** Sets what cancels the session's statements once the connection has closed. */
   synchronized void setDisconnectListener(Runnable listener) {
     disconnectListener = listener;
   }
@@ -49,6 +52,11 @@ final class MessageQueue {
       entries.removeIf(entry -> !(entry.message() instanceof FrontendMessage.CancelRequest));
       add(new FrontendMessage.Terminate(), 0);
       disconnectListener.run();
+    } else {
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(disconnectListener, TERMINATE_GRACE_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 

@@ -5,7 +5,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.KeyHasher;
-import dev.trivet.io.Futures;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +20,7 @@ record LoadChecksum(String tableName, long rowCount, long hashSum) {
     long rowCount = 0;
     long hashSum = 0;
     for (Batch batch; (batch = rows.read()) != null; ) {
-      Futures.checkInterrupted();
+      TimeSlice.checkpoint();
       long[] hashes = hasher.hash(batch);
       for (int row = 0; row < batch.rowCount(); row++) {
         hashSum += KeyHasher.mix(hashes[row] + 1);

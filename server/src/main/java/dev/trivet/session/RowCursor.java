@@ -3,7 +3,7 @@ package dev.trivet.session;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchReader;
-import dev.trivet.io.Futures;
+import dev.trivet.io.TimeSlice;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -69,7 +69,7 @@ final class RowCursor implements AutoCloseable {
   }
 
   private @Nullable Batch readBatch(long rowLimit) {
-    Futures.checkInterrupted();
+    TimeSlice.checkpoint();
     if (closed || rowLimit == 0) {
       return null;
     }

@@ -59,11 +59,4 @@ public final class SqlLimits {
           "column count %d exceeds the limit of %d".formatted(columnCount, MAX_COLUMN_COUNT));
     }
   }
-
-  /** Lets a cancel request or the statement timeout end the parsing or binding of a statement. */
-  public static void checkInterrupted() {
-    if (Thread.currentThread().isInterrupted()) {
-      throw new TrivetException(SqlState.QUERY_CANCELED, "canceling statement");
-    }
-  }
 }

@@ -1,9 +1,8 @@
 package dev.trivet.expression.regex;
 
-import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.regex.RegexNode.Assertion;
 import dev.trivet.expression.regex.RegexNode.CharacterSet;
+import dev.trivet.io.TimeSlice;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Automaton {
   static final int NO_MATCH = Integer.MAX_VALUE;
+  private static final int STEPS_PER_CHARGE = 16;
 
   private final boolean isReversed;
 
@@ -66,12 +66,6 @@ final class Automaton {
     previousPaths = new int[2 * edges.size()];
   }
 
-  static void checkInterruption() {
-    if (Thread.currentThread().isInterrupted()) {
-      throw new TrivetException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
-    }
-  }
-
   /** Discards all paths. A later path matches when it reaches {@code newFinalState}. */
   void resetPaths(String newText, int newOffset, int newFinalState) {
     text = newText;
@@ -117,8 +111,8 @@ final class Automaton {
   }
 
   private void beginStep(int newOffset) {
-    if ((++step & 0xff) == 0) {
-      checkInterruption();
+    if (++step % STEPS_PER_CHARGE == 0) {
+      TimeSlice.chargeWork((long) STEPS_PER_CHARGE * targets.length);
     }
     offset = newOffset;
     pathsLength = 0;

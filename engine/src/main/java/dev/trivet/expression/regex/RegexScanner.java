@@ -2,6 +2,7 @@ package dev.trivet.expression.regex;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.TimeSlice;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -119,7 +120,7 @@ final class RegexScanner {
       if (last < first) {
         throw createSyntaxError(INVALID_RANGE);
       }
-      Automaton.checkInterruption();
+      TimeSlice.checkpoint();
       members.set(first, last + 1);
     }
     return includesUpperRange ? code -> code >= CLASS_LIMIT || members.get(code) : members::get;

@@ -7,7 +7,7 @@ import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.RowLayout;
-import dev.trivet.io.Futures;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
 import dev.trivet.plan.Expression;
@@ -74,7 +74,7 @@ public final class Estimator {
   public Estimate estimate(PlanNode node) {
     Estimate estimate = estimates.get(node);
     if (estimate == null) {
-      Futures.checkInterrupted();
+      TimeSlice.checkpoint();
       estimate = addPackedBits(node, computeEstimate(node));
       estimates.put(node, estimate);
     }

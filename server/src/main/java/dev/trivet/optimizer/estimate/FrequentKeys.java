@@ -7,6 +7,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.io.Futures;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
@@ -122,6 +123,7 @@ public final class FrequentKeys {
               .toArray(Vector[]::new);
       return countKeys(request, new Batch(rows.rowCount(), values));
     } catch (TrivetException _) {
+      Futures.checkInterrupted();
       // An earlier join may keep the failing rows from the key's expression.
       return List.of();
     }

@@ -13,6 +13,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.io.Futures;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
@@ -145,6 +146,7 @@ public final class ScanEstimator {
           ? count
           : Double.POSITIVE_INFINITY;
     } catch (TrivetException _) {
+      Futures.checkInterrupted();
       // The scan's filter or a CASE may keep the failing rows from the expression.
       return Double.POSITIVE_INFINITY;
     }
@@ -317,6 +319,7 @@ public final class ScanEstimator {
           selection,
           ExpressionCompiler.compileFilter(predicate, columns).select(sample, selection));
     } catch (TrivetException _) {
+      Futures.checkInterrupted();
       return null;
     }
   }

@@ -1,6 +1,6 @@
 package dev.trivet.optimizer.rewrite;
 
-import dev.trivet.io.Futures;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -52,7 +52,7 @@ public final class ColumnPruner {
 
   /** Returns a plan that emits at least those of the node's outputs that are {@code required}. */
   private PlanNode pruneNode(PlanNode node, Set<Column> required) {
-    Futures.checkInterrupted();
+    TimeSlice.checkpoint();
     List<Column> outputs = node.outputs().stream().filter(required::contains).toList();
     return switch (node) {
       case Scan scan -> pruneScan(scan, outputs);

@@ -1,7 +1,7 @@
 package dev.trivet.optimizer.rewrite;
 
 import dev.trivet.expression.ExpressionProperties;
-import dev.trivet.io.Futures;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
@@ -26,7 +26,7 @@ final class PredicatePushdown {
 
   /** Returns a plan for the rows of {@code node} that satisfy {@code predicates}. */
   static PlanNode push(PlanNode node, List<Expression> predicates) {
-    Futures.checkInterrupted();
+    TimeSlice.checkpoint();
     List<Expression> conjuncts = Predicates.normalize(predicates);
     if (conjuncts.stream().anyMatch(Predicates::isNeverTrue)) {
       return new Values(node.outputs(), List.of());

@@ -1,6 +1,6 @@
 package dev.trivet.optimizer.search;
 
-import dev.trivet.io.Futures;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.Work;
 import java.util.ArrayList;
@@ -80,7 +80,7 @@ final class Frontier {
    * Keeps the fastest candidates and a few that need less memory than those. Returns this frontier.
    */
   Frontier trim() {
-    Futures.checkInterrupted();
+    TimeSlice.checkpoint();
     entries.sort(Comparator.comparingDouble(Entry::seconds));
     List<Entry> kept = new ArrayList<>();
     List<Entry> sources = new ArrayList<>();

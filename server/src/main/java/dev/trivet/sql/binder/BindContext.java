@@ -3,6 +3,7 @@ package dev.trivet.sql.binder;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.View;
 import dev.trivet.expression.Casts;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.SqlLimits;
@@ -124,7 +125,7 @@ final class BindContext {
   /** Runs {@code step} one nesting level deeper. The parser cannot see the depth that views add. */
   <T> T bindNested(int position, Supplier<T> step) {
     SqlLimits.checkNestingDepth(++nestingDepth, position);
-    SqlLimits.checkInterrupted();
+    TimeSlice.checkpoint();
     try {
       return step.get();
     } finally {

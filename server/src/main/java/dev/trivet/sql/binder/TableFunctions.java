@@ -5,12 +5,12 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.aggregation.Signature;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.ConstantFolder;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.SqlException;
-import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.ast.FromItem;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.FunctionCall;
@@ -155,7 +155,7 @@ final class TableFunctions {
     for (Constant value = start;
         isTrue(comparison, value, stop);
         value = ConstantFolder.evaluate(typing.resolveCall("+", value, step))) {
-      SqlLimits.checkInterrupted();
+      TimeSlice.checkpoint();
       values.add(value);
       if (values.size() > MAX_LISTED_ROW_COUNT) {
         throw createLengthError(start.type(), MAX_LISTED_ROW_COUNT);

@@ -1,5 +1,6 @@
 package dev.trivet.sql.parser;
 
+import dev.trivet.io.TimeSlice;
 import dev.trivet.sql.SqlLimits;
 import java.util.Arrays;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -57,7 +58,7 @@ final class BoundedParser extends PostgresParser {
   private void increaseDepth() {
     SqlLimits.checkNestingDepth(
         ++ruleDepth / RULES_PER_LEVEL, Tokens.getPosition(getCurrentToken()));
-    SqlLimits.checkInterrupted();
+    TimeSlice.checkpoint();
   }
 
   private static void resetCache() {

@@ -3,6 +3,7 @@ package dev.trivet.sql.parser;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.SqlState;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.ast.Query;
@@ -71,6 +72,7 @@ public final class SqlParser {
       depth = Math.max(0, depth + Tokens.getDepthChange(token));
       SqlLimits.checkNestingDepth(depth, Tokens.getPosition(token));
       tokens.consume();
+      TimeSlice.checkpoint();
     }
     return tokens;
   }

@@ -3,6 +3,7 @@ package dev.trivet.sql.planner;
 import dev.trivet.columnar.DataType;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.expression.Functions;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -10,7 +11,6 @@ import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.SortKey;
-import dev.trivet.sql.SqlLimits;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -61,7 +61,7 @@ public final class ErrorDeferral {
   }
 
   private Decorrelated deferNode(PlanNode node) {
-    SqlLimits.checkInterrupted();
+    TimeSlice.checkpoint();
     return switch (node) {
       case PlanNode.Project project -> deferProject(project);
       case PlanNode.Filter filter -> deferPredicate(deferNode(filter.input()), filter.predicate());

@@ -3,6 +3,7 @@ package dev.trivet.sql.planner;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -44,7 +45,7 @@ public final class PlanProperties {
   }
 
   static boolean readsAny(PlanNode plan, Set<Column> columns) {
-    SqlLimits.checkInterrupted();
+    TimeSlice.checkpoint();
     return streamExpressions(plan).anyMatch(expression -> readsAny(expression, columns));
   }
 
