@@ -9,6 +9,9 @@ package dev.trivet.columnar;
 public record Batch(int rowCount, Vector... columns) {
   public static final int DEFAULT_ROW_COUNT = 2048;
 
+  /** The most string bytes, with dictionaries expanded, of several rows that enter an operator. */
+  public static final int MAX_STRING_BYTES = 512 << 10;
+
   public Vector getColumn(int index) {
     return columns[index];
   }

@@ -44,6 +44,19 @@ public final class BatchBuilder {
     return rowCount;
   }
 
+  /** Returns whether the rows reach {@code maxRowCount} or {@link Batch#MAX_STRING_BYTES}. */
+  public boolean isFull(int maxRowCount) {
+    return rowCount >= maxRowCount || getStringBytes() >= Batch.MAX_STRING_BYTES;
+  }
+
+  public long getStringBytes() {
+    long bytes = 0;
+    for (VectorBuilder column : columns) {
+      bytes += column instanceof BytesVectorBuilder strings ? strings.getStringBytes() : 0;
+    }
+    return bytes;
+  }
+
   public long getRetainedBytes() {
     long bytes = 0;
     for (VectorBuilder column : columns) {

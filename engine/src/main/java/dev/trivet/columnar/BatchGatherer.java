@@ -1,6 +1,7 @@
 package dev.trivet.columnar;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** A {@link VectorGatherer} for each column of a batch. */
 public final class BatchGatherer {
@@ -18,6 +19,13 @@ public final class BatchGatherer {
       columns[i] = gatherers[i].gather(source.getColumn(i), rows, count);
     }
     return new Batch(count, columns);
+  }
+
+  /** Like {@link #filter} for the rows from {@code start} up to {@code end}. */
+  public Batch slice(Batch source, int start, int end) {
+    return end - start == source.rowCount()
+        ? source
+        : gather(source, IntStream.range(start, end).toArray(), end - start);
   }
 
   /** Like {@link #gather} for strictly ascending rows; copies nothing if all are selected. */

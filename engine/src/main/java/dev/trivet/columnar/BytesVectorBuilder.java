@@ -11,12 +11,13 @@ public final class BytesVectorBuilder extends VectorBuilder {
   private int[] offsets;
 
   public BytesVectorBuilder() {
-    this(7, 32);
+    data = new byte[32];
+    offsets = new int[8];
   }
 
   /** Creates a builder that takes {@code rowCapacity} rows of {@code byteCapacity} bytes in all. */
   public BytesVectorBuilder(int rowCapacity, int byteCapacity) {
-    data = new byte[byteCapacity];
+    data = HeapAccount.allocateBytes(byteCapacity);
     offsets = new int[rowCapacity + 1];
   }
 
@@ -108,7 +109,7 @@ public final class BytesVectorBuilder extends VectorBuilder {
 
   private void reserveData(int totalBytes) {
     if (totalBytes > data.length) {
-      data = Arrays.copyOf(data, Math.max(totalBytes, data.length * 2));
+      data = HeapAccount.growBytes(data, Math.max(totalBytes, data.length * 2));
     }
   }
 
@@ -186,6 +187,11 @@ public final class BytesVectorBuilder extends VectorBuilder {
   @Override
   public BytesVector build() {
     return new BytesVector(data, offsets, buildNulls());
+  }
+
+  /** Returns the total length of the rows. */
+  public int getStringBytes() {
+    return offsets[rowCount];
   }
 
   @Override

@@ -6,7 +6,11 @@ import java.util.List;
  * The entries of a {@link DictionaryVector}: at least one, none NULL, not necessarily distinct or
  * all in use. Unlike a vector it never changes, so consumers cache work by its identity.
  */
-public record Dictionary(BytesVector entries, int size) {
+public record Dictionary(BytesVector entries, int size, int maxEntryBytes) {
+  public Dictionary(BytesVector entries, int size) {
+    this(entries, size, entries.findMaxLength(size));
+  }
+
   public static Dictionary of(List<Bytes> values) {
     BytesVectorBuilder builder = new BytesVectorBuilder();
     for (Bytes value : values) {

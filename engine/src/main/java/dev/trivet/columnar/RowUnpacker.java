@@ -36,7 +36,7 @@ public final class RowUnpacker {
     }
     int rowCount = packed.rowCount();
     if (values[field].length < rowCount) {
-      values[field] = new long[Math.max(rowCount, values[field].length * 2)];
+      values[field] = HeapAccount.allocateLongs(Math.max(rowCount, values[field].length * 2));
     }
     long[] output = values[field];
     BitRange range = slot.value();

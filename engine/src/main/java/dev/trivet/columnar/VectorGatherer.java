@@ -32,7 +32,7 @@ public final class VectorGatherer {
 
   private long[] gatherLongs(long[] input, int[] rows, int count) {
     if (values.length < count) {
-      values = new long[Math.max(count, values.length * 2)];
+      values = HeapAccount.allocateLongs(Math.max(count, values.length * 2));
     }
     long[] output = values;
     for (int i = 0; i < count; i++) {

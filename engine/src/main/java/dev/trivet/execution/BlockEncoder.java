@@ -3,6 +3,7 @@ package dev.trivet.execution;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.columnar.encoding.ByteOutput;
@@ -41,12 +42,15 @@ public final class BlockEncoder implements BatchSink {
         finish();
       }
     }
-    if (start == 0 && batch.rowCount() >= MIN_BATCH_ROW_COUNT) {
+    if (start == 0
+        && (batch.rowCount() >= MIN_BATCH_ROW_COUNT
+            || BatchSizes.getMaxStringBytes(batch) >= BLOCK_BYTES)) {
       encodeSmallBatches();
       encode(batch);
     } else {
       smallBatches.appendRange(batch, start, batch.rowCount());
-      if (smallBatches.getRowCount() >= MIN_BATCH_ROW_COUNT) {
+      if (smallBatches.getRowCount() >= MIN_BATCH_ROW_COUNT
+          || smallBatches.getStringBytes() >= BLOCK_BYTES) {
         encodeSmallBatches();
       }
     }

@@ -1,5 +1,6 @@
 package dev.trivet.execution;
 
+import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Virtual threads that fail together: the first error interrupts all the others. */
 public final class ThreadScope {
   private final Set<Thread> threads = new HashSet<>();
+  private final HeapAccount heapAccount = new HeapAccount(this::fail);
   private volatile CompletableFuture<Void> completion = new CompletableFuture<>();
   private @Nullable TrivetException failure;
 
@@ -54,7 +56,7 @@ public final class ThreadScope {
 
   private void runTask(Runnable task) {
     try {
-      task.run();
+      heapAccount.runTask(task);
     } catch (RuntimeException | Error e) {
       fail(TrivetException.from(e));
     } finally {

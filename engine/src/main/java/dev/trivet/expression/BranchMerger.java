@@ -48,8 +48,12 @@ final class BranchMerger {
     }
     int[] branchIndexes = buffer.getRows(rowCount);
     strings.clear();
+    int maxStringBytes = BufferLimits.getMaxStringBytes(rowCount);
     for (int row = 0; row < rowCount; row++) {
       strings.appendRow(stringBranches.get(branchIndexes[row]), row);
+      if (strings.getStringBytes() > maxStringBytes) {
+        throw new BufferLimits.OverflowException();
+      }
     }
     return strings.build();
   }

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** Evaluates CASE: each condition sees the rows that no earlier branch took. */
 final class CaseEvaluator implements CompiledExpression {
-  private final List<CompiledFilter> conditions;
+  private final List<RowFilter> conditions;
   private final List<Operand> results;
   private final Operand otherwise;
   private final BranchMerger merger;

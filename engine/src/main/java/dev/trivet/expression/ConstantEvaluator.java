@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.DictionaryVector;
+import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.plan.Expression.Constant;
@@ -32,7 +33,7 @@ final class ConstantEvaluator implements CompiledExpression {
   public Vector evaluate(Batch batch) {
     if (capacity < batch.rowCount()) {
       capacity = Math.max(batch.rowCount(), capacity * 2);
-      long[] values = new long[capacity];
+      long[] values = HeapAccount.allocateLongs(capacity);
       Arrays.fill(values, Objects.requireNonNullElse(constant.longValue(), 0L));
       boolean[] nulls = null;
       if (constant.isNull()) {

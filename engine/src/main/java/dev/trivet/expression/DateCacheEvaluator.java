@@ -20,8 +20,8 @@ final class DateCacheEvaluator implements CompiledExpression {
   private final CompiledExpression function;
   private final ResultBuffer buffer = new ResultBuffer();
   private final VectorGatherer gatherer = new VectorGatherer();
-  private final long[] keys = new long[SLOT_COUNT];
-  private final long[] results = new long[SLOT_COUNT];
+  private long[] keys = new long[0];
+  private long[] results = new long[0];
 
   /** {@code function} reads batches of one column. */
   DateCacheEvaluator(CompiledExpression dates, CompiledExpression function) {
@@ -33,6 +33,13 @@ final class DateCacheEvaluator implements CompiledExpression {
   public Vector evaluate(Batch batch) {
     int rowCount = batch.rowCount();
     LongVector input = (LongVector) dates.evaluate(batch);
+    if (keys.length == 0) {
+      if (BufferLimits.getCurrent().rowCount() < Batch.DEFAULT_ROW_COUNT) {
+        return function.evaluate(new Batch(rowCount, input));
+      }
+      keys = new long[SLOT_COUNT];
+      results = new long[SLOT_COUNT];
+    }
     long[] days = input.values();
     long[] output = buffer.getValues(rowCount);
     int[] missedRows = buffer.getRows(rowCount);

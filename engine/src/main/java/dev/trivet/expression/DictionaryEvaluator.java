@@ -57,7 +57,8 @@ final class DictionaryEvaluator implements CompiledExpression {
     if (current != dictionary) {
       dictionary = current;
       entryResults = null;
-      rowsUntilCaching = current.size();
+      rowsUntilCaching =
+          current.size() < BufferLimits.getCurrent().rowCount() ? current.size() : Long.MAX_VALUE;
     }
     rowsUntilCaching -= rowCount;
     if (entryResults == null && rowsUntilCaching <= 0) {

@@ -9,6 +9,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.DictionaryVector;
+import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -34,6 +35,9 @@ public final class ExpressionCompiler {
   private static final Set<String> CALENDAR_FUNCTIONS =
       Set.of("extract", "date_part", "date_trunc");
 
+  /** An evaluator, its {@link Operand} and their empty buffers. */
+  private static final int EVALUATOR_BYTES = 512;
+
   private final List<Column> input;
 
   /** False below an evaluator that caches results, which already covers the whole subtree. */
@@ -49,10 +53,14 @@ public final class ExpressionCompiler {
   }
 
   public static CompiledFilter compileFilter(Expression predicate, List<Column> input) {
-    return FilterCompiler.compile(predicate, input);
+    return new SlicingFilter(predicate, input);
   }
 
   private CompiledExpression compileNode(Expression expression) {
+    return HeapAccount.allocateObject(EVALUATOR_BYTES, () -> createEvaluator(expression));
+  }
+
+  private CompiledExpression createEvaluator(Expression expression) {
     if (cachesResults && !(expression instanceof Column)) {
       List<Column> columns = List.copyOf(Expressions.findColumns(expression));
       if (columns.size() == 1

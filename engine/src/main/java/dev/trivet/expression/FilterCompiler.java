@@ -17,16 +17,15 @@ import java.util.List;
 final class FilterCompiler {
   private FilterCompiler() {}
 
-  static CompiledFilter compile(Expression predicate, List<Column> input) {
+  static RowFilter compile(Expression predicate, List<Column> input) {
     return compile(predicate, true, input);
   }
 
   /** Returns a filter for the rows on which {@code predicate} equals {@code expected}. */
-  private static CompiledFilter compile(
-      Expression predicate, boolean expected, List<Column> input) {
+  private static RowFilter compile(Expression predicate, boolean expected, List<Column> input) {
     List<Expression> arguments = Expressions.getChildren(predicate);
     if (predicate instanceof And || predicate instanceof Or) {
-      List<CompiledFilter> terms =
+      List<RowFilter> terms =
           arguments.stream().map(term -> compile(term, expected, input)).toList();
       return (predicate instanceof And) == expected ? intersect(terms) : new UnionFilter(terms);
     }
@@ -50,13 +49,13 @@ final class FilterCompiler {
         Comparison.EQUAL, predicate, expected ? Constant.TRUE : Constant.FALSE, input);
   }
 
-  private static CompiledFilter compileComparison(
+  private static RowFilter compileComparison(
       Comparison comparison, Expression left, Expression right, List<Column> input) {
     return new LongComparisonFilter(
         comparison, new Operand(left, input), new Operand(right, input));
   }
 
-  private static CompiledFilter intersect(List<CompiledFilter> terms) {
+  private static RowFilter intersect(List<RowFilter> terms) {
     return (batch, selection, count) -> {
       int remainingCount = count;
       for (int index = 0; index < terms.size() && remainingCount > 0; index++) {
@@ -67,12 +66,12 @@ final class FilterCompiler {
   }
 
   /** Selects the rows that any term accepts. Each term sees the rows that no earlier one did. */
-  private static final class UnionFilter implements CompiledFilter {
-    private final List<CompiledFilter> terms;
+  private static final class UnionFilter implements RowFilter {
+    private final List<RowFilter> terms;
     private final ResultBuffer buffer = new ResultBuffer();
     private final RowMarks accepted = new RowMarks();
 
-    UnionFilter(List<CompiledFilter> terms) {
+    UnionFilter(List<RowFilter> terms) {
       this.terms = terms;
     }
 

@@ -4,7 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.LongVector;
 
 /** Compares ordered longs. Two branch-free loops serve all six operators. */
-final class LongComparisonFilter implements CompiledFilter {
+final class LongComparisonFilter implements RowFilter {
   private final Comparison comparison;
   private final Operand left;
   private final Operand right;

@@ -1,5 +1,6 @@
 package dev.trivet.expression;
 
+import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.Vector;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,7 @@ final class ResultBuffer {
 
   long[] getValues(int rowCount) {
     if (values.length < rowCount) {
-      values = new long[Math.max(rowCount, values.length * 2)];
+      values = HeapAccount.allocateLongs(Math.max(rowCount, values.length * 2));
     }
     return values;
   }

@@ -3,9 +3,8 @@ package dev.trivet.expression;
 import static dev.trivet.columnar.DataType.INTEGER;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.plan.Expression;
@@ -14,8 +13,6 @@ import java.util.List;
 
 /** Runs an {@link Implementation} on each row: the evaluator of every function without a kernel. */
 final class RowEvaluator implements CompiledExpression {
-  /** The output buffer is outside the memory pool, so a query must not grow it without bound. */
-  private static final int MAX_BATCH_BYTES = 32 << 20;
 
   private final Implementation implementation;
   private final List<CompiledExpression> evaluators;
@@ -55,7 +52,7 @@ final class RowEvaluator implements CompiledExpression {
 
   private void appendRows(int rowCount, boolean checksNulls) {
     Implementation.Body body = implementation.body();
-    boolean buildsStrings = !type.isLong();
+    int maxStringBytes = BufferLimits.getMaxStringBytes(rowCount);
     for (int row = 0; row < rowCount; row++) {
       arguments.setRow(row);
       if (checksNulls && arguments.hasNull()) {
@@ -63,12 +60,9 @@ final class RowEvaluator implements CompiledExpression {
       } else {
         body.append(arguments, type, output);
       }
-      if (buildsStrings && output.getRetainedBytes() > MAX_BATCH_BYTES) {
-        throw new TrivetException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "the results of a function for one batch of rows exceed the limit of "
-                + MAX_BATCH_BYTES
-                + " bytes; lower trivet.batch_row_count");
+      if (output instanceof BytesVectorBuilder strings
+          && strings.getStringBytes() > maxStringBytes) {
+        throw new BufferLimits.OverflowException();
       }
     }
   }

@@ -27,6 +27,7 @@ import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.node.StoredOutputs;
 import dev.trivet.plan.Column;
+import dev.trivet.plan.FragmentSize;
 import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
@@ -53,6 +54,7 @@ final class FragmentAttempt implements FragmentInputs {
   private final RunFragment request;
   private final FragmentAnalysis analysis;
   private final IoAccount account;
+  private final int batchRowCount;
   private final long startNanos;
   private final long startCpuNanos = OPERATING_SYSTEM.getProcessCpuTime();
   private final Map<Integer, Integer> blockCounts = new ConcurrentHashMap<>();
@@ -65,6 +67,8 @@ final class FragmentAttempt implements FragmentInputs {
     this.worker = worker;
     this.query = query;
     this.request = request;
+    batchRowCount =
+        FragmentSize.limitBatchRowCount(request.fragment(), request.options().batchRowCount());
     startNanos = worker.clock.getNanoTime();
     analysis = new FragmentAnalysis(request.fragment());
     account = query.createAccount(request.attemptId(), request.priority());
@@ -77,7 +81,7 @@ final class FragmentAttempt implements FragmentInputs {
             request.layout(),
             analysis.getExchanges(),
             new ExchangeOptions(
-                request.options().batchRowCount(),
+                batchRowCount,
                 request.options().minDirectBlockBytes(),
                 request.compressesExchanges()),
             account);
@@ -88,8 +92,7 @@ final class FragmentAttempt implements FragmentInputs {
     worker.transport.addAccount(account);
     try (exchanges;
         ExecutionContext context =
-            new ExecutionContext(
-                grant, worker.space, worker.cpu, account, request.options().batchRowCount())) {
+            new ExecutionContext(grant, worker.space, worker.cpu, account, batchRowCount)) {
       ThreadScope threads = query.beginAttempt(request.attemptId(), end, monitoring);
       FragmentExecutor executor =
           new FragmentExecutor(
@@ -130,7 +133,7 @@ final class FragmentAttempt implements FragmentInputs {
             filters,
             Column.findIndexes(
                 scan.outputs(), scan.columns().stream().map(ScanColumn::column).toList()),
-            request.options().batchRowCount(),
+            batchRowCount,
             request.options().usesBufferCache(),
             account),
         analysis.getCounters().getScanCounters(scan),

@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,7 +62,7 @@ class ExpressionLimitsTest {
   }
 
   @Test
-  void longStringsAreRefusedPerValueAndPerBatch() {
+  void stringBeyondTheLengthLimitIsRefused() {
     Column count = new Column(0, "count", INTEGER);
     CompiledExpression repeat =
         ExpressionCompiler.compile(
@@ -69,8 +73,33 @@ class ExpressionLimitsTest {
     Batch batch = new Batch(counts.length, new LongVector(counts, null));
     assertThatThrownBy(() -> repeat.evaluate(batch))
         .hasMessageStartingWith("requested length 2147483647");
-    Arrays.fill(counts, 1_000_000);
-    assertThatThrownBy(() -> repeat.evaluate(batch)).hasMessageContaining("trivet.batch_row_count");
+  }
+
+  @Test
+  void longResultsAreComputedForFewRowsAtATime() {
+    Column count = new Column(0, "count", INTEGER);
+    CompiledProjections projections =
+        new CompiledProjections(
+            List.of(
+                List.of(Functions.resolve("repeat", List.of(Constant.ofString(TEXT, "x"), count)))),
+            List.of(count));
+    long[] counts = LongStream.range(100_000, 100_500).toArray();
+    List<Long> lengths = new ArrayList<>();
+    projections.project(
+        new Batch(counts.length, new LongVector(counts, null)),
+        new BatchSink() {
+          @Override
+          public void accept(Batch batch) {
+            assertThat(BatchSizes.getMaxStringBytes(batch)).isLessThan(4 << 20);
+            for (int row = 0; row < batch.rowCount(); row++) {
+              lengths.add(BatchSizes.getStringBytes(batch, row));
+            }
+          }
+
+          @Override
+          public void finish() {}
+        });
+    assertThat(lengths).isEqualTo(LongStream.of(counts).boxed().toList());
   }
 
   @Test

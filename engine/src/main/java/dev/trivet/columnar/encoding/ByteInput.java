@@ -1,6 +1,6 @@
 package dev.trivet.columnar.encoding;
 
-import java.util.Arrays;
+import dev.trivet.columnar.HeapAccount;
 import java.util.Objects;
 
 /**
@@ -40,7 +40,7 @@ public final class ByteInput {
   public byte[] readBytes(int length) {
     Objects.checkFromIndexSize(position, length, data.length);
     position += length;
-    return Arrays.copyOfRange(data, position - length, position);
+    return HeapAccount.copyBytes(data, position - length, position);
   }
 
   public long readVarLong() {

@@ -1,6 +1,6 @@
 package dev.trivet.columnar.encoding;
 
-import java.util.Arrays;
+import dev.trivet.columnar.HeapAccount;
 
 /** A growable buffer of little-endian bytes and bit fields, read back by {@link ByteInput}. */
 public final class ByteOutput {
@@ -21,7 +21,7 @@ public final class ByteOutput {
   }
 
   public byte[] toByteArray() {
-    return Arrays.copyOf(data, size);
+    return HeapAccount.copyBytes(data, 0, size);
   }
 
   public void clear() {
@@ -107,7 +107,7 @@ public final class ByteOutput {
 
   private void reserveBytes(int length) {
     if (length > data.length - size) {
-      data = Arrays.copyOf(data, Math.max(Math.addExact(size, length), data.length * 2));
+      data = HeapAccount.growBytes(data, Math.max(Math.addExact(size, length), data.length * 2));
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.trivet.columnar.encoding;
 
 import dev.trivet.columnar.BytesVector;
+import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.LongVector;
 import io.airlift.compress.v3.zstd.ZstdDecompressor;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ final class FlatStringDecoder {
       offsets[row + 1] = byteCount;
     }
     if (data.length < byteCount) {
-      data = new byte[byteCount + byteCount / 8];
+      data = HeapAccount.allocateBytes(byteCount + byteCount / 8);
     }
     if (compression == StringCompression.ENTROPY) {
       readSymbols(input, byteCount);

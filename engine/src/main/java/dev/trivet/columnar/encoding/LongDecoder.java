@@ -1,5 +1,6 @@
 package dev.trivet.columnar.encoding;
 
+import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.LongVector;
 import java.util.Arrays;
 
@@ -33,7 +34,7 @@ final class LongDecoder {
       return readValues(input, transform == Transform.DELTA ? PageRows.ofAll(rowCount) : rows);
     }
     if (expandedValues.length < rowCount) {
-      expandedValues = new long[rowCount];
+      expandedValues = HeapAccount.allocateLongs(rowCount);
       expandedNulls = new boolean[rowCount];
     }
     int runCount = input.readVarInt();

@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.LongVector;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -36,6 +37,7 @@ final class JoinTable {
   private final int[] stringRows;
 
   private final boolean hasUniqueCodes;
+  private final long maxStringBytes;
 
   /** Builds a table of {@code chunks}, which are packed by the spec's build layout. */
   JoinTable(JoinSpec spec, List<Batch> chunks) {
@@ -45,6 +47,8 @@ final class JoinTable {
     words = new long[Math.multiplyExact(rowCount + 2, wordCount)];
     strings = concatenateStrings(chunks, spec.buildLayout.getStringCount());
     stringRows = new int[strings.length == 0 ? 0 : rowCount];
+    maxStringBytes =
+        Arrays.stream(strings).mapToLong(column -> column.findMaxLength(rowCount)).sum();
     RowPlacer placer = new RowPlacer(spec, chunks, rowCount);
     singleRows = placer.singleRows;
     sharedRows = placer.sharedRows;
@@ -76,6 +80,20 @@ final class JoinTable {
       bytes += column.data().length + 4L * column.offsets().length;
     }
     return bytes + singleRows.getRetainedBytes() + sharedRows.getRetainedBytes();
+  }
+
+  /** Returns an upper bound of {@link #getStringBytes}. */
+  long getMaxStringBytes() {
+    return maxStringBytes;
+  }
+
+  /** Returns the total length of a row's strings. Row -1 has none. */
+  long getStringBytes(int row) {
+    long bytes = 0;
+    for (int i = 0; row >= 0 && i < strings.length; i++) {
+      bytes += strings[i].getEnd(stringRows[row]) - strings[i].getStart(stringRows[row]);
+    }
+    return bytes;
   }
 
   long getCode(int row) {

@@ -18,6 +18,7 @@ final class PairFilter {
   private final PairProjector projector;
   private final CompiledFilter filter;
   private int[] selection = new int[0];
+  private int matchCount;
 
   private PairFilter(JoinSpec spec, JoinTable table, Expression condition) {
     List<Column> columns = List.copyOf(Expressions.findColumns(condition));
@@ -45,14 +46,21 @@ final class PairFilter {
     if (selection.length < count) {
       selection = new int[probeRows.length];
     }
-    Batch pairs =
-        projector.project(
-            probe, isIdentity ? null : probeRows, buildRows, count, /* mayBeMissing= */ false);
-    int matchCount = filter.select(pairs, selection);
-    for (int i = 0; i < matchCount; i++) {
-      probeRows[i] = probeRows[selection[i]];
-      buildRows[i] = buildRows[selection[i]];
-    }
+    matchCount = 0;
+    projector.project(
+        probe,
+        isIdentity ? null : probeRows,
+        buildRows,
+        count,
+        /* mayBeMissing= */ false,
+        (pairs, start) -> {
+          int selectedCount = filter.select(pairs, selection);
+          for (int i = 0; i < selectedCount; i++) {
+            probeRows[matchCount + i] = probeRows[start + selection[i]];
+            buildRows[matchCount + i] = buildRows[start + selection[i]];
+          }
+          matchCount += selectedCount;
+        });
     return matchCount;
   }
 }

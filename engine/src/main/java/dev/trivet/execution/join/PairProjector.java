@@ -1,6 +1,8 @@
 package dev.trivet.execution.join;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchSizes;
+import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
@@ -8,10 +10,21 @@ import dev.trivet.columnar.VectorGatherer;
 import dev.trivet.plan.Column;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Assembles chosen columns of (probe row, build row) pairs. Results last until the next call. */
+/**
+ * Assembles chosen columns of (probe row, build row) pairs. A row may occur in any number of pairs,
+ * so one call may give several batches.
+ */
 final class PairProjector {
+  /** Receives the pairs from index {@code start} on. The batch is valid only during the call. */
+  interface Output {
+    void accept(Batch pairs, int start);
+  }
+
+  private final JoinTable table;
   private final List<Column> columns;
   private final int[] probeIndexes;
   private final int[] payloadIndexes;
@@ -20,6 +33,7 @@ final class PairProjector {
   private final PayloadReader payload;
 
   PairProjector(JoinSpec spec, JoinTable table, List<Column> columns) {
+    this.table = table;
     this.columns = columns;
     probeIndexes = columns.stream().mapToInt(spec.probeColumns::indexOf).toArray();
     payloadIndexes = columns.stream().mapToInt(spec.payloadColumns::indexOf).toArray();
@@ -36,7 +50,53 @@ final class PairProjector {
    * @param buildRows -1 for no match, which only {@code mayBeMissing} allows; the mark column is
    *     true for all other rows
    */
-  Batch project(
+  void project(
+      Batch probe,
+      int @Nullable [] probeRows,
+      int[] buildRows,
+      int count,
+      boolean mayBeMissing,
+      Output output) {
+    if (count * findMaxCopiedBytes(probe, probeRows != null) <= Batch.MAX_STRING_BYTES) {
+      output.accept(projectPairs(probe, probeRows, buildRows, count, mayBeMissing), 0);
+      return;
+    }
+    IntToLongFunction pairBytes =
+        i ->
+            table.getStringBytes(buildRows[i])
+                + BatchSizes.getStringBytes(probe, probeRows == null ? i : probeRows[i]);
+    for (int start = 0, end; start < count; start = end) {
+      end = BatchSizes.findEnd(pairBytes, start, count);
+      int[] probeSlice =
+          probeRows == null
+              ? IntStream.range(start, end).toArray()
+              : Arrays.copyOfRange(probeRows, start, end);
+      int[] buildSlice = Arrays.copyOfRange(buildRows, start, end);
+      output.accept(projectPairs(probe, probeSlice, buildSlice, end - start, mayBeMissing), start);
+    }
+  }
+
+  /** Projects build rows, with NULL in each probe column. */
+  void projectBuildRows(int[] buildRows, int count, Output output) {
+    for (int start = 0, end; start < count; start = end) {
+      end = BatchSizes.findEnd(i -> table.getStringBytes(buildRows[i]), start, count);
+      output.accept(
+          projectBuildSlice(Arrays.copyOfRange(buildRows, start, end), end - start), start);
+    }
+  }
+
+  /** Returns an upper bound of the string bytes that are copied for one pair. */
+  private long findMaxCopiedBytes(Batch probe, boolean copiesProbeRows) {
+    long bytes = readsPayload ? table.getMaxStringBytes() : 0;
+    for (int index : probeIndexes) {
+      if (copiesProbeRows && index >= 0 && probe.getColumn(index) instanceof BytesVector flat) {
+        bytes += flat.findMaxLength(probe.rowCount());
+      }
+    }
+    return bytes;
+  }
+
+  private Batch projectPairs(
       Batch probe, int @Nullable [] probeRows, int[] buildRows, int count, boolean mayBeMissing) {
     if (readsPayload) {
       payload.load(buildRows, count, mayBeMissing);
@@ -55,8 +115,7 @@ final class PairProjector {
     return new Batch(count, output);
   }
 
-  /** Projects build rows, with NULL in each probe column. */
-  Batch projectBuildRows(int[] buildRows, int count) {
+  private Batch projectBuildSlice(int[] buildRows, int count) {
     payload.load(buildRows, count, /* mayBeMissing= */ false);
     Vector[] output = new Vector[probeIndexes.length];
     for (int i = 0; i < output.length; i++) {

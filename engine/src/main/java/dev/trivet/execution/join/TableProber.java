@@ -15,6 +15,7 @@ final class TableProber {
   private final JoinTable table;
   private final OperatorContext context;
   private final BatchSink downstream;
+  private final PairProjector.Output output;
   private final @Nullable PairFilter filter;
   private final PairProjector projector;
   private final boolean emitsPairs;
@@ -38,6 +39,7 @@ final class TableProber {
     this.table = table;
     this.context = context;
     this.downstream = downstream;
+    output = (pairs, _) -> downstream.accept(pairs);
     finder = new RowFinder(table);
     filter = PairFilter.create(spec, table);
     projector = new PairProjector(spec, table, spec.join.outputs());
@@ -52,8 +54,7 @@ final class TableProber {
     int rowCount = batch.rowCount();
     findRanges(codes, rowCount);
     if (isLookup && countMatchingRows(rowCount) == rowCount) {
-      downstream.accept(
-          projector.project(batch, null, starts, rowCount, /* mayBeMissing= */ false));
+      projector.project(batch, null, starts, rowCount, /* mayBeMissing= */ false, output);
       return;
     }
     boolean hasOnePairPerRow = table.hasUniqueCodes() || (needsOneMatch && filter == null);
@@ -67,7 +68,7 @@ final class TableProber {
     count = matchPairs(batch, count, count == rowCount);
     if (emitsPairs && type.keepsUnmatchedLeft()) {
       // Each probe row is emitted exactly once, so its columns need no copy.
-      downstream.accept(projector.project(batch, null, matches, rowCount, count < rowCount));
+      projector.project(batch, null, matches, rowCount, count < rowCount, output);
     } else {
       emitPairs(batch, count, count == rowCount);
       emitProbeRows(batch);
@@ -104,7 +105,7 @@ final class TableProber {
       }
       if (count == capacity || (count > 0 && row == buildMatches.length - 1)) {
         context.checkpoint();
-        downstream.accept(projector.projectBuildRows(buildRows, count));
+        projector.projectBuildRows(buildRows, count, output);
         count = 0;
       }
     }
@@ -191,9 +192,13 @@ final class TableProber {
 
   private void emitPairs(Batch batch, int count, boolean isIdentity) {
     if (emitsPairs && count > 0) {
-      downstream.accept(
-          projector.project(
-              batch, isIdentity ? null : probeRows, buildRows, count, /* mayBeMissing= */ false));
+      projector.project(
+          batch,
+          isIdentity ? null : probeRows,
+          buildRows,
+          count,
+          /* mayBeMissing= */ false,
+          output);
     }
   }
 
@@ -213,7 +218,7 @@ final class TableProber {
     }
     if (count > 0) {
       int[] rows = count == batch.rowCount() ? null : probeRows;
-      downstream.accept(projector.project(batch, rows, buildRows, count, /* mayBeMissing= */ true));
+      projector.project(batch, rows, buildRows, count, /* mayBeMissing= */ true, output);
     }
   }
 

@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.BatchSplitter;
 import dev.trivet.columnar.Field;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.ThreadScope;
@@ -124,7 +125,10 @@ public final class FragmentExecutor {
 
   Pipeline prepare(PlanNode node, Scope scope) {
     Pipeline pipeline = applyThreshold(node, createPipeline(node, scope));
-    return sink -> pipeline.run(analysis.getCounters().countRows(node, sink));
+    return sink ->
+        pipeline.run(
+            new BatchSplitter(
+                context.getBatchRowCount(), analysis.getCounters().countRows(node, sink)));
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal subplans may occur in several places.
@@ -270,7 +274,7 @@ public final class FragmentExecutor {
         Constants.append(ConstantFolder.evaluate(expressions.get(i)), batch.getColumn(i));
       }
       batch.endRow();
-      if (batch.getRowCount() == context.getBatchRowCount() || row == rowCount - 1) {
+      if (batch.isFull(context.getBatchRowCount()) || row == rowCount - 1) {
         context.checkpoint();
         sink.accept(batch.build());
         batch.clear();

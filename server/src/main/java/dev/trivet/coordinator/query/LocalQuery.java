@@ -17,6 +17,7 @@ import dev.trivet.io.IoAccount;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Fragment;
+import dev.trivet.plan.FragmentSize;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.QueryPlan;
@@ -80,6 +81,9 @@ final class LocalQuery implements FragmentInputs {
   private void runFragments(QueryPlan plan, ResultSpool spool) {
     MemoryPool grant = runner.memoryPool.createGrant(request.options().getGrantBytes());
     int batchRowCount = request.options().batchRowCount();
+    for (Fragment fragment : plan.fragments()) {
+      batchRowCount = FragmentSize.limitBatchRowCount(fragment, batchRowCount);
+    }
     try (ExecutionContext context =
         new ExecutionContext(
             grant, runner.space, new CpuScheduler(1), new IoAccount(), batchRowCount)) {
