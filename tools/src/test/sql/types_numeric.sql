@@ -198,3 +198,12 @@ SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN
 --> computed_union|c|numeric
 --> computed_view|price|numeric(9,2)
 --> computed_view|raised|numeric
+CREATE OR REPLACE VIEW computed_view AS SELECT rate price, price + 1 raised FROM priced;
+--> ERROR 42P16: cannot change data type of view column "price" from numeric(9,2) to numeric(6,3)
+CREATE TABLE folded AS SELECT CASE WHEN false THEN 0.1 ELSE price END a, coalesce(NULL, price) b, coalesce(1::numeric(3,1), price) c, greatest(9::numeric(9,2), 2.5::numeric(9,2)) d, coalesce(NULL, price::numeric) e FROM priced WHERE id = 1;
+INSERT INTO folded VALUES (3, 3, 3, 3, 3);
+SELECT * FROM folded ORDER BY a;
+--> 1.50|1.50|1.0|9.00|1.50
+--> 3.00|3.00|3.0|3.00|3
+SELECT x FROM (SELECT price * 2 x FROM priced) a JOIN (SELECT 3::numeric x) b USING (x);
+--> 3.00

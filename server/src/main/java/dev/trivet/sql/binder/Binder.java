@@ -46,7 +46,10 @@ public final class Binder {
   /** Binds the query of CREATE TABLE AS, whose result columns have their declared types. */
   public BoundQuery bindStoredQuery(Query query) {
     BoundQuery bound = bindQuery(query);
-    return castResults(query, bound, bound.declaredTypes());
+    return castResults(
+        query,
+        bound,
+        DeclaredTypes.deriveFoldedTypes(bound.root(), bound.resultColumns(), context.getTyping()));
   }
 
   private BoundQuery castResults(Query query, BoundQuery bound, List<DataType> types) {

@@ -1,12 +1,17 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.expression.ConstantFolder;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.PlanNode;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the types that clients and CREATE TABLE AS see. As in PostgreSQL, only a table's column
@@ -14,24 +19,36 @@ import java.util.Set;
  */
 final class DeclaredTypes {
   private final Typing typing;
-  private final Set<Column> declaredColumns = new HashSet<>();
+  private final boolean foldsConditionals;
+  private final Map<Column, DataType> columnTypes = new HashMap<>();
 
-  private DeclaredTypes(Typing typing) {
+  private DeclaredTypes(Typing typing, boolean foldsConditionals) {
     this.typing = typing;
+    this.foldsConditionals = foldsConditionals;
   }
 
   static List<DataType> deriveTypes(PlanNode plan, List<Column> columns, Typing typing) {
-    DeclaredTypes types = new DeclaredTypes(typing);
-    types.visitNode(plan);
-    return columns.stream()
-        .map(column -> types.isDeclared(column) ? column.type() : column.type().withoutModifiers())
-        .toList();
+    return new DeclaredTypes(typing, false).deriveColumnTypes(plan, columns);
+  }
+
+  /**
+   * CREATE TABLE AS takes its types after constant folding, where a CASE or COALESCE whose choice
+   * is constant has the modifiers of that branch.
+   */
+  static List<DataType> deriveFoldedTypes(PlanNode plan, List<Column> columns, Typing typing) {
+    return new DeclaredTypes(typing, true).deriveColumnTypes(plan, columns);
+  }
+
+  private List<DataType> deriveColumnTypes(PlanNode plan, List<Column> columns) {
+    visitNode(plan);
+    return columns.stream().map(this::deriveType).toList();
   }
 
   private void visitNode(PlanNode node) {
     node.children().forEach(this::visitNode);
     switch (node) {
-      case PlanNode.Scan scan -> declaredColumns.addAll(scan.outputs());
+      case PlanNode.Scan scan ->
+          scan.outputs().forEach(column -> columnTypes.put(column, column.type()));
       case PlanNode.Project project -> visitRows(node, List.of(project.expressions()), false);
       case PlanNode.Values values -> visitRows(node, values.rows(), false);
       case PlanNode.Expand expand -> visitRows(node, expand.projections(), true);
@@ -48,36 +65,63 @@ final class DeclaredTypes {
 
   private void visitRows(
       PlanNode node, List<? extends List<? extends Expression>> rows, boolean areGroupingSets) {
-    for (int index = 0; index < node.outputs().size(); index++) {
-      boolean isDeclared = true;
+    List<Column> outputs = node.outputs();
+    for (int index = 0; index < outputs.size(); index++) {
+      List<Expression> values = new ArrayList<>();
       for (List<? extends Expression> row : rows) {
-        Expression value = row.get(index);
-        boolean isOmittedGroupingKey =
-            areGroupingSets && value instanceof Expression.Constant constant && constant.isNull();
-        isDeclared &= isOmittedGroupingKey || isDeclared(value);
+        boolean isOmittedGroupingKey = areGroupingSets && isNull(row.get(index));
+        if (!isOmittedGroupingKey) {
+          values.add(row.get(index));
+        }
       }
-      if (isDeclared) {
-        declaredColumns.add(node.outputs().get(index));
-      }
+      DataType type = outputs.get(index).type();
+      columnTypes.put(outputs.get(index), values.isEmpty() ? type : deriveCommonType(type, values));
     }
   }
 
-  /** A common type has modifiers only if no operand needs a cast, so each cast here is explicit. */
-  private boolean isDeclared(Expression expression) {
+  /** A common type has modifiers only if no operand needs a cast, so a cast to them is explicit. */
+  private DataType deriveType(Expression bound) {
+    Expression expression = foldsConditionals ? typing.getWrittenBranch(bound) : bound;
+    DataType type = expression.type();
     return switch (expression) {
-      case Column column -> declaredColumns.contains(column);
-      case Expression.Constant constant -> typing.hasDeclaredType(constant);
-      case Expression.Cast _ -> true;
-      case Expression.Case choice ->
-          isDeclared(choice.otherwise()) && areDeclared(choice.results());
-      case Expression.Coalesce coalesce -> areDeclared(coalesce.arguments());
-      case Expression.Call call ->
-          Set.of("greatest", "least").contains(call.function()) && areDeclared(call.arguments());
-      default -> false;
+      case Column column -> columnTypes.getOrDefault(column, type.withoutModifiers());
+      case Constant constant when typing.hasDeclaredType(constant) -> type;
+      case Expression.Cast _ -> type;
+      case Expression.Case choice -> deriveCommonType(type, findBranches(choice));
+      case Expression.Coalesce coalesce -> deriveCommonType(type, coalesce.arguments());
+      case Expression.Call call when Set.of("greatest", "least").contains(call.function()) ->
+          deriveCommonType(type, call.arguments());
+      default -> type.withoutModifiers();
     };
   }
 
-  private boolean areDeclared(List<Expression> expressions) {
-    return expressions.stream().allMatch(this::isDeclared);
+  private List<Expression> findBranches(Expression.Case choice) {
+    List<Expression> branches = new ArrayList<>();
+    for (int index = 0; index < choice.conditions().size(); index++) {
+      Constant condition = findFoldedValue(choice.conditions().get(index));
+      if (condition == null || condition.equals(Constant.TRUE)) {
+        branches.add(choice.results().get(index));
+        if (condition != null) {
+          return branches;
+        }
+      }
+    }
+    branches.add(choice.otherwise());
+    return branches;
+  }
+
+  private @Nullable Constant findFoldedValue(Expression expression) {
+    return foldsConditionals && ConstantFolder.fold(expression) instanceof Constant value
+        ? value
+        : null;
+  }
+
+  private DataType deriveCommonType(DataType type, List<Expression> values) {
+    List<DataType> types = values.stream().map(this::deriveType).distinct().toList();
+    return types.size() == 1 ? types.getFirst() : type.withoutModifiers();
+  }
+
+  static boolean isNull(Expression expression) {
+    return expression instanceof Constant constant && constant.isNull();
   }
 }

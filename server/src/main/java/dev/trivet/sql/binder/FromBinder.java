@@ -195,7 +195,7 @@ final class FromBinder {
     for (String name : names) {
       Column leftColumn = findUsingColumn(left, name, "left", join.position());
       Column rightColumn = findUsingColumn(right, name, "right", join.position());
-      merged.add(mergeColumns(join.type(), leftColumn, rightColumn));
+      merged.add(mergeColumns(join.type(), left, leftColumn, right, rightColumn));
       equalities.add(context.getTyping().resolveCall("=", leftColumn, rightColumn));
     }
     PlanNode joined =
@@ -211,16 +211,26 @@ final class FromBinder {
     return new Source(builder.getPlan(), namespace, List.of());
   }
 
-  private Expression mergeColumns(JoinType joinType, Column left, Column right) {
+  private Expression mergeColumns(
+      JoinType joinType, Source leftSource, Column left, Source rightSource, Column right) {
     DataType type = Casts.findCommonType("JOIN/USING", List.of(left, right));
     Expression leftValue = context.getTyping().castImplicitly(left, type);
     Expression rightValue = context.getTyping().castImplicitly(right, type);
     return switch (joinType) {
       case FULL -> new Expression.Coalesce(List.of(leftValue, rightValue));
       case RIGHT -> rightValue;
-      case INNER -> left.type().equals(type) || !right.type().equals(type) ? leftValue : rightValue;
+      case INNER ->
+          hasType(leftSource, left, type) || !hasType(rightSource, right, type)
+              ? leftValue
+              : rightValue;
       default -> leftValue;
     };
+  }
+
+  private boolean hasType(Source source, Column column, DataType type) {
+    return column.type().equals(type)
+        || DeclaredTypes.deriveTypes(source.plan(), List.of(column), context.getTyping())
+            .contains(type);
   }
 
   private static List<String> findCommonNames(Source left, Source right) {

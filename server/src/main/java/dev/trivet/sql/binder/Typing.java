@@ -21,6 +21,8 @@ final class Typing {
   private final Set<Expression> declaredConstants =
       Collections.newSetFromMap(new IdentityHashMap<>());
 
+  private final IdentityHashMap<Expression, Expression> writtenBranches = new IdentityHashMap<>();
+
   Typing(ZoneId zone, Parameters parameters) {
     this.zone = zone;
     this.parameters = parameters;
@@ -40,6 +42,17 @@ final class Typing {
       // Unlike the NULL of a CASE, this one keeps the modifiers of the other branch.
       declaredConstants.addAll(choice.results());
     }
+    boolean isExtreme = name.equals("greatest") || name.equals("least");
+    if (isExtreme && declaredConstants.containsAll(arguments)) {
+      declaredConstants.add(call);
+    }
+    if (name.equals("coalesce") && !(call instanceof Expression.Coalesce)) {
+      // It was folded to its first argument that is not a NULL constant.
+      arguments.stream()
+          .filter(argument -> !DeclaredTypes.isNull(argument))
+          .findFirst()
+          .ifPresent(argument -> recordBranches(List.of(call), List.of(argument)));
+    }
     return call;
   }
 
@@ -53,7 +66,26 @@ final class Typing {
 
   Expression resolveCase(
       List<Expression> conditions, List<Expression> results, Expression otherwise) {
-    return parameters.inferTypes(Functions.resolveCase(conditions, results, otherwise, zone));
+    Expression resolved =
+        parameters.inferTypes(Functions.resolveCase(conditions, results, otherwise, zone));
+    if (resolved instanceof Expression.Case choice) {
+      recordBranches(choice.results(), results);
+      recordBranches(List.of(choice.otherwise()), List.of(otherwise));
+    }
+    return resolved;
+  }
+
+  private void recordBranches(List<Expression> converted, List<Expression> written) {
+    for (int index = 0; index < written.size(); index++) {
+      if (written.get(index).type().withoutModifiers().equals(converted.get(index).type())) {
+        writtenBranches.put(converted.get(index), written.get(index));
+      }
+    }
+  }
+
+  /** Returns a branch of a CASE or COALESCE before the common type dropped its modifiers. */
+  Expression getWrittenBranch(Expression branch) {
+    return writtenBranches.getOrDefault(branch, branch);
   }
 
   Expression castExplicitly(Expression argument, DataType type) {
