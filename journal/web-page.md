@@ -18,3 +18,20 @@ One poll of 240 workers is 99 KB and took 36 ms on an idle cluster; a scrape of 
 160 ms. That run had five machines with 4 vCPUs for the workers, over a tunneled network. They had no
 browser, so the screenshot in the documentation is the page rendered by Chromium from that run's
 recorded API responses.
+
+## What real clicks showed
+
+The only browser test dumped the DOM, so it missed every fault of interaction. The tests now drive Chromium
+through Debian's chromedriver. The six WebDriver commands that they need are plain HTTP; Selenium would have
+added many dependencies for them.
+
+- **Cancel ended another query.** With no selection the panel followed the newest query. Pinning the first
+  query shown would still offer a button for one that nobody chose, so nothing is selected by default. Ids
+  also repeat after a coordinator's restart, so a selection includes the start time.
+- **Focus and clicks were lost.** Only equal rows were kept, and a running query's time always changes. Nodes
+  are now updated in place, by key. A new query can still move a row between press and release, so the press
+  selects.
+- **A slow link was invisible.** Bytes over the link's measured rate would hide it, because that rate predates
+  the slowdown. Fragments now report the throttle's busy time: with one of three links at 100 KB/s, 15.45 s of
+  a 15.82 s execution, against a median of 0.01 s. An unthrottled link that slows down is still not seen, nor
+  is a fragment that has not finished.

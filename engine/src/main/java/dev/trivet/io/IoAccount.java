@@ -61,6 +61,11 @@ public final class IoAccount {
     return getBusySeconds(TokenBucket.Resource.LINK_SEND);
   }
 
+  /** Returns how long the busier direction of a throttled link worked for this account. */
+  public double getLinkBusySeconds() {
+    return Math.max(getSendBusySeconds(), getBusySeconds(TokenBucket.Resource.LINK_RECEIVE));
+  }
+
   /** Moves the past and future usage of this account to {@code target}. */
   public synchronized void mergeInto(IoAccount target) {
     mergeTarget = target;

@@ -7,6 +7,7 @@ import java.util.Map;
  *
  * @param diskBytes bytes read plus bytes written
  * @param diskBusySeconds the busy time of the worker's busiest disk
+ * @param networkBusySeconds the busy time of the link's busier direction; 0 without a throttle
  * @param rowCounts the output rows of each join and exchange, by identifier
  * @param finishSeconds when each join and exchange last finished, from the fragment's start
  */
@@ -16,6 +17,7 @@ public record FragmentStatistics(
     long spilledBytes,
     long networkSentBytes,
     long networkReceivedBytes,
+    double networkBusySeconds,
     double cpuSeconds,
     long peakMemoryBytes,
     double elapsedSeconds,

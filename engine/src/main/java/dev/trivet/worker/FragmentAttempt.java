@@ -105,6 +105,7 @@ final class FragmentAttempt implements FragmentInputs {
               context.getSpilledBytes(),
               account.getSentBytes(),
               account.getReceivedBytes(),
+              account.getLinkBusySeconds(),
               // The whole process: collection, compilation and sockets are costs of the query too.
               (OPERATING_SYSTEM.getProcessCpuTime() - startCpuNanos) / 1e9,
               grant.takePeakBytes(),

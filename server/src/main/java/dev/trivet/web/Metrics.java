@@ -28,7 +28,8 @@ final class Metrics {
     this.sessions = sessions;
   }
 
-  Response scrape() {
+  Response scrape(boolean hasQuorum) {
+    addGauge("quorum", "1 if this coordinator reaches a quorum.").set(hasQuorum ? 1 : 0);
     JvmMemoryMetrics.builder().register(registry);
     ProcessMetrics.builder().register(registry);
     addQueryMetrics(sessions.getQueryLog());

@@ -1,5 +1,7 @@
 package dev.trivet.web;
 
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.query.QueryProgress;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.optimizer.Prediction.Segment;
 import dev.trivet.optimizer.explain.Explain;
@@ -23,13 +25,22 @@ import tools.jackson.databind.json.JsonMapper;
  * @param plan the output of EXPLAIN (ANALYZE, FORMAT JSON), or null if there is no plan
  * @param segmentInputs for each of the plan's segments, the indexes of the segments that it reads
  */
-record QueryDetail(QueryStatus status, @Nullable JsonNode plan, List<List<Integer>> segmentInputs) {
-  static QueryDetail of(QueryRecord query) {
-    OptimizedPlan plan = query.getProgress().getPlan().orElse(null);
+record QueryDetail(
+    QueryStatus status,
+    @Nullable JsonNode plan,
+    List<List<Integer>> segmentInputs,
+    Map<QueryProgress.Phase, Double> phaseSeconds,
+    List<ResourceUsage> usages) {
+  static QueryDetail of(QueryRecord query, Membership membership) {
+    QueryProgress progress = query.getProgress();
+    QueryStatistics statistics = progress.getStatistics().orElse(null);
+    OptimizedPlan plan = progress.getPlan().orElse(null);
     return new QueryDetail(
         query.getStatus(QueryRecord.MAX_TEXT_LENGTH),
-        plan == null ? null : explainPlan(plan, query.getProgress().getStatistics().orElse(null)),
-        plan == null ? List.of() : findInputs(plan));
+        plan == null ? null : explainPlan(plan, statistics),
+        plan == null ? List.of() : findInputs(plan),
+        progress.getPhaseSeconds(),
+        statistics == null ? List.of() : ResourceUsage.summarizeAll(statistics, membership));
   }
 
   /** Leaves out the alternatives, each of which would cost a plan search. */

@@ -1,37 +1,43 @@
 package dev.trivet.web;
 
+import static java.net.HttpURLConnection.HTTP_BAD_GATEWAY;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import dev.trivet.catalog.CatalogSnapshot;
-import dev.trivet.catalog.PasswordVerifier;
 import dev.trivet.catalog.User;
+import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
 import dev.trivet.io.Request;
 import dev.trivet.session.ClusterQueries;
 import dev.trivet.session.ClusterQueries.Requester;
 import dev.trivet.session.SessionManager;
 import dev.trivet.session.WorkerSample;
 import java.io.IOException;
-import java.util.Base64;
-import java.util.Optional;
+import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Authenticates each request and maps it to its response. */
 final class Router implements HttpHandler {
+  /** A restarted coordinator reuses ids, so the page also names the start time of its query. */
   private static final Pattern QUERY_REQUEST =
-      Pattern.compile("(GET|DELETE) /api/queries/(\\d{1,18})");
-  private static final String BASIC_PREFIX = "Basic ";
+      Pattern.compile(
+          "(?<method>GET|DELETE) /api/queries/(?<id>\\d{1,18})(-(?<startMicros>\\d{1,18}))?");
+
+  private static final int HTTP_TOO_MANY_REQUESTS = 429;
   private static final Response NOT_FOUND = Response.ofText(HTTP_NOT_FOUND, "not found");
 
   private static final int MAX_LISTED_TEXT_LENGTH = 300;
+
+  /** Well within Prometheus's default scrape timeout of 10 s. */
+  private static final Duration SCRAPE_QUORUM_TIMEOUT = Duration.ofSeconds(4);
 
   /** The reply is null if the requester can see no such query. */
   record GetQueryDetail(Requester requester, long queryId)
@@ -39,10 +45,12 @@ final class Router implements HttpHandler {
 
   private final SessionManager sessions;
   private final ClusterQueries queries;
+  private final Authenticator authenticator;
 
   Router(SessionManager sessions) {
     this.sessions = sessions;
     queries = sessions.getClusterQueries();
+    authenticator = new Authenticator(sessions.getServices().catalog());
     sessions
         .getServices()
         .transport()
@@ -51,39 +59,64 @@ final class Router implements HttpHandler {
             request ->
                 queries
                     .findLocalQuery(request.requester(), request.queryId())
-                    .map(QueryDetail::of)
+                    .map(query -> QueryDetail.of(query, sessions.getServices().membership()))
                     .orElse(null));
   }
 
   @Override
   public void handle(HttpExchange exchange) throws IOException {
     try (exchange) {
-      String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
-      routeRequest(request, exchange.getRequestHeaders().getFirst("Authorization"))
-          .sendTo(exchange);
+      routeRequest(exchange).sendTo(exchange);
     }
   }
 
-  private Response routeRequest(String request, @Nullable String authorization) {
-    return switch (request) {
-      case "GET /health" -> Response.ofText(HTTP_OK, "alive");
-      case "GET /ready" ->
-          isReady()
-              ? Response.ofText(HTTP_OK, "ready")
-              : Response.ofText(HTTP_UNAVAILABLE, "not ready");
-      default ->
-          authenticate(authorization)
-              .map(user -> routeAuthenticated(request, user))
-              .orElse(Response.ofText(HTTP_UNAUTHORIZED, "log in as a SQL user"));
-    };
+  private Response routeRequest(HttpExchange exchange) {
+    String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
+    try {
+      return switch (request) {
+        case "GET /health" -> Response.ofText(HTTP_OK, "alive");
+        case "GET /ready" ->
+            isReady()
+                ? Response.ofText(HTTP_OK, "ready")
+                : Response.ofText(HTTP_UNAVAILABLE, "not ready");
+        case "GET /metrics" -> scrapeMetrics(exchange);
+        default -> routeAuthenticated(request, authenticator.authenticateUser(exchange));
+      };
+    } catch (TrivetException error) {
+      int status =
+          switch (error.getSqlState()) {
+            case INVALID_PASSWORD -> HTTP_UNAUTHORIZED;
+            case TOO_MANY_CONNECTIONS -> HTTP_TOO_MANY_REQUESTS;
+            default -> HTTP_UNAVAILABLE;
+          };
+      return Response.ofText(status, error.getMessage());
+    }
+  }
+
+  /** A scraper outlasts the quorum: metrics hold no user data, and an outage needs them most. */
+  private Response scrapeMetrics(HttpExchange exchange) {
+    try {
+      Futures.await(
+          Futures.supplyAsync(() -> authenticator.authenticateUser(exchange)),
+          SCRAPE_QUORUM_TIMEOUT);
+    } catch (TrivetException error) {
+      boolean lacksQuorum =
+          error.getSqlState() == SqlState.CANNOT_CONNECT_NOW
+              || error.getSqlState() == SqlState.CONNECTION_FAILURE;
+      if (lacksQuorum && authenticator.wasConfirmed(exchange)) {
+        return new Metrics(sessions).scrape(false);
+      }
+      throw error;
+    }
+    return new Metrics(sessions).scrape(true);
   }
 
   private Response routeAuthenticated(String request, User user) {
     return switch (request) {
       case "GET /" -> Response.ofResource("index.html", "text/html");
       case "GET /page.css" -> Response.ofResource("page.css", "text/css");
-      case "GET /page.js" -> Response.ofResource("page.js", "text/javascript");
-      case "GET /metrics" -> new Metrics(sessions).scrape();
+      case "GET /page.js", "GET /dom.js", "GET /workers.js", "GET /queries.js" ->
+          Response.ofResource(request.substring("GET /".length()), "text/javascript");
       case "GET /api/nodes" -> Response.ofJson(WorkerSample.sampleAll(sessions.getServices()));
       case "GET /api/queries" ->
           Response.ofJson(queries.listQueries(user, MAX_LISTED_TEXT_LENGTH).reversed());
@@ -96,16 +129,25 @@ final class Router implements HttpHandler {
     if (!request.matches()) {
       return NOT_FOUND;
     }
-    long queryId = Long.parseLong(request.group(2));
+    long queryId = Long.parseLong(request.group("id"));
+    String startMicros = request.group("startMicros");
     try {
-      if (request.group(1).equals("DELETE")) {
-        queries.cancelQuery(user, queryId);
-      }
       QueryDetail detail =
           queries.callOwner(queryId, new GetQueryDetail(Requester.of(user), queryId));
-      return detail == null ? NOT_FOUND : Response.ofJson(detail);
+      if (detail == null
+          || (startMicros != null
+              && Long.parseLong(startMicros) != detail.status().startMicros())) {
+        return NOT_FOUND;
+      }
+      if (request.group("method").equals("DELETE")) {
+        queries.cancelQuery(user, queryId);
+      }
+      return Response.ofJson(detail);
     } catch (TrivetException error) {
-      return Response.ofText(HTTP_UNAVAILABLE, error.getMessage());
+      if (error.getSqlState() != SqlState.CONNECTION_FAILURE) {
+        throw error;
+      }
+      return Response.ofText(HTTP_BAD_GATEWAY, error.getMessage());
     }
   }
 
@@ -116,26 +158,5 @@ final class Router implements HttpHandler {
     } catch (TrivetException _) {
       return false;
     }
-  }
-
-  /** Uses this coordinator's copy of the users, so that monitoring works without a quorum. */
-  private Optional<User> authenticate(@Nullable String authorization) {
-    if (authorization == null || !authorization.startsWith(BASIC_PREFIX)) {
-      return Optional.empty();
-    }
-    String[] credentials;
-    try {
-      byte[] decoded = Base64.getDecoder().decode(authorization.substring(BASIC_PREFIX.length()));
-      credentials = new String(decoded, UTF_8).split(":", 2);
-    } catch (IllegalArgumentException _) {
-      return Optional.empty();
-    }
-    Optional<User> user =
-        Optional.ofNullable(
-            sessions.getServices().catalog().getLocalState().users().get(credentials[0]));
-    boolean matches =
-        credentials.length == 2
-            && PasswordVerifier.forLogin(credentials[0], user).matchesPassword(credentials[1]);
-    return matches ? user : Optional.empty();
   }
 }

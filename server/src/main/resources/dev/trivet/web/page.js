@@ -1,169 +1,146 @@
-// Polls the coordinator and redraws the page. Server data enters the DOM only as text nodes.
+// Polls the coordinator, and handles the selection and cancellation of a query.
+
+import { getElement, updateContent } from "./dom.js";
+import { getQueryKey, isActive, renderDetail, renderQueryRow } from "./queries.js";
+import { showWorkers } from "./workers.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
-const MAX_LISTED_FAULT_COUNT = 5;
+const STALE_AGE_SECONDS = 5;
 
-/** Each resource's busy seconds in a worker's sample, one element for each device. */
-const BUSY_SECONDS = {
-  Disk: ({ counters }) => counters.disks.map((disk) => disk.busySeconds),
-  Network: ({ counters }) => [counters.sent.busySeconds, counters.received.busySeconds],
-  CPU: ({ counters, coreCount }) => [counters.cpuSeconds / coreCount],
-};
+/** Exceeds the time in which a coordinator reports a lost quorum. */
+const REQUEST_TIMEOUT_MILLIS = 30000;
 
-let previousSamples = new Map();
+let queries = [];
+let selectedDetail = null;
+let summary = "Connecting…";
+let pollError = null;
+let updateTimeMillis = Date.now();
 
-function getElement(id) {
-  const element = document.getElementById(id);
-  if (!element) throw new Error(`the page has no element with id ${id}`);
-  return element;
+class HttpError extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
 }
 
-function createElement(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children.filter((child) => child != null));
-  return element;
-}
+const getHttpStatus = (error) => (error instanceof HttpError ? error.status : null);
+const describeError = (error) => (error instanceof HttpError ? error.message : "this page's coordinator does not answer");
 
-/** Keeps unchanged content, so that a text selection or a click survives the poll. */
-function replaceContent(id, children) {
-  const container = getElement(id);
-  children.forEach((child, index) => {
-    const previous = container.children[index];
-    if (!previous) container.append(child);
-    else if (!previous.isEqualNode(child)) previous.replaceWith(child);
-  });
-  while (container.children.length > children.length) container.children[children.length].remove();
-}
+/** Only the user changes the selection, so the Cancel button never changes its query by itself. */
+const getSelectedKey = () => /^#(\d+-\d+)$/.exec(location.hash)?.[1];
 
 async function fetchJson(path, method = "GET") {
+  const controller = new AbortController();
+  setTimeout(() => controller.abort(), REQUEST_TIMEOUT_MILLIS);
   // fetch refuses a relative URL if the page's own URL has credentials.
-  const response = await fetch(location.origin + path, { method });
-  if (response.status === 404) return null;
-  if (!response.ok) throw new Error(`${path} returned status ${response.status}`);
+  const response = await fetch(location.origin + path, { method, signal: controller.signal });
+  if (!response.ok) throw new HttpError(response.status, (await response.text()).trim());
   return response.json();
 }
 
-const formatSeconds = (seconds) => `${seconds.toFixed(2)} s`;
-const formatPercent = (fraction) => `${Math.round(fraction * 100)}%`;
-const isActive = (query) => query.state === "running" || query.state === "queued";
-
-/** Returns the busiest device's share of the time since the previous sample. */
-function getUtilization(sample, getBusySeconds) {
-  const previous = previousSamples.get(sample.nodeId);
-  if (!sample.counters || !previous?.counters) return 0;
-  const before = getBusySeconds(previous);
-  const busySeconds = Math.max(0, ...getBusySeconds(sample).map((now, i) => now - before[i]));
-  return Math.min(1, (busySeconds * 1000) / (sample.timeMillis - previous.timeMillis));
+/** Also runs on a timer, because a request to a frozen coordinator neither succeeds nor fails. */
+function showStatus() {
+  const ageSeconds = Math.round((Date.now() - updateTimeMillis) / 1000);
+  const isStale = pollError !== null || ageSeconds >= STALE_AGE_SECONDS;
+  document.body.classList.toggle("stale", isStale);
+  updateContent("cluster-status",
+    [new Text(isStale ? `The figures are ${ageSeconds} s old: ${describeError(pollError)}` : summary)]);
 }
 
-/** While the rest wait for a straggler they are nearly idle, and it is busy only part of the time. */
-const isOutlier = (load, median) => load > median + 0.4 || load > 4 * median + 0.15;
-
-/** A stalled worker can still send heartbeats, and must not look idle. */
-function describeFault(sample) {
-  if (!sample.up) return "down";
-  return sample.counters ? null : "no reply";
+function showQueries() {
+  updateContent("queries", queries.map((query) => renderQueryRow(query, getSelectedKey())));
+  updateContent("detail", renderDetail(selectedDetail));
 }
 
-function renderHeatMap(resource, samples) {
-  const loads = samples.map((sample) => getUtilization(sample, BUSY_SECONDS[resource]));
-  const median = loads.toSorted((a, b) => a - b)[Math.floor(loads.length / 2)] ?? 0;
-  const cells = samples.map((sample, i) => {
-    const title = `${sample.nodeId}: ${describeFault(sample) ?? formatPercent(loads[i])}`;
-    const cell = createElement("div", { className: "cell", title });
-    cell.style.setProperty("--load", formatPercent(loads[i]));
-    cell.classList.toggle("outlier", isOutlier(loads[i], median));
-    cell.classList.toggle("down", describeFault(sample) !== null);
-    return cell;
+/** An active query is lost with its coordinator. One that had ended keeps its state. */
+function markLost(detail, isUnreachable) {
+  if (!detail || !(isActive(detail.status) || detail.status.state === "lost")) return detail;
+  const { coordinatorId } = detail.status;
+  const error = isUnreachable
+    ? `${coordinatorId} is down or unreachable. A query fails when its coordinator does.`
+    : `The query has ended, and ${coordinatorId} has no record of it, as after a restart.`;
+  return { ...detail, status: { ...detail.status, state: "lost", error } };
+}
+
+async function refreshDetail() {
+  const key = getSelectedKey();
+  if (!key) return;
+  const detail = await fetchJson(`/api/queries/${key}`).catch((error) => {
+    const status = getHttpStatus(error);
+    if (status !== 404 && status !== 502) throw error;
+    return markLost(selectedDetail, status === 502);
   });
-  const busiest = cells[loads.indexOf(Math.max(...loads))]?.title ?? "none";
-  return createElement("div", {},
-    createElement("h3", {}, resource),
-    createElement("div", { className: "cells" }, ...cells),
-    createElement("div", { className: "muted" }, `median ${formatPercent(median)}, busiest ${busiest}`));
-}
-
-/** Progress is the elapsed share of the predicted time, and indeterminate beyond it. */
-function renderProgress(query) {
-  if (query.state !== "running") return null;
-  const fraction = query.elapsedSeconds / query.predictedSeconds;
-  return createElement("progress", fraction < 1 ? { value: fraction } : {});
-}
-
-function renderQueryRow(query, selectedId) {
-  return createElement("tr", { className: query.id === selectedId ? "selected" : "" },
-    createElement("td", {}, createElement("a", { href: `#${query.id}` }, query.id)),
-    createElement("td", {}, query.user),
-    createElement("td", { className: query.state }, query.state, renderProgress(query)),
-    createElement("td", {}, formatSeconds(query.elapsedSeconds)),
-    createElement("td", {}, query.rowCount.toLocaleString()),
-    createElement("td", { className: "sql" }, query.text));
-}
-
-/** A segment that several others read is expanded only at its first use. */
-function renderSegment(detail, index, visited) {
-  const segment = detail.plan.segments[index];
-  const heading = createElement("h3", {}, `Segment ${index + 1}`,
-    createElement("span", { className: `boundary ${segment.output}` }, segment.output));
-  if (visited.has(index)) return createElement("li", { className: "segment" }, heading, "See above.");
-  visited.add(index);
-  const predicted = ["disk", "network", "cpu"]
-    .map((resource) => `${resource} ${formatSeconds(segment[`predicted_${resource}_seconds`])}`);
-  const measured = segment.attempt_count
-    ? `Measured: fragment ${segment.fragment_id} took ${formatSeconds(segment.fragment_seconds)}, attempt ${segment.attempt_count}.`
-    : "Not finished.";
-  return createElement("li", {},
-    createElement("div", { className: "segment" },
-      heading,
-      createElement("div", {}, `Predicted: ${predicted.join(", ")}. ${measured}`),
-      createElement("ol", { className: "stages" }, ...segment.stages.map((stage) => createElement("li", {}, stage)))),
-    createElement("ul", { className: "tree" },
-      ...detail.segmentInputs[index].toSorted((a, b) => a - b).map((input) => renderSegment(detail, input, visited))));
-}
-
-function renderDetail(detail) {
-  if (!detail) return [createElement("span", { className: "muted" }, "No query to show.")];
-  const { status, plan } = detail;
-  const predicted = plan ? `, predicted ${formatSeconds(plan.predicted_seconds)}` : "";
-  const cancel = createElement("button", { id: `cancel-${status.id}` }, "Cancel");
-  cancel.onclick = () => fetchJson(`/api/queries/${status.id}`, "DELETE");
-  return [
-    isActive(status) && cancel,
-    createElement("h2", {}, `Query ${status.id} `,
-      createElement("small", {}, `on ${status.coordinatorId}, ${status.state}, ${formatSeconds(status.elapsedSeconds)}${predicted}`)),
-    createElement("pre", {}, status.text),
-    status.error && createElement("p", { className: "error" }, status.error),
-    plan?.segments.length && createElement("ul", { className: "tree" },
-      renderSegment(detail, plan.segments.length - 1, new Set())),
-  ].filter(Boolean);
-}
-
-async function refreshWorkers() {
-  const samples = await fetchJson("/api/nodes");
-  replaceContent("heat-maps", Object.keys(BUSY_SECONDS).map((name) => renderHeatMap(name, samples)));
-  previousSamples = new Map(samples.map((sample) => [sample.nodeId, sample]));
-  const faults = samples.filter(describeFault).map((sample) => `${sample.nodeId}: ${describeFault(sample)}`);
-  const listed = faults.slice(0, MAX_LISTED_FAULT_COUNT).join(", ") + (faults.length > MAX_LISTED_FAULT_COUNT ? ", …" : "");
-  return `${samples.filter((sample) => sample.up).length} of ${samples.length} workers up${listed && ` (${listed})`}`;
+  if (key !== getSelectedKey()) return;
+  selectedDetail = detail && { ...detail, cancelError: selectedDetail?.cancelError };
+  showQueries();
 }
 
 async function refreshQueries() {
-  const queries = (await fetchJson("/api/queries")).toSorted((a, b) => Number(isActive(b)) - Number(isActive(a)));
-  const selectedId = Number(location.hash.slice(1)) || queries[0]?.id;
-  replaceContent("queries", queries.map((query) => renderQueryRow(query, selectedId)));
-  replaceContent("detail", renderDetail(selectedId && (await fetchJson(`/api/queries/${selectedId}`))));
+  queries = (await fetchJson("/api/queries")).toSorted((a, b) => Number(isActive(b)) - Number(isActive(a)));
+  showQueries();
   return `${queries.filter(isActive).length} active queries`;
 }
 
+function reportError(error) {
+  pollError = error;
+  showStatus();
+}
+
 async function pollCoordinator() {
-  const status = getElement("cluster-status");
   try {
-    status.textContent = (await Promise.all([refreshWorkers(), refreshQueries()])).join(", ");
+    const [workerSummary, querySummary] =
+      await Promise.all([fetchJson("/api/nodes").then(showWorkers), refreshQueries(), refreshDetail()]);
+    summary = `${workerSummary}, ${querySummary}`;
+    updateTimeMillis = Date.now();
+    pollError = null;
+    showStatus();
   } catch (error) {
-    status.textContent = `The coordinator does not answer: ${error instanceof Error ? error.message : error}`;
+    if (getHttpStatus(error) === 401) {
+      // Further polls would count as failed logins.
+      reportError(new HttpError(401, "the login is no longer valid; reload the page"));
+      return;
+    }
+    reportError(error);
   }
   setTimeout(pollCoordinator, POLL_INTERVAL_MILLIS);
 }
 
-addEventListener("hashchange", refreshQueries);
+function handleSelection() {
+  const status = queries.find((query) => getQueryKey(query) === getSelectedKey());
+  selectedDetail = status && { status };
+  showQueries();
+  getElement("detail").scrollTop = 0;
+  refreshDetail().catch(reportError);
+}
+
+async function handleCancelClick(event) {
+  const key = event.target.closest("button")?.value;
+  // After the first click of a double click on a row, the panel can lie under the pointer.
+  if (!key || event.detail > 1) return;
+  try {
+    await fetchJson(`/api/queries/${key}`, "DELETE");
+  } catch (error) {
+    if (key !== getSelectedKey()) return;
+    selectedDetail = { ...selectedDetail, cancelError: `The cancel request failed: ${describeError(error)}` };
+    showQueries();
+  }
+}
+
+/** Selects on the press, because a new query can move the row before the release. */
+function handleRowPress(event) {
+  const link = event.target.closest("tr")?.querySelector("a");
+  if (link && event.button === 0) location.hash = link.hash;
+}
+
+/** Without these keys, every later row would lie between a row and its Cancel button. */
+function handleArrowKey(event) {
+  const selector = { ArrowRight: "#detail button", ArrowLeft: "tr.selected a" }[event.key];
+  if (selector && event.target.closest("tr.selected, #detail button")) document.querySelector(selector)?.focus();
+}
+
+addEventListener("hashchange", handleSelection);
+addEventListener("keydown", handleArrowKey);
+getElement("queries").addEventListener("mousedown", handleRowPress);
+getElement("detail").addEventListener("click", handleCancelClick);
+setInterval(showStatus, POLL_INTERVAL_MILLIS);
 pollCoordinator();

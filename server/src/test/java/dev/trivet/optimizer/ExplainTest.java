@@ -34,7 +34,7 @@ class ExplainTest {
   void sumsEachWorkersMeasurementsOverFragments() {
     FragmentStatistics worker =
         new FragmentStatistics(
-            100, 0.5, 0, 20, 30, 0.25, 4000, 1, 7, Map.of(1, 1234L), Map.of(1, 0.75));
+            100, 0.5, 0, 20, 30, 0, 0.25, 4000, 1, 7, Map.of(1, 1234L), Map.of(1, 0.75));
     QueryStatistics statistics =
         new QueryStatistics(
             0.02,

@@ -180,6 +180,7 @@ final class ClusterCommand {
           cluster.getCoordinators().stream().filter(ClusterNode::isLocal).count(),
           cluster.getWorkers().stream().filter(ClusterNode::isLocal).count(),
           (System.nanoTime() - startNanos) / 1e9);
+      progress.println("The web page, for any SQL user: " + String.join(" ", cluster.getWebUrls()));
       progress.printf(
           "For psql \"$URL\" and trivet load, run:%n  %s%n", cluster.formatExportCommand());
       progress.println(

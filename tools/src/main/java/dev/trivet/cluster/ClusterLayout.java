@@ -56,6 +56,14 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
         new Hosts(loopback, loopback, Runtime.getRuntime().availableProcessors(), false));
   }
 
+  String formatWebUrl(ClusterNode coordinator) {
+    return "%s://%s:%d/"
+        .formatted(
+            getHosts().tlsEnabled() ? "https" : "http",
+            coordinator.address().host(),
+            coordinator.sqlPort() + WEB_PORT_OFFSET);
+  }
+
   /** Returns the cores of all hosts that run workers. */
   int getWorkerCoreCount() {
     return getHosts().coresPerHost() * getHosts().workerHosts().size();

@@ -111,6 +111,11 @@ public final class LocalCluster implements AutoCloseable {
     return formatUrl(ClusterLayout.ADMIN_USER + ":" + directory.readPassword());
   }
 
+  /** Returns the address of each coordinator's web page. */
+  public List<String> getWebUrls() {
+    return getCoordinators().stream().map(readLayout()::formatWebUrl).toList();
+  }
+
   /** Returns a shell command that sets URL and PGPASSWORD, so that no argument has the password. */
   public String formatExportCommand() {
     return "export URL='%s' PGPASSWORD=\"$(cat '%s')\""

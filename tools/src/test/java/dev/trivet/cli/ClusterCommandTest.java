@@ -58,16 +58,18 @@ class ClusterCommandTest {
 
   @TempDir private static Path directory;
   private static LocalCluster cluster;
+  private static String upOutput;
 
   @BeforeAll
   static void startAndLoadCluster() throws IOException, SQLException {
     Path profile = Files.writeString(directory.resolve("profile.toml"), PROFILE);
-    runSuccessfully(
-        "up",
-        "--profile",
-        profile.toString(),
-        "--base-port",
-        Integer.toString(FreePorts.findBasePort()));
+    upOutput =
+        runSuccessfully(
+            "up",
+            "--profile",
+            profile.toString(),
+            "--base-port",
+            Integer.toString(FreePorts.findBasePort()));
     cluster = LocalCluster.open(directory);
     runSuccessfully("throttle", "off");
     try (Connection connection = connect()) {
@@ -218,6 +220,12 @@ class ClusterCommandTest {
 
   private static JsonNode readStatus() {
     return JsonMapper.shared().readTree(runSuccessfully("status", "--json"));
+  }
+
+  @Test
+  void upPrintsTheAddressOfTheWebPage() {
+    int webPort = cluster.getNode("coordinator-0").sqlPort() + 20;
+    assertThat(upOutput).contains("http://127.0.0.1:" + webPort + "/");
   }
 
   private static String runSuccessfully(String command, String... arguments) {

@@ -1,7 +1,10 @@
 package dev.trivet.coordinator.query;
 
+import dev.trivet.io.Clock;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.plan.QueryStatistics;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,9 @@ public final class QueryProgress {
     FINISHED
   }
 
+  private final Clock clock = Clock.getSystemClock();
+  private Map<Phase, Double> endedPhaseSeconds = Map.of();
+  private long phaseStartNanos = clock.getNanoTime();
   private volatile Phase phase = Phase.PLANNING;
   private volatile @Nullable OptimizedPlan plan;
   private volatile @Nullable QueryStatistics statistics;
@@ -32,7 +38,16 @@ public final class QueryProgress {
     return Optional.ofNullable(statistics);
   }
 
-  void setPhase(Phase newPhase) {
+  /** Returns the time in each phase that has begun. PLANNING includes binding. */
+  public synchronized Map<Phase, Double> getPhaseSeconds() {
+    Map<Phase, Double> seconds = new HashMap<>(endedPhaseSeconds);
+    seconds.merge(phase, clock.getSecondsSince(phaseStartNanos), Double::sum);
+    return seconds;
+  }
+
+  synchronized void setPhase(Phase newPhase) {
+    endedPhaseSeconds = getPhaseSeconds();
+    phaseStartNanos = clock.getNanoTime();
     phase = newPhase;
   }
 

@@ -1,0 +1,97 @@
+package dev.trivet.web;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.PasswordVerifier;
+import dev.trivet.catalog.User;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.session.LoginThrottle;
+import java.net.InetAddress;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks the HTTP Basic credentials of each request. Thread-safe. */
+final class Authenticator {
+  private static final Logger LOG = LoggerFactory.getLogger(Authenticator.class);
+  private static final String BASIC_PREFIX = "Basic ";
+
+  private record Credentials(InetAddress address, String userName, String password) {}
+
+  private final Catalog catalog;
+  private final LoginThrottle throttle = new LoginThrottle();
+
+  /** Each user as of the last login that a quorum confirmed, by name. */
+  private final Map<String, User> confirmedUsers = new ConcurrentHashMap<>();
+
+  Authenticator(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /**
+   * Throws {@code INVALID_PASSWORD} for wrong credentials, {@code TOO_MANY_CONNECTIONS} after too
+   * many, and {@code CANNOT_CONNECT_NOW} without a quorum: the local copy may lack a revocation.
+   */
+  User authenticateUser(HttpExchange exchange) {
+    Credentials credentials = readCredentials(exchange);
+    throttle.checkLimit(credentials.address(), credentials.userName());
+    try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+      User user = verifyPassword(credentials, snapshot.findUser(credentials.userName()));
+      confirmedUsers.put(user.name(), user);
+      return user;
+    }
+  }
+
+  /**
+   * Returns whether a quorum has confirmed this login to this process, and no change of its user
+   * has arrived since. Needs no quorum.
+   */
+  boolean wasConfirmed(HttpExchange exchange) {
+    Credentials credentials = readCredentials(exchange);
+    return Optional.ofNullable(confirmedUsers.get(credentials.userName()))
+        .filter(catalog.getLocalState().users()::containsValue)
+        .map(user -> verifyPassword(credentials, Optional.of(user)))
+        .isPresent();
+  }
+
+  private User verifyPassword(Credentials credentials, Optional<User> user) {
+    boolean matches =
+        PasswordVerifier.forLogin(credentials.userName(), user.filter(role -> !role.noLogin()))
+            .matchesPassword(credentials.password());
+    throttle.recordAttempt(credentials.address(), credentials.userName(), matches);
+    if (!matches) {
+      LOG.info(
+          "Web login from {} failed for user \"{}\"",
+          credentials.address().getHostAddress(),
+          "%.63s".formatted(credentials.userName()).replaceAll("\\p{Cc}", " "));
+      throw createLoginError();
+    }
+    return user.orElseThrow();
+  }
+
+  private static Credentials readCredentials(HttpExchange exchange) {
+    String header = exchange.getRequestHeaders().getFirst("Authorization");
+    if (header == null || !header.startsWith(BASIC_PREFIX)) {
+      throw createLoginError();
+    }
+    try {
+      byte[] decoded = Base64.getDecoder().decode(header.substring(BASIC_PREFIX.length()));
+      String[] fields = new String(decoded, UTF_8).split(":", 2);
+      return new Credentials(
+          exchange.getRemoteAddress().getAddress(), fields[0], fields.length == 2 ? fields[1] : "");
+    } catch (IllegalArgumentException _) {
+      throw createLoginError();
+    }
+  }
+
+  private static TrivetException createLoginError() {
+    return new TrivetException(SqlState.INVALID_PASSWORD, "log in as a SQL user");
+  }
+}

@@ -1,0 +1,61 @@
+// Renders the utilization of the workers.
+
+import { createElement, updateContent } from "./dom.js";
+
+const MAX_LISTED_FAULT_COUNT = 5;
+
+/** Each resource's busy seconds in a worker's sample, one element for each device. */
+const BUSY_SECONDS = {
+  Disk: ({ counters }) => counters.disks.map((disk) => disk.busySeconds),
+  Network: ({ counters }) => [counters.sent.busySeconds, counters.received.busySeconds],
+  CPU: ({ counters, coreCount }) => [counters.cpuSeconds / coreCount],
+};
+
+let previousSamples = new Map();
+
+const formatPercent = (fraction) => `${Math.round(fraction * 100)}%`;
+
+/** Returns the busiest device's share of the time since the previous sample. */
+function getUtilization(sample, getBusySeconds) {
+  const previous = previousSamples.get(sample.nodeId);
+  if (!sample.counters || !previous?.counters) return 0;
+  const before = getBusySeconds(previous);
+  const busySeconds = Math.max(0, ...getBusySeconds(sample).map((now, i) => now - before[i]));
+  return Math.min(1, (busySeconds * 1000) / (sample.timeMillis - previous.timeMillis));
+}
+
+/** While the rest wait for a straggler they are nearly idle, and it is busy only part of the time. */
+const isOutlier = (load, median) => load > median + 0.4 || load > 4 * median + 0.15;
+
+/** A stalled worker can still send heartbeats, and must not look idle. */
+function describeFault(sample) {
+  if (!sample.up) return "down";
+  return sample.counters ? null : "no reply";
+}
+
+function renderHeatMap(resource, samples) {
+  const loads = samples.map((sample) => getUtilization(sample, BUSY_SECONDS[resource]));
+  const median = loads.toSorted((a, b) => a - b)[Math.floor(loads.length / 2)] ?? 0;
+  const cells = samples.map((sample, i) => {
+    const title = `${sample.nodeId}: ${describeFault(sample) ?? formatPercent(loads[i])}`;
+    const cell = createElement("div", { className: "cell", title });
+    cell.style.setProperty("--load", formatPercent(loads[i]));
+    cell.classList.toggle("outlier", isOutlier(loads[i], median));
+    cell.classList.toggle("down", describeFault(sample) !== null);
+    return cell;
+  });
+  const busiest = cells[loads.indexOf(Math.max(...loads))]?.title ?? "none";
+  return createElement("div", {},
+    createElement("h3", {}, resource),
+    createElement("div", { className: "cells" }, ...cells),
+    createElement("div", { className: "muted" }, `median ${formatPercent(median)}, busiest ${busiest}`));
+}
+
+/** Returns a summary for the header. */
+export function showWorkers(samples) {
+  updateContent("heat-maps", Object.keys(BUSY_SECONDS).map((name) => renderHeatMap(name, samples)));
+  previousSamples = new Map(samples.map((sample) => [sample.nodeId, sample]));
+  const faults = samples.filter(describeFault).map((sample) => `${sample.nodeId}: ${describeFault(sample)}`);
+  const listed = faults.slice(0, MAX_LISTED_FAULT_COUNT).join(", ") + (faults.length > MAX_LISTED_FAULT_COUNT ? ", …" : "");
+  return `${samples.filter((sample) => sample.up).length} of ${samples.length} workers up${listed && ` (${listed})`}`;
+}
