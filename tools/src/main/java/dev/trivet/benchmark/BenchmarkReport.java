@@ -18,6 +18,7 @@ final class BenchmarkReport {
   private final List<Double> seconds = new ArrayList<>();
   private final List<Double> rooflineRatios = new ArrayList<>();
   private final List<Double> duckDbRatios = new ArrayList<>();
+  private int predictedWithin2xCount;
   private double cpuSeconds;
   private double duckDbCpuSeconds;
 
@@ -30,21 +31,30 @@ final class BenchmarkReport {
 
   void printHeader() {
     printLine(
-        "query   median_s  worst_s  first_s projected_s  disk_mb network_mb query_cpu_s process_cpu_s cpu_skew roofline_s bottleneck busiest_over_mean"
+        "query   median_s predicted_s  worst_s  first_s projected_s  disk_mb network_mb query_cpu_s process_cpu_s cpu_skew roofline_s bottleneck busiest_over_mean"
             + (comparesDuckDb ? " duckdb_s duckdb_cpu_s  ratio" : ""));
   }
 
-  void printQuery(String name, QueryTimer timer, ResourceUse use, @Nullable QueryTimer duckDb) {
+  void printQuery(
+      String name,
+      QueryTimer timer,
+      double predictedSeconds,
+      ResourceUse use,
+      @Nullable QueryTimer duckDb) {
     double median = timer.getMedianSeconds();
     double roofline = use.computeRooflineSeconds(profile, coreCount);
     ResourceUse.Resource bottleneck = use.findBottleneck(profile, coreCount);
     seconds.add(median);
+    if (predictedSeconds <= 2 * median && median <= 2 * predictedSeconds) {
+      predictedWithin2xCount++;
+    }
     rooflineRatios.add(roofline / median);
     cpuSeconds += timer.getMeanCpuSeconds();
     printLine(
-        "%-7s %8.3f %8.3f %8.3f %11.1f %8.1f %10.1f %11.2f %13.2f %8.2f %10.3f %10s %17.2f%s",
+        "%-7s %8.3f %11.3f %8.3f %8.3f %11.1f %8.1f %10.1f %11.2f %13.2f %8.2f %10.3f %10s %17.2f%s",
         name,
         median,
+        predictedSeconds,
         timer.getWorstSeconds(),
         timer.getFirstSeconds(),
         median * profile.timeFactor(),
@@ -64,9 +74,16 @@ final class BenchmarkReport {
     printLine("%-7s FAILED: %s", name, failure);
   }
 
+  boolean hasFailure() {
+    return seconds.contains(Double.POSITIVE_INFINITY);
+  }
+
   void printSummary() {
     printLine("%d of %d answers equal DuckDB's", rooflineRatios.size(), seconds.size());
     if (!rooflineRatios.isEmpty()) {
+      printLine(
+          "predicted within 2x of the measured time: %d of %d queries (%.0f%%)",
+          predictedWithin2xCount, seconds.size(), 100.0 * predictedWithin2xCount / seconds.size());
       printLine(
           "roofline over measured time, median query: %.2f; CPU of all nodes: %.1f s",
           Statistics.computeMedian(rooflineRatios), cpuSeconds);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Times queries one at a time on a loaded cluster, and verifies every answer. */
 public record QueryBenchmark(
@@ -71,8 +72,7 @@ public record QueryBenchmark(
     }
   }
 
-  private boolean runCases(List<Case> cases, Connection trivet, BenchmarkReport report)
-      throws SQLException {
+  private boolean runCases(List<Case> cases, Connection trivet, BenchmarkReport report) {
     for (int pass = 0; pass < options.warmupCount(); pass++) {
       cases.forEach(next -> next.run(true));
     }
@@ -81,19 +81,31 @@ public record QueryBenchmark(
       for (int run = 0; run < options.runCount(); run++) {
         next.run(false);
       }
-      String failure = next.trivet().getFailure();
-      if (failure == null) {
-        report.printQuery(
-            next.query().name(),
-            next.trivet(),
-            ResourceUse.measure(trivet, next.query().sql()),
-            next.duckDb());
-      } else {
-        report.printFailure(next.query().name(), failure);
-      }
+      reportCase(next, trivet, report);
     }
     report.printSummary();
-    return cases.stream().allMatch(next -> next.trivet().getFailure() == null);
+    return !report.hasFailure();
+  }
+
+  private static void reportCase(Case finished, Connection trivet, BenchmarkReport report) {
+    Query query = finished.query();
+    String failure = finished.trivet().getFailure();
+    if (failure != null) {
+      report.printFailure(query.name(), failure);
+      return;
+    }
+    try {
+      String plan = Jdbc.queryStrings(trivet, "EXPLAIN (FORMAT JSON) " + query.sql()).getFirst();
+      report.printQuery(
+          query.name(),
+          finished.trivet(),
+          JsonMapper.shared().readTree(plan).required("predicted_seconds").asDouble(),
+          ResourceUse.measure(trivet, query.sql()),
+          finished.duckDb());
+    } catch (SQLException error) {
+      // The run under EXPLAIN ANALYZE can exceed a timeout that the timed runs met.
+      report.printFailure(query.name(), error.getSQLState() + " " + error.getMessage());
+    }
   }
 
   private static Duration getOwnCpuTime() {

@@ -8,10 +8,16 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The {@code workload} directory of the checkout or package that this class was loaded from. */
 public final class WorkloadFiles {
+  private static final Pattern INCLUDE =
+      Pattern.compile("^-- include (\\S+\\.sql)(?: s/([^/\\n]+)/([^/\\n]*)/)?$", Pattern.MULTILINE);
+  private static final int MAX_INCLUDE_DEPTH = 8;
+
   private WorkloadFiles() {}
 
   public static Path findDirectory() {
@@ -44,6 +50,43 @@ public final class WorkloadFiles {
     throw new TrivetException(
         SqlState.UNDEFINED_FILE,
         "profile \"" + profile + "\" is neither a file nor one of " + names);
+  }
+
+  /** Returns the directory with the path {@code workload}, or with that name in the package. */
+  public static Path findWorkload(String workload) {
+    for (Path directory : List.of(Path.of(workload), findDirectory().resolve(workload))) {
+      if (Files.isRegularFile(directory.resolve("schema.sql"))) {
+        return directory;
+      }
+    }
+    throw new TrivetException(
+        SqlState.UNDEFINED_FILE,
+        "workload \"%s\" is not a directory with schema.sql, here or in %s"
+            .formatted(workload, findDirectory()));
+  }
+
+  /**
+   * Reads {@code file}, and expands each line {@code -- include PATH [s/REGEX/REPLACEMENT/]}. PATH
+   * is relative to {@code file}.
+   */
+  static String readSql(Path file) {
+    return readSql(file, 0);
+  }
+
+  private static String readSql(Path file, int depth) {
+    if (depth > MAX_INCLUDE_DEPTH) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "includes are nested more than " + MAX_INCLUDE_DEPTH + " deep at " + file);
+    }
+    return INCLUDE
+        .matcher(readText(file))
+        .replaceAll(
+            match -> {
+              String sql = readSql(file.resolveSibling(match.group(1)), depth + 1);
+              return Matcher.quoteReplacement(
+                  match.group(2) == null ? sql : sql.replaceAll(match.group(2), match.group(3)));
+            });
   }
 
   /** Returns the files of {@code directory} whose names end in {@code suffix}, in name order. */

@@ -1,10 +1,12 @@
 package dev.trivet.cli;
 
 import dev.trivet.benchmark.Dataset;
+import dev.trivet.benchmark.DirectoryWorkload;
 import dev.trivet.benchmark.FileCache;
 import dev.trivet.benchmark.SiltmarkWorkload;
 import dev.trivet.benchmark.SpillWorkload;
 import dev.trivet.benchmark.TransferBenchmark;
+import dev.trivet.benchmark.Workload;
 import dev.trivet.benchmark.WorkloadFiles;
 import dev.trivet.benchmark.tpc.TpcdsWorkload;
 import dev.trivet.benchmark.tpc.TpchWorkload;
@@ -68,7 +70,7 @@ final class BenchmarkCommand {
         names = "--seed",
         paramLabel = "N",
         description =
-            "The seed of Siltmark's rows, or of TPC-DS's query parameters. Default: ${DEFAULT-VALUE}.")
+            "The seed of the generated rows, or of TPC-DS's query parameters. Default: ${DEFAULT-VALUE}.")
     long value = SiltmarkWorkload.DEFAULT_SEED;
   }
 
@@ -79,29 +81,51 @@ final class BenchmarkCommand {
     @Option(
         names = "--query-directory",
         paramLabel = "DIR",
-        description = "Run the .sql files of DIR in place of workload/queries.")
+        description = "Run the .sql files of DIR in place of the workload's queries.")
     @Nullable Path queryDirectory;
 
-    SiltmarkWorkload createWorkload() {
+    @Option(
+        names = "--workload",
+        paramLabel = "NAME",
+        description =
+            "A directory with schema.sql, generate.sql and queries, or the name of one in workload. Default: ${DEFAULT-VALUE}.")
+    String workloadName = SiltmarkWorkload.NAME;
+
+    Workload createWorkload() {
       return createWorkload(scale.getValue());
     }
 
-    SiltmarkWorkload createWorkload(double scaleFactor) {
-      Path queries =
-          queryDirectory == null
-              ? WorkloadFiles.findDirectory().resolve("queries")
-              : queryDirectory;
-      return new SiltmarkWorkload(scaleFactor, seed.value, queries);
+    Workload createWorkload(double scaleFactor) {
+      if (workloadName.equals(SiltmarkWorkload.NAME)) {
+        return new SiltmarkWorkload(
+            scaleFactor, seed.value, findQueryDirectory(WorkloadFiles.findDirectory()));
+      }
+      Path directory = WorkloadFiles.findWorkload(workloadName);
+      return DirectoryWorkload.readDirectory(
+          directory, scaleFactor, seed.value, findQueryDirectory(directory));
+    }
+
+    /** Refuses any other workload, because {@code feature} depends on Siltmark's tables. */
+    SiltmarkWorkload requireSiltmark(String feature) {
+      if (createWorkload() instanceof SiltmarkWorkload siltmark) {
+        return siltmark;
+      }
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          feature + " needs --workload siltmark, not " + workloadName);
+    }
+
+    private Path findQueryDirectory(Path workloadDirectory) {
+      return queryDirectory == null ? workloadDirectory.resolve("queries") : queryDirectory;
     }
   }
 
   @Command(
       name = "generate",
-      description = "Only generate Siltmark's Parquet files, and print their directory.",
+      description = "Only generate a workload's Parquet files, and print their directory.",
       footer = EXAMPLE + "generate --scale-factor 30")
-  void generateSiltmark(@Mixin ScaleOption scale, @Mixin SeedOption seed)
-      throws IOException, SQLException {
-    SiltmarkWorkload workload = new SiltmarkWorkload(scale.getValue(), seed.value);
+  void generateDataset(@Mixin SiltmarkOptions siltmark) throws IOException, SQLException {
+    Workload workload = siltmark.createWorkload();
     spec.commandLine()
         .getOut()
         .println(Dataset.prepare(workload, FileCache.DEFAULT_DIRECTORY).directory());
@@ -109,7 +133,7 @@ final class BenchmarkCommand {
 
   @Command(
       name = "queries",
-      description = "Run Siltmark's 12 joins one at a time.",
+      description = "Run Siltmark's 12 joins, or another workload's queries, one at a time.",
       footer = EXAMPLE + "queries --profile siltmark-240 --scale-factor 30 --layout keyed")
   int runSiltmark(@Mixin BenchmarkOptions options, @Mixin SiltmarkOptions siltmark)
       throws IOException, SQLException {
@@ -150,7 +174,8 @@ final class BenchmarkCommand {
               description = "The time over which they arrive. Default: ${DEFAULT-VALUE}.")
           int minutes)
       throws IOException, SQLException {
-    return options.runAge(siltmark.createWorkload(), loadCount, Duration.ofMinutes(minutes));
+    return options.runAge(
+        siltmark.requireSiltmark("benchmark age"), loadCount, Duration.ofMinutes(minutes));
   }
 
   @Command(

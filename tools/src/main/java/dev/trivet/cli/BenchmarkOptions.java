@@ -80,6 +80,13 @@ final class BenchmarkOptions {
   Map<String, String> settings = new LinkedHashMap<>();
 
   @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description =
+          "Cancel a query after this time, and count it as an infinite wait. Default: none.")
+  @Nullable Double timeoutSeconds;
+
+  @Option(
       names = "--compare-duckdb",
       description = "Also time DuckDB on all cores, with its tables loaded.")
   boolean comparesDuckDb;
@@ -119,6 +126,15 @@ final class BenchmarkOptions {
 
   Profile readProfile() {
     return Profile.read(WorkloadFiles.findProfile(profile));
+  }
+
+  private Map<String, String> getSessionSettings() {
+    Map<String, String> sessionSettings = new LinkedHashMap<>(settings);
+    if (timeoutSeconds != null) {
+      sessionSettings.put(
+          "statement_timeout", Long.toString((long) Math.ceil(timeoutSeconds * 1000)));
+    }
+    return sessionSettings;
   }
 
   private int getWorkerCoreCount() {
@@ -178,14 +194,15 @@ final class BenchmarkOptions {
         selectQueries(workload),
         readProfile(),
         getWorkerCoreCount(),
-        new QueryBenchmark.Options(warmupCount, runCount, settings, comparesDuckDb));
+        new QueryBenchmark.Options(warmupCount, runCount, getSessionSettings(), comparesDuckDb));
   }
 
   /** Measures waits under traffic, and returns the exit status. */
   int runTraffic(SiltmarkWorkload workload, TrafficOptions traffic)
       throws IOException, SQLException {
     LoadBenchmark.Options options =
-        traffic.createOptions((double) readProfile().timeFactor(), warmupCount, runCount, settings);
+        traffic.createOptions(
+            (double) readProfile().timeFactor(), warmupCount, runCount, getSessionSettings());
     validate();
     List<Workload.Query> queries = selectQueries(workload);
     Dataset dataset = Dataset.prepare(workload, cacheDirectory);
@@ -264,6 +281,11 @@ final class BenchmarkOptions {
     if (runCount < 1 || warmupCount < 0) {
       throw new ParameterException(
           spec.commandLine(), "--runs must be at least 1, and --warmups at least 0");
+    }
+    if (timeoutSeconds != null && !(timeoutSeconds > 0 && timeoutSeconds <= 1_000_000)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--timeout must be above 0 and at most 1000000, not " + timeoutSeconds);
     }
     if (url != null && directory != null) {
       throw new ParameterException(spec.commandLine(), "--url and --directory exclude each other");

@@ -59,7 +59,7 @@ final class RecoveryCommand implements Callable<Integer> {
           "--rate must be at least 1, and --worker-trials and --leader-trials at least 0");
     }
     options.validate();
-    SiltmarkWorkload workload = siltmark.createWorkload();
+    SiltmarkWorkload workload = siltmark.requireSiltmark("benchmark recovery");
     RecoveryBenchmark.Options trials =
         new RecoveryBenchmark.Options(
             queriesPerHour,

@@ -94,11 +94,13 @@ final class ShapesCommand implements Callable<Integer> {
       throw new TrivetException(
           SqlState.INVALID_PARAMETER_VALUE, "--join-seed and --query-directory exclude each other");
     }
-    return joinSeed == null
-        ? siltmark.createWorkload()
-        : new SiltmarkWorkload(
-            siltmark.scale.getValue(),
-            siltmark.seed.value,
-            AdHocJoinGenerator.generateQueries(joinSeed));
+    if (joinSeed == null) {
+      return siltmark.createWorkload();
+    }
+    siltmark.requireSiltmark("--join-seed");
+    return new SiltmarkWorkload(
+        siltmark.scale.getValue(),
+        siltmark.seed.value,
+        AdHocJoinGenerator.generateQueries(joinSeed));
   }
 }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -54,6 +55,24 @@ class WorkloadsTest {
     }
 
     assertThat(shapes.values()).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "freight, freight/queries, KEYED",
+    "siltmark-text, siltmark-text/queries, RANDOM",
+    "., analyst, KEYED"
+  })
+  void directoryWorkloadIsRight(String name, String queryDirectory, Layout layout)
+      throws IOException, SQLException {
+    Path root = WorkloadFiles.findDirectory();
+    Workload workload =
+        DirectoryWorkload.readDirectory(root.resolve(name), 0.01, 7, root.resolve(queryDirectory));
+    Dataset dataset = Dataset.prepare(workload, cacheDirectory);
+    try (InProcessCluster cluster = startAndLoad(dataset, layout);
+        Connection connection = cluster.connect()) {
+      verifyQueries(dataset, connection, "balanced");
+    }
   }
 
   @Test
@@ -95,9 +114,14 @@ class WorkloadsTest {
     try (InProcessCluster cluster = startCluster()) {
       assertThat(runCommand(cluster, "keyed", 0))
           .contains("loaded", "2 of 2 answers equal DuckDB's")
+          .containsPattern("predicted within 2x of the measured time: [0-2] of 2 queries")
           .containsPattern("stored: \\d+ bytes, Parquet: \\d+ bytes, ratio 0\\.\\d+")
           .matches("(?s).*\ngeometric mean: [0-9.]+ s measured \\([0-9.]+ s projected\\)\n");
       assertThat(runCommand(cluster, "keyed", 0)).doesNotContain("loaded");
+      assertThat(runBenchmark(cluster, 1, "queries", "--timeout=0.001"))
+          .contains("FAILED: 57014", "geometric mean: Infinity");
+      assertThat(runBenchmark(cluster, 1, "queries", "--workload=missing"))
+          .contains("workload \"missing\" is not a directory with schema.sql");
       assertThat(runCommand(cluster, "random", 1)).contains("in the keyed layout, not");
 
       for (int run = 0; run < 2; run++) {

@@ -1,0 +1,1 @@
+-- include ../../queries/q03.sql s/customer_id <> 0/customer_id <> 'CUST-00000000000'/

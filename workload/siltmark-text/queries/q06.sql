@@ -1,0 +1,1 @@
+-- include ../../queries/q06.sql

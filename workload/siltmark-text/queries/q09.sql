@@ -1,0 +1,1 @@
+-- include ../../queries/q09.sql

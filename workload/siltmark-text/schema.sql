@@ -1,0 +1,2 @@
+-- Siltmark with every identifier as a text code.
+-- include ../schema.sql s/_id (INTEGER|BIGINT)/_id VARCHAR/
