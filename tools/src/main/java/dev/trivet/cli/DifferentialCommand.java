@@ -118,7 +118,7 @@ final class DifferentialCommand implements Callable<Integer> {
     return report.failureCount() == 0 ? 0 : 1;
   }
 
-  private static void checkRange(String option, int value, int minimum, int maximum) {
+  static void checkRange(String option, int value, int minimum, int maximum) {
     if (value < minimum || value > maximum) {
       throw new TrivetException(
           SqlState.INVALID_PARAMETER_VALUE,
