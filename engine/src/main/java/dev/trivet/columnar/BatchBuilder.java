@@ -57,6 +57,22 @@ public final class BatchBuilder {
     return bytes;
   }
 
+  /**
+   * Returns the memory that one more batch may need beside {@link #getRetainedBytes}, because a
+   * large array of strings is copied into one of twice its size.
+   */
+  public long getGrowthBytes() {
+    long bytes = 0;
+    for (VectorBuilder column : columns) {
+      if (column instanceof BytesVectorBuilder strings
+          && strings.getStringBytes() > 2 * Batch.MAX_STRING_BYTES) {
+        long rowBytes = strings.getStringBytes() / rowCount;
+        bytes += strings.getGrowthBytes(Math.max(Batch.MAX_STRING_BYTES, 2 * rowBytes));
+      }
+    }
+    return bytes;
+  }
+
   public long getRetainedBytes() {
     long bytes = 0;
     for (VectorBuilder column : columns) {

@@ -45,6 +45,13 @@ public final class BatchSizes {
     return end;
   }
 
+  /** Returns the end of the batch that starts at {@code rows[start]} of {@code source}. */
+  public static int findEnd(Batch source, int[] rows, int start, int end) {
+    return getMaxStringBytes(source) <= Batch.MAX_STRING_BYTES
+        ? end
+        : findEnd(index -> getStringBytes(source, rows[index]), start, end);
+  }
+
   /** Like {@link #findEnd(IntToLongFunction, int, int, long)}, with the limit of one batch. */
   public static int findEnd(IntToLongFunction rowBytes, int start, int end) {
     return findEnd(rowBytes, start, end, Batch.MAX_STRING_BYTES);

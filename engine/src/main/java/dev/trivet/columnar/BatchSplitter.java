@@ -1,8 +1,8 @@
 package dev.trivet.columnar;
 
 /**
- * Splits batches that exceed a row count or {@link Batch#MAX_STRING_BYTES}, so that a consumer may
- * expand their dictionaries. Other batches pass without a copy.
+ * Splits batches that exceed a row count or a number of string bytes, so that a consumer may expand
+ * their dictionaries. Other batches pass without a copy.
  */
 public final class BatchSplitter implements BatchSink {
   private final int maxRowCount;

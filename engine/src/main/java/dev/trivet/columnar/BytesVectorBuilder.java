@@ -189,6 +189,15 @@ public final class BytesVectorBuilder extends VectorBuilder {
     return new BytesVector(data, offsets, buildNulls());
   }
 
+  /** Returns the size of the array that {@code addedBytes} more bytes would allocate, or 0. */
+  long getGrowthBytes(long addedBytes) {
+    return getStringBytes() + addedBytes > data.length ? 2L * data.length : 0;
+  }
+
+  public int getLength(int row) {
+    return offsets[row + 1] - offsets[row];
+  }
+
   /** Returns the total length of the rows. */
   public int getStringBytes() {
     return offsets[rowCount];

@@ -2,6 +2,7 @@ package dev.trivet.execution;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
+import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.DataType;
@@ -17,12 +18,18 @@ public final class BlockEncoder implements BatchSink {
   /** Smaller batches are coalesced, so that their headers do not dominate. */
   private static final int MIN_BATCH_ROW_COUNT = 256;
 
+  /** Larger batches are split, since a merge holds one batch of each of many inputs. */
+  private static final int MAX_STRING_BYTES = 128 << 10;
+
+  private static final int MAX_BATCH_VALUE_COUNT = 1 << 15;
+
   private final List<DataType> types;
   private final Consumer<byte[]> consumer;
   private final BatchBuilder smallBatches;
   private ByteOutput block = new ByteOutput();
   private final long firstBlockRowCount;
   private long rowCount;
+  private long readerBytes;
 
   /** Creates a writer that ends its first block after {@code firstBlockRowCount} rows, if any. */
   public BlockEncoder(List<DataType> types, int firstBlockRowCount, Consumer<byte[]> consumer) {
@@ -42,15 +49,12 @@ public final class BlockEncoder implements BatchSink {
         finish();
       }
     }
-    if (start == 0
-        && (batch.rowCount() >= MIN_BATCH_ROW_COUNT
-            || BatchSizes.getMaxStringBytes(batch) >= BLOCK_BYTES)) {
+    if (start == 0 && isLarge(batch.rowCount(), BatchSizes.getMaxStringBytes(batch))) {
       encodeSmallBatches();
       encode(batch);
     } else {
       smallBatches.appendRange(batch, start, batch.rowCount());
-      if (smallBatches.getRowCount() >= MIN_BATCH_ROW_COUNT
-          || smallBatches.getStringBytes() >= BLOCK_BYTES) {
+      if (isLarge(smallBatches.getRowCount(), smallBatches.getStringBytes())) {
         encodeSmallBatches();
       }
     }
@@ -66,6 +70,16 @@ public final class BlockEncoder implements BatchSink {
     return rowCount;
   }
 
+  /** Returns the most memory that a reader's current block and decoded batch take together. */
+  public long getReaderBytes() {
+    return readerBytes;
+  }
+
+  private boolean isLarge(int batchRowCount, long stringBytes) {
+    return batchRowCount >= MIN_BATCH_ROW_COUNT
+        || stringBytes + (long) batchRowCount * types.size() * Long.BYTES >= BLOCK_BYTES;
+  }
+
   private void encodeSmallBatches() {
     if (smallBatches.getRowCount() > 0) {
       encode(smallBatches.build());
@@ -74,7 +88,26 @@ public final class BlockEncoder implements BatchSink {
   }
 
   private void encode(Batch batch) {
+    int maxRowCount = Math.max(1, MAX_BATCH_VALUE_COUNT / Math.max(1, types.size()));
+    if (batch.rowCount() <= maxRowCount
+        && BatchSizes.getMaxStringBytes(batch) <= MAX_STRING_BYTES) {
+      encodeSlice(batch);
+      return;
+    }
+    BatchGatherer gatherer = new BatchGatherer(types.size());
+    for (int start = 0, end; start < batch.rowCount(); start = end) {
+      end = Math.min(batch.rowCount(), start + maxRowCount);
+      end =
+          BatchSizes.findEnd(
+              row -> BatchSizes.getStringBytes(batch, row), start, end, MAX_STRING_BYTES);
+      encodeSlice(gatherer.slice(batch, start, end));
+    }
+  }
+
+  private void encodeSlice(Batch batch) {
     BatchCodec.encode(types, batch, block);
+    long valueBytes = (long) batch.rowCount() * types.size() * Long.BYTES;
+    readerBytes = Math.max(readerBytes, 2L * block.getSize() + valueBytes);
     if (block.getSize() >= BLOCK_BYTES) {
       endBlock();
     }

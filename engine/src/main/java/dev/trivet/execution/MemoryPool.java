@@ -21,6 +21,9 @@ public final class MemoryPool {
   /** Background work may enter the headroom a little, so that a small load rarely waits. */
   private static final double BACKGROUND_FRACTION = 0.85;
 
+  /** The part of the pool that is kept for queries which need at most twice as much in all. */
+  private static final double SMALL_QUERY_FRACTION = 1.0 / 32;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
   /** Another operator's brief peak may hold the headroom, so a working set polls this often. */
@@ -119,6 +122,11 @@ public final class MemoryPool {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // Pools have identity.
+  private boolean isGrant() {
+    return root != this;
+  }
+
   private void addBytes(long deltaBytes) {
     usedBytes += deltaBytes;
     peakBytes = Math.max(peakBytes, usedBytes);
@@ -140,8 +148,13 @@ public final class MemoryPool {
 
     @Override
     public void resize(long newBytes) {
-      for (int pollCount = 0; !tryResizeBriefly(newBytes); pollCount++) {
-        if (newBytes > limitBytes || pollCount == WORKING_SET_POLL_COUNT) {
+      long keptBytes = isGrant() ? (long) (limitBytes * SMALL_QUERY_FRACTION) : 0;
+      boolean isSmall = getUsedBytes() - bytes + newBytes <= 2 * keptBytes;
+      long maxBytes = isSmall ? limitBytes : limitBytes - keptBytes;
+      // A small query outwaits the large ones, which release their memory when they fail.
+      int maxPollCount = WORKING_SET_POLL_COUNT * (isSmall ? 5 : 1);
+      for (int pollCount = 0; !resizeWithin(newBytes, maxBytes, maxBytes); pollCount++) {
+        if (newBytes > maxBytes || pollCount == maxPollCount) {
           throw new TrivetException(
               SqlState.OUT_OF_MEMORY,
               "out of memory: an operator needs %d bytes, and %d of memory_bytes = %d are in use"
@@ -172,11 +185,10 @@ public final class MemoryPool {
     }
 
     /** Returns 0 on success, the bytes that the root pool lacks, or -1 if the grant is used up. */
-    @SuppressWarnings("ReferenceEquality") // Pools have identity.
     private long apply(long newBytes, long grantBytes, long rootBytes) {
       synchronized (root) {
         long deltaBytes = newBytes - bytes;
-        boolean isGrant = root != MemoryPool.this;
+        boolean isGrant = isGrant();
         if (deltaBytes > 0 && isGrant && usedBytes + deltaBytes > grantBytes) {
           return -1;
         }

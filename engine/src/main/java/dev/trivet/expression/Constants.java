@@ -5,6 +5,7 @@ import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Decimals;
+import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.Interval;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.LongVectorBuilder;
@@ -24,7 +25,13 @@ public final class Constants {
     }
     return switch (vector) {
       case LongVector longs -> Constant.ofLong(type, longs.values()[row]);
-      case ByteStringVector strings -> new Constant(type, null, new Bytes(strings.copyValue(row)));
+      case ByteStringVector strings ->
+          new Constant(
+              type,
+              null,
+              new Bytes(
+                  HeapAccount.copyBytes(
+                      strings.data(), strings.getStart(row), strings.getEnd(row))));
     };
   }
 

@@ -4,6 +4,7 @@ import static dev.trivet.columnar.DataType.BIGINT;
 import static dev.trivet.columnar.DataType.INTEGER;
 import static dev.trivet.columnar.DataType.TIMESTAMP;
 
+import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
@@ -11,6 +12,7 @@ import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.And;
@@ -50,6 +52,20 @@ public final class ExpressionCompiler {
 
   public static CompiledExpression compile(Expression expression, List<Column> input) {
     return new ExpressionCompiler(input, true).compileNode(expression);
+  }
+
+  /**
+   * Evaluates {@code expression} on all rows of a table's sample at once.
+   *
+   * @throws dev.trivet.columnar.TrivetException also if the buffers for that would be too large
+   */
+  public static Vector evaluateSample(Expression expression, List<Column> input, Batch sample) {
+    BufferLimits limits = BufferLimits.of(List.of(expression));
+    if (sample.rowCount() > limits.rowCount()) {
+      throw new BufferLimits.OverflowException();
+    }
+    return ScopedValue.where(BufferLimits.CURRENT, limits)
+        .call(() -> compile(expression, input).evaluate(sample));
   }
 
   public static CompiledFilter compileFilter(Expression predicate, List<Column> input) {

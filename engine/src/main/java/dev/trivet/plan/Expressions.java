@@ -1,5 +1,6 @@
 package dev.trivet.plan;
 
+import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.TimeSlice;
@@ -20,6 +21,9 @@ import java.util.function.UnaryOperator;
 
 /** Traversal and construction of expressions. */
 public final class Expressions {
+  /** The heap that a term takes in a plan. */
+  public static final int BYTES_PER_TERM = 48;
+
   private static final int MAX_TERM_COUNT = 200_000;
 
   /** Every traversal charges this for a term, which makes all rewrites preemptible. */
@@ -136,6 +140,7 @@ public final class Expressions {
   }
 
   private static List<Expression> mapAll(List<Expression> list, UnaryOperator<Expression> mapper) {
-    return list.stream().map(mapper).toList();
+    List<Expression> mapped = list.stream().map(mapper).toList();
+    return HeapAccount.allocateObject((long) list.size() * BYTES_PER_TERM, () -> mapped);
   }
 }

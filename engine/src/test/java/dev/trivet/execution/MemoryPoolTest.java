@@ -23,6 +23,15 @@ class MemoryPoolTest {
   }
 
   @Test
+  void aLargeQueryLeavesRoomForTheWorkingSetOfASmallOne() {
+    MemoryReservation large = pool.createGrant(Long.MAX_VALUE).createReservation();
+    assertThatThrownBy(() -> large.resize(1000)).hasMessageContaining("memory_bytes = 1000");
+    large.resize(969);
+    pool.createGrant(Long.MAX_VALUE).createReservation().resize(31);
+    assertThat(pool.getUsedBytes()).isEqualTo(1000);
+  }
+
+  @Test
   void aWorkingSetWaitsForABriefPeakToEnd() {
     MemoryReservation peak = pool.createReservation();
     assertThat(peak.tryResizeBriefly(1000)).isTrue();

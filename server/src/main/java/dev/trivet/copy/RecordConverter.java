@@ -17,7 +17,7 @@ public final class RecordConverter implements BatchReader {
   /** The field index of a column that the input lacks, whose values are NULL. */
   public static final int ABSENT = -1;
 
-  private static final int MAX_BATCH_BYTES = 4 << 20;
+  private static final int MAX_BATCH_BYTES = 2 * Batch.MAX_STRING_BYTES;
 
   private final RecordReader records;
   private final ColumnLayout[] columns;
@@ -61,7 +61,7 @@ public final class RecordConverter implements BatchReader {
         appendValue(record, column);
       }
       builder.endRow();
-      batchBytes += record.getEnd(fieldCount - 1);
+      batchBytes += record.getEnd(fieldCount - 1) + columns.length * Long.BYTES;
     }
     return builder.getRowCount() == 0 ? null : builder.build();
   }

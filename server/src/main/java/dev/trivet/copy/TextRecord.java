@@ -2,12 +2,12 @@ package dev.trivet.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.sql.SqlLimits;
 import java.io.DataInput;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -81,7 +81,7 @@ public final class TextRecord {
       if (length >= MAX_RECORD_BYTES) {
         throw createLimitError(MAX_RECORD_BYTES + " bytes");
       }
-      data = Arrays.copyOf(data, length * 2);
+      data = HeapAccount.growBytes(data, length * 2);
     }
     data[length++] = (byte) value;
   }
@@ -92,7 +92,7 @@ public final class TextRecord {
       throw createLimitError(MAX_RECORD_BYTES + " bytes");
     }
     if (length + count > data.length) {
-      data = Arrays.copyOf(data, Math.max(length + count, 2 * data.length));
+      data = HeapAccount.growBytes(data, Math.max(length + count, 2 * data.length));
     }
     input.readFully(data, length, count);
     length += count;

@@ -16,6 +16,11 @@ public interface Aggregator extends AutoCloseable {
    */
   Vector emit(int start, int end);
 
+  /** Returns about the length of a group's result if it is a byte string, and otherwise 0. */
+  default long getResultBytes(int group) {
+    return 0;
+  }
+
   /** Empties the groups from {@code start} up to {@code end}. */
   void reset(int start, int end);
 

@@ -3,6 +3,7 @@ package dev.trivet.execution.aggregation;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.MemoryReservation;
@@ -22,6 +23,7 @@ final class GroupStates implements AutoCloseable {
   private final GroupTable table;
   private final Aggregator[] aggregators;
   private final BatchGatherer gatherer;
+  private final boolean hasStringResults;
   private int capacity;
   private int[] rowNumbers = new int[0];
 
@@ -31,6 +33,7 @@ final class GroupStates implements AutoCloseable {
     this.context = context;
     List<Column> input = node.input().outputs();
     keyIndexes = Column.findIndexes(node.keys(), input);
+    hasStringResults = node.calls().stream().anyMatch(call -> call.output().type().isString());
     memory = context.createReservation();
     table = new GroupTable(Arrays.stream(keyIndexes).mapToObj(fields::get).toList());
     gatherer = new BatchGatherer(fields.size());
@@ -64,10 +67,12 @@ final class GroupStates implements AutoCloseable {
       return true;
     }
     int neededCapacity = table.getNeededCapacity(rowCount);
-    long bytes = getRetainedBytes();
+    long retainedBytes = getRetainedBytes();
+    long bytes = retainedBytes;
     if (neededCapacity > capacity) {
       bytes *= roundUpToPowerOfTwo(neededCapacity) / capacity;
     }
+    bytes = Math.max(bytes, retainedBytes + table.getGrowthBytes());
     return neededCapacity <= maxGroupCount
         && (bytes <= memory.getBytes() || memory.tryResize(bytes));
   }
@@ -126,11 +131,15 @@ final class GroupStates implements AutoCloseable {
   /** Pushes all groups into {@code sink}, without finishing it. */
   void emit(BatchSink sink) {
     int groupCount = getGroupCount();
-    for (int start = 0;
-        start < groupCount && sink.needsInput();
-        start += context.getBatchRowCount()) {
+    Batch keys = table.getStoredKeys();
+    boolean limitsBytes =
+        hasStringResults || BatchSizes.getMaxStringBytes(keys) > Batch.MAX_STRING_BYTES;
+    for (int start = 0, end; start < groupCount && sink.needsInput(); start = end) {
       context.checkpoint();
-      int end = Math.min(groupCount, start + context.getBatchRowCount());
+      end = Math.min(groupCount, start + context.getBatchRowCount());
+      if (limitsBytes) {
+        end = BatchSizes.findEnd(group -> getOutputBytes(keys, group), start, end);
+      }
       sink.accept(appendResults(table.getKeys(start, end), start));
     }
   }
@@ -147,6 +156,14 @@ final class GroupStates implements AutoCloseable {
       aggregator.close();
     }
     memory.close();
+  }
+
+  private long getOutputBytes(Batch keys, int group) {
+    long bytes = BatchSizes.getStringBytes(keys, group);
+    for (Aggregator aggregator : aggregators) {
+      bytes += aggregator.getResultBytes(group);
+    }
+    return bytes;
   }
 
   private void accumulate(Batch batch, int[] groups) {

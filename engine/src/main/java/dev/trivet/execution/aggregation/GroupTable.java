@@ -122,12 +122,21 @@ final class GroupTable {
         : gatherer.gather(originalKeys.build(), range, range.length);
   }
 
+  /** Returns the keys of all groups, in the form from which {@link #getKeys} copies them. */
+  Batch getStoredKeys() {
+    return (originalKeys == null ? packedKeys : originalKeys).build();
+  }
+
   void clear() {
     index.clear();
     packedKeys.clear();
     if (originalKeys != null) {
       originalKeys.clear();
     }
+  }
+
+  long getGrowthBytes() {
+    return packedKeys.getGrowthBytes() + (originalKeys == null ? 0 : originalKeys.getGrowthBytes());
   }
 
   long getRetainedBytes() {

@@ -58,6 +58,11 @@ class ReducingAccumulator<T> extends Accumulator {
   }
 
   @Override
+  public long getResultBytes(int group) {
+    return getSizeBytes(states.get(group));
+  }
+
+  @Override
   public void reset(int start, int end) {
     for (int group = start; group < end; group++) {
       stateBytes -= getSizeBytes(states.set(group, null));

@@ -2,6 +2,7 @@ package dev.trivet.execution.aggregation;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
+import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
@@ -39,6 +40,9 @@ final class SortingAggregator implements Aggregator {
   private @Nullable RowCursor cursor;
   private long position;
 
+  /** Each group's string bytes, which bound the length of its result. Empty for a long result. */
+  private long[] inputBytes = new long[0];
+
   SortingAggregator(AggregateCall call, List<Column> columns, OperatorContext context) {
     this.call = call;
     input = new CallInput(call, columns);
@@ -66,6 +70,7 @@ final class SortingAggregator implements Aggregator {
   @Override
   public void grow(int capacity) {
     counts.grow(capacity);
+    inputBytes = Arrays.copyOf(inputBytes, call.output().type().isLong() ? 0 : capacity);
   }
 
   @Override
@@ -83,7 +88,11 @@ final class SortingAggregator implements Aggregator {
     Vector[] columns =
         Arrays.copyOf(batch.selectColumns(columnIndexes).columns(), columnIndexes.length + 1);
     columns[columnIndexes.length] = new LongVector(groupNumbers, null);
-    sorter.add(gatherer.filter(new Batch(batch.rowCount(), columns), rows, count));
+    Batch selected = gatherer.filter(new Batch(batch.rowCount(), columns), rows, count);
+    for (int i = 0; inputBytes.length > 0 && i < count; i++) {
+      inputBytes[groups[rows[i]]] += BatchSizes.getStringBytes(selected, i);
+    }
+    sorter.add(selected);
   }
 
   @Override
@@ -108,13 +117,18 @@ final class SortingAggregator implements Aggregator {
   }
 
   @Override
+  public long getResultBytes(int group) {
+    return group < inputBytes.length ? inputBytes[group] : 0;
+  }
+
+  @Override
   public void reset(int start, int end) {
     throw new IllegalStateException(call.function() + " cannot be part of a partial aggregate");
   }
 
   @Override
   public long getRetainedBytes() {
-    return counts.getRetainedBytes();
+    return counts.getRetainedBytes() + (long) inputBytes.length * Long.BYTES;
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.DataType;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
@@ -52,9 +53,12 @@ public final class ExternalSorter implements AutoCloseable {
     if (buffer.getRowCount() / 2 >= limit) {
       keepRows(sortAndTruncate(buffer.build()));
     }
-    // The extra half covers most of the buffer's next doubling.
+    // Columns of longs double one at a time, which an extra half mostly covers.
+    long growthBytes = Math.max(buffer.getRetainedBytes() / 2, buffer.getGrowthBytes());
     long bytes =
-        buffer.getRetainedBytes() * 3 / 2 + (long) buffer.getRowCount() * RowSorter.BYTES_PER_ROW;
+        buffer.getRetainedBytes()
+            + growthBytes
+            + (long) buffer.getRowCount() * RowSorter.BYTES_PER_ROW;
     if (buffer.getRowCount() < MIN_RUN_ROW_COUNT && bytes <= SpillFile.BUFFER_BYTES) {
       // A spill needs as much memory, and small batches would otherwise get a file each.
       memory.resize(Math.max(bytes, memory.getBytes()));
@@ -132,6 +136,7 @@ public final class ExternalSorter implements AutoCloseable {
         context.checkpoint();
         int start = position;
         position = Math.min(sortedRows.length, start + context.getBatchRowCount());
+        position = BatchSizes.findEnd(rows, sortedRows, start, position);
         return position == start
             ? null
             : gatherer.gather(

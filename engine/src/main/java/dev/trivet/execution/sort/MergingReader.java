@@ -12,6 +12,7 @@ public final class MergingReader implements BatchReader {
   private final List<? extends BatchReader> readers;
   private final RowOrder order;
   private final int batchRowCount;
+  private final boolean hasStrings;
   private final BatchBuilder output;
 
   /** A binary min-heap of the inputs that have rows left. */
@@ -38,6 +39,7 @@ public final class MergingReader implements BatchReader {
     this.readers = readers;
     this.order = order;
     this.batchRowCount = batchRowCount;
+    hasStrings = !types.stream().allMatch(DataType::isLong);
     output = new BatchBuilder(types);
     heap = new Input[readers.size()];
   }
@@ -48,7 +50,9 @@ public final class MergingReader implements BatchReader {
       buildHeap();
     }
     output.clear();
-    while (heapSize > 0 && output.getRowCount() < batchRowCount) {
+    while (heapSize > 0
+        && output.getRowCount() < batchRowCount
+        && !(hasStrings && output.isFull(batchRowCount))) {
       copyFirstRows(heap[0]);
     }
     return output.getRowCount() == 0 ? null : output.build();

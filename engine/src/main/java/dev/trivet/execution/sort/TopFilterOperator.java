@@ -2,15 +2,14 @@ package dev.trivet.execution.sort;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
-import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.BatchSplitter;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode.TopFilter;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /** The operator of a {@link TopFilter}. It never spills, because it may emit rows at any time. */
 public final class TopFilterOperator implements BatchSink {
@@ -99,13 +98,8 @@ public final class TopFilterOperator implements BatchSink {
 
   private void flush() {
     compact();
-    Batch rows = buffer.build();
-    BatchGatherer gatherer = new BatchGatherer(rows.columns().length);
-    for (int start = 0; start < rows.rowCount(); start += context.getBatchRowCount()) {
-      int[] indexes =
-          IntStream.range(start, Math.min(rows.rowCount(), start + context.getBatchRowCount()))
-              .toArray();
-      downstream.accept(gatherer.gather(rows, indexes, indexes.length));
+    if (buffer.getRowCount() > 0) {
+      new BatchSplitter(context.getBatchRowCount(), downstream).accept(buffer.build());
     }
     buffer = createBuffer();
     memory.close();

@@ -80,6 +80,11 @@ final class SlidingAggregate implements WindowFunction {
   }
 
   @Override
+  public long getResultBytes(int row) {
+    return accumulator.getResultBytes(row);
+  }
+
+  @Override
   public Vector getResults(int rowCount) {
 
     return accumulator.emit(0, rowCount);

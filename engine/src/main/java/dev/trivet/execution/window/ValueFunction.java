@@ -1,5 +1,6 @@
 package dev.trivet.execution.window;
 
+import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -60,6 +61,11 @@ final class ValueFunction implements WindowFunction {
     } else {
       results.appendNull();
     }
+  }
+
+  @Override
+  public long getResultBytes(int row) {
+    return results instanceof BytesVectorBuilder strings ? strings.getLength(row) : 0;
   }
 
   @Override

@@ -19,6 +19,11 @@ interface WindowFunction {
   /** Computes the result at {@code current.row}. Row 0 starts a new batch. */
   void evaluateRow(CurrentRow current);
 
+  /** Returns about the length of the result at {@code row} if it is a byte string, or else 0. */
+  default long getResultBytes(int row) {
+    return 0;
+  }
+
   /** Returns the results of the batch, valid until the next one starts. */
   Vector getResults(int rowCount);
 }

@@ -3,6 +3,7 @@ package dev.trivet.execution.window;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.OperatorContext;
@@ -19,6 +20,7 @@ public final class WindowOperator implements BatchSink {
   private final BatchSink downstream;
   private final ExternalSorter sorter;
   private final BatchGatherer gatherer;
+  private final boolean hasStringResults;
   private long rowCount;
 
   private WindowOperator(
@@ -32,6 +34,7 @@ public final class WindowOperator implements BatchSink {
             SortedInput.getPeerOrder(node),
             PlanNode.Sort.NO_LIMIT,
             context);
+    hasStringResults = node.calls().stream().anyMatch(call -> call.output().type().isString());
     gatherer = new BatchGatherer(fields.size());
   }
 
@@ -76,25 +79,30 @@ public final class WindowOperator implements BatchSink {
       context.checkpoint();
       int count = 0;
       do {
-        rows[count++] = cursor.seek(position++);
-      } while (count < rows.length && cursor.isBuffered(position));
-      downstream.accept(
-          evaluate(functions, current, gatherer.gather(cursor.getBatch(), rows, count)));
+        rows[count] = cursor.seek(position + count);
+      } while (++count < rows.length && cursor.isBuffered(position + count));
+      count = BatchSizes.findEnd(cursor.getBatch(), rows, 0, count);
+      Batch output = evaluate(functions, current, gatherer.gather(cursor.getBatch(), rows, count));
+      position += output.rowCount();
+      downstream.accept(output);
     }
   }
 
-  private static Batch evaluate(WindowFunction[] functions, CurrentRow current, Batch batch) {
-    for (int row = 0; row < batch.rowCount(); row++) {
-      current.advance(batch, row);
+  /** Returns the first rows of {@code batch} with their results, as many as fill one batch. */
+  private Batch evaluate(WindowFunction[] functions, CurrentRow current, Batch batch) {
+    int count = 0;
+    for (long bytes = 0; count < batch.rowCount() && bytes < Batch.MAX_STRING_BYTES; count++) {
+      current.advance(batch, count);
       for (WindowFunction function : functions) {
         function.evaluateRow(current);
+        bytes += hasStringResults ? function.getResultBytes(count) : 0;
       }
     }
     int inputCount = batch.columns().length;
     Vector[] columns = Arrays.copyOf(batch.columns(), inputCount + functions.length);
     for (int i = 0; i < functions.length; i++) {
-      columns[inputCount + i] = functions[i].getResults(batch.rowCount());
+      columns[inputCount + i] = functions[i].getResults(count);
     }
-    return new Batch(batch.rowCount(), columns);
+    return new Batch(count, columns);
   }
 }

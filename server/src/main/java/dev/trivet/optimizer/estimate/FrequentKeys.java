@@ -119,7 +119,7 @@ public final class FrequentKeys {
     try {
       Vector[] values =
           request.keys.stream()
-              .map(key -> ExpressionCompiler.compile(key, columns).evaluate(rows))
+              .map(key -> ExpressionCompiler.evaluateSample(key, columns, rows))
               .toArray(Vector[]::new);
       return countKeys(request, new Batch(rows.rowCount(), values));
     } catch (TrivetException _) {

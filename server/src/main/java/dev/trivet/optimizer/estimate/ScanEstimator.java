@@ -139,7 +139,7 @@ public final class ScanEstimator {
 
   private double evaluateAndCount(Expression expression) {
     try {
-      Vector values = ExpressionCompiler.compile(expression, columns).evaluate(sample);
+      Vector values = ExpressionCompiler.evaluateSample(expression, columns, sample);
       double count =
           countDistinctValues(new Batch(sample.rowCount(), values), 0, expression.type());
       return isSampleComplete() || count * MIN_ROWS_PER_SAMPLED_VALUE <= sample.rowCount()

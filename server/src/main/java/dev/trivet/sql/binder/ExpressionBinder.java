@@ -1,6 +1,7 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.ConstantFolder;
@@ -52,8 +53,10 @@ final class ExpressionBinder {
 
   Expression bind(SqlExpression syntax) {
     try {
-      return context.bindNested(
-          syntax.position(), () -> locateErrors(syntax, () -> bindNode(syntax)));
+      Expression bound =
+          context.bindNested(syntax.position(), () -> locateErrors(syntax, () -> bindNode(syntax)));
+      // Each use of a view binds its text again, so the statement's length is no bound.
+      return HeapAccount.allocateObject(Expressions.BYTES_PER_TERM, () -> bound);
     } catch (SqlException error) {
       if (scope.unreachable() && MISSING_FEATURE_STATES.contains(error.getSqlState())) {
         return Constant.ofNull(DataType.UNKNOWN);
