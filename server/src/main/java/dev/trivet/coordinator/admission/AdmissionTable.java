@@ -1,6 +1,7 @@
 package dev.trivet.coordinator.admission;
 
 import static java.util.Comparator.comparingDouble;
+import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toMap;
 
 import dev.trivet.coordinator.admission.AdmissionMessages.Claim;
@@ -32,11 +33,14 @@ final class AdmissionTable {
   /** A query that exceeds its prediction is assumed to need this part of its service again. */
   private static final double MIN_REMAINING_FRACTION = 0.25;
 
+  /** Beyond this multiple of its prediction, a query ages only from when it was last served. */
+  private static final double MAX_OVERRUN_FACTOR = 4;
+
   private static final class Entry {
     final long queryId;
     final String coordinatorId;
     final Demand demand;
-    final double arrivalSeconds;
+    double arrivalSeconds;
     double servedSeconds;
     boolean isAdmitted;
 
@@ -48,6 +52,15 @@ final class AdmissionTable {
       queryId = claim.queryId();
       demand = claim.demand();
       arrivalSeconds = nowSeconds - claim.ageSeconds();
+    }
+
+    /** A query that may never end must not stay ahead of new ones for having waited long ago. */
+    void addService(double startSeconds, double endSeconds) {
+      servedSeconds += endSeconds - startSeconds;
+      if (!demand.sharesFairly()
+          && servedSeconds > MAX_OVERRUN_FACTOR * demand.predictedSeconds()) {
+        arrivalSeconds = endSeconds - servedSeconds;
+      }
     }
 
     /** Omits the aging term of the current time, which is the same for all entries. */
@@ -78,7 +91,7 @@ final class AdmissionTable {
   void advanceTime(double newSeconds) {
     streamRunningEntries()
         .min(comparingDouble(entry -> entry.rank))
-        .ifPresent(first -> first.servedSeconds += newSeconds - nowSeconds);
+        .ifPresent(first -> first.addService(nowSeconds, newSeconds));
     nowSeconds = newSeconds;
     leases.values().removeIf(lease -> lease.expirySeconds < nowSeconds);
   }
@@ -125,7 +138,12 @@ final class AdmissionTable {
       return Set.of();
     }
     List<Entry> ordered = streamEntries().sorted(comparingDouble(Entry::computeSortKey)).toList();
-    Set<String> changedIds = admitQueries(ordered);
+    Set<String> changedIds = new HashSet<>();
+    // Small and large queries have separate queues and limits, so neither blocks the other.
+    ordered.stream()
+        .collect(partitioningBy(entry -> entry.demand.fitsInHeadroom()))
+        .values()
+        .forEach(queue -> changedIds.addAll(admitQueries(queue)));
     changedIds.addAll(assignRanks(ordered.stream().filter(entry -> entry.isAdmitted).toList()));
     return changedIds;
   }
@@ -148,20 +166,22 @@ final class AdmissionTable {
     return new ClusterLoad(
         (int) streamRunningEntries().count(),
         (int) streamEntries().filter(entry -> !entry.isAdmitted).count(),
-        1 - streamRunningEntries().mapToDouble(entry -> entry.demand.memoryFraction()).sum(),
+        getFreeMemoryFraction(),
         streamEntries().map(entry -> entry.demand.work()).reduce(Work.NONE, Work::add));
   }
 
   /** Stops at the first query that does not fit, so that smaller ones cannot starve it. */
   private Set<String> admitQueries(List<Entry> ordered) {
     Set<String> changedIds = new HashSet<>();
+    long runningCount = ordered.stream().filter(entry -> entry.isAdmitted).count();
     int aheadCount = 0;
     for (Entry entry : ordered) {
       if (!entry.isAdmitted) {
-        if (!canAdmit(entry.demand, aheadCount)) {
+        if (runningCount >= MAX_RUNNING_COUNT || !canAdmit(entry.demand, aheadCount)) {
           break;
         }
         entry.isAdmitted = true;
+        runningCount++;
         changedIds.add(entry.coordinatorId);
       }
       aheadCount++;
@@ -170,10 +190,17 @@ final class AdmissionTable {
   }
 
   private boolean canAdmit(Demand demand, int aheadCount) {
-    ClusterLoad load = getLoad();
-    return load.runningCount() < MAX_RUNNING_COUNT
-        && demand.memoryFraction() <= load.freeMemoryFraction()
-        && (demand.sharesFairly() || aheadCount < MAX_AHEAD_COUNT);
+    return demand.fitsInHeadroom()
+        || (demand.memoryFraction() <= getFreeMemoryFraction()
+            && (demand.sharesFairly() || aheadCount < MAX_AHEAD_COUNT));
+  }
+
+  private double getFreeMemoryFraction() {
+    return 1
+        - streamRunningEntries()
+            .filter(entry -> !entry.demand.fitsInHeadroom())
+            .mapToDouble(entry -> entry.demand.memoryFraction())
+            .sum();
   }
 
   /** Keeps each rank that is in order, because a change costs a message to every worker. */

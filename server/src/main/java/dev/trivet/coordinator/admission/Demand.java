@@ -5,12 +5,22 @@ import dev.trivet.optimizer.cost.Work;
 /**
  * What a query's plan needs from the cluster.
  *
- * @param memoryFraction the reserved part of each worker's memory; above 1, the query runs alone
+ * @param memoryFraction the reserved part of each worker's memory; at most 1
  * @param sharesFairly whether the query is admitted in arrival order and then gets an equal share
  */
 public record Demand(
     double memoryFraction, double predictedSeconds, Work work, boolean sharesFairly) {
+  /** The small queries that may run at once fit in the headroom of the workers' pools. */
+  private static final double MAX_SMALL_MEMORY_FRACTION = 1.0 / 32;
+
+  private static final double MAX_SMALL_SECONDS = 1;
+
   public Demand {
     memoryFraction = Math.min(1, memoryFraction);
+  }
+
+  /** Returns whether the query is admitted apart from the others, and reserves no memory. */
+  boolean fitsInHeadroom() {
+    return memoryFraction <= MAX_SMALL_MEMORY_FRACTION && predictedSeconds <= MAX_SMALL_SECONDS;
   }
 }

@@ -69,6 +69,29 @@ class AdmissionTableTest {
   }
 
   @Test
+  void smallQueriesAndOneThatNeedsAllMemoryNeverWaitForEachOther() {
+    sendReport("a", createClaim(1, 0.01, 0.1));
+    sendReport("b", createClaim(2, 1, 100), createClaim(3, 1, 100));
+    assertThat(listRunningIds("b")).hasSize(1);
+
+    table.advanceTime(500);
+    sendReport("c", createClaim(4, 0.01, 0.1));
+    assertThat(listRunningIds("c")).containsExactly(4L);
+  }
+
+  @Test
+  void queriesFarBeyondTheirPredictionsFallBehindANewOne() {
+    sendReport("a", createClaim(1, 0.1, 2), createClaim(2, 0.1, 2), createClaim(3, 0.1, 2));
+    for (int seconds = 1; seconds < 300; seconds++) {
+      table.advanceTime(seconds);
+      table.scheduleQueries();
+    }
+
+    sendReport("b", createClaim(4, 0.1, 2));
+    assertThat(getRank("b", 4)).isLessThan(getRank("a", listRunningIds("a").getFirst()));
+  }
+
+  @Test
   void aNewLeaderWaitsForTheGrantsOfTheOldOne() {
     Claim queued = createClaim(1, 0.6, 5);
     table.applyReport(new Report("b", 1, ++sequenceNumber, "c", List.of(queued)));
