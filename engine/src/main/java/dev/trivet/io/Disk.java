@@ -12,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +34,7 @@ import java.util.stream.Stream;
 public final class Disk {
   private static final String IDENTITY_FILE_NAME = "identity";
   private static final int SYNC_THREAD_COUNT = 2;
+  private static final Duration STALL_POLL_INTERVAL = Duration.ofMillis(10);
   private static final String NO_SPACE_MESSAGE = "No space left on device";
 
   interface FileOperation<T> {
@@ -214,6 +216,7 @@ public final class Disk {
   /** Throws the injected fault, if any, for a writer of {@code name} that bypasses this class. */
   public void checkWritable(String name) {
     checkSpace(name);
+    awaitEndOfStall();
     runOperation("write", name, () -> name);
   }
 
@@ -279,6 +282,7 @@ public final class Disk {
 
   /** Runs an fsync on a platform thread, because it would stall a virtual thread's carrier. */
   void runSync(String name, FileOperation<?> operation) {
+    awaitEndOfStall();
     Futures.await(
         CompletableFuture.runAsync(() -> runOperation("sync", name, operation), syncExecutor));
   }
@@ -292,6 +296,12 @@ public final class Disk {
       }
       runOperation("create", directory, () -> Files.createDirectory(resolve(directory)));
       syncDirectory(getParentName(directory));
+    }
+  }
+
+  private void awaitEndOfStall() {
+    while (fault == DiskFault.STALLED) {
+      clock.sleep(STALL_POLL_INTERVAL);
     }
   }
 

@@ -6,5 +6,7 @@ public enum DiskFault {
   /** Creating and appending fail with DISK_FULL. */
   FULL,
   /** Every operation fails with IO_ERROR. */
-  FAILED
+  FAILED,
+  /** Every sync blocks until this fault ends, as on a saturated device. */
+  STALLED
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -13,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking waits that report interruption and failure as a {@link TrivetException}. */
@@ -70,6 +72,13 @@ public final class Futures {
         CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
             .handle((_, _) -> true)
             .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
+  }
+
+  /** Returns the results of those {@code futures} that have succeeded so far. */
+  public static <K, T> Map<K, T> getResults(Map<K, CompletableFuture<T>> futures) {
+    return futures.entrySet().stream()
+        .filter(entry -> entry.getValue().state() == Future.State.SUCCESS)
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().resultNow()));
   }
 
   /** Runs {@code task} on a new virtual thread. */

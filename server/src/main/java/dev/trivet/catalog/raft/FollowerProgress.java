@@ -108,6 +108,14 @@ final class FollowerProgress {
     }
   }
 
+  /** Keeps this leader from stepping down for the silence of a follower that is still writing. */
+  void recordContact(String nodeId) {
+    LogAppender appender = appenders.get(nodeId);
+    if (appender != null) {
+      appender.getFollower().updateLastRpcResponseTime();
+    }
+  }
+
   /** Returns the reply that Ratis should see. */
   AppendEntriesReplyProto reviewReply(
       AppendEntriesRequestProto request, AppendEntriesReplyProto reply) throws IOException {

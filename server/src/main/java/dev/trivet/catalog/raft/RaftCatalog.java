@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
@@ -30,15 +29,16 @@ import java.util.function.Function;
 public final class RaftCatalog implements Catalog, AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
   private static final int ELECTION_TIMEOUTS_PER_FAILURE_TIMEOUT = 6;
-  private static final long LEADER_POLL_MILLIS = 50;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-  private record Attempt(String leaderId, long deadlineNanos) {}
+  private record Attempt(String leaderId, QuorumDeadline deadline) {}
 
   /** Exceeds every version, and leaves room to add one. */
   private final long idOffset = new SecureRandom().nextLong(1L << 48, Long.MAX_VALUE - (1L << 48));
 
   private final Transport transport;
   private final Clock clock;
+  private final List<String> memberIds;
   private final Duration quorumTimeout;
   private final MemberSupervisor supervisor;
   private final Map<Object, Long> leasedVersions = new ConcurrentHashMap<>();
@@ -53,6 +53,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
       Duration failureTimeout) {
     this.transport = transport;
     this.clock = clock;
+    this.memberIds = memberIds;
     Duration electionTimeout = failureTimeout.dividedBy(ELECTION_TIMEOUTS_PER_FAILURE_TIMEOUT);
     quorumTimeout = failureTimeout.plus(electionTimeout.multipliedBy(2));
     supervisor = new MemberSupervisor(transport, disk, memberIds, electionTimeout);
@@ -158,15 +159,14 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   private CatalogState readState(Attempt attempt) {
     long version = callLeader(attempt, new ReadVersion());
     // Asking again would name a newer version, which a copy that lags might never reach in time.
-    Duration timeout = Duration.ofNanos(attempt.deadlineNanos - clock.getNanoTime());
-    return findStateMachine()
-        .filter(machine -> machine.awaitVersion(version, timeout))
-        .map(CatalogStateMachine::getState)
-        .orElseThrow(
-            () ->
-                new TrivetException(
-                    SqlState.CANNOT_CONNECT_NOW,
-                    "it has not yet received catalog version " + version));
+    do {
+      CatalogStateMachine machine = findStateMachine().orElseThrow(this::createNoLeaderError);
+      if (machine.awaitVersion(version, POLL_INTERVAL)) {
+        return machine.getState();
+      }
+    } while (!attempt.deadline.hasPassed());
+    throw new TrivetException(
+        SqlState.CANNOT_CONNECT_NOW, "it has not yet received catalog version " + version);
   }
 
   private CatalogEntry.Outcome submitEntry(
@@ -186,9 +186,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   private <R> R callLeader(Attempt attempt, Request<R> request) {
     CompletableFuture<R> reply = transport.call(attempt.leaderId, request);
     try {
-      while (!awaitBriefly(reply)) {
-        if (hasPassed(attempt.deadlineNanos)
-            || !findLeaderId().equals(Optional.of(attempt.leaderId))) {
+      while (!Futures.awaitQuietly(List.of(reply), POLL_INTERVAL)) {
+        if (attempt.deadline.hasPassed() || !findLeaderId().equals(Optional.of(attempt.leaderId))) {
           throw new TrivetException(
               SqlState.CONNECTION_FAILURE, "leader " + attempt.leaderId + " does not answer");
         }
@@ -199,29 +198,18 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     }
   }
 
-  private static boolean awaitBriefly(CompletableFuture<?> reply) {
-    return Futures.await(
-        reply
-            .handle((_, _) -> true)
-            .completeOnTimeout(false, LEADER_POLL_MILLIS, TimeUnit.MILLISECONDS));
-  }
-
-  private boolean hasPassed(long deadlineNanos) {
-    return clock.getNanoTime() - deadlineNanos >= 0;
-  }
-
   private <R> R retryOnLeader(Function<Attempt, R> operation) {
-    long deadlineNanos = clock.getNanoTime() + quorumTimeout.toNanos();
+    QuorumDeadline deadline = new QuorumDeadline(transport, clock, memberIds, quorumTimeout);
     while (true) {
       try {
         String leaderId = findLeaderId().orElseThrow(this::createNoLeaderError);
-        return operation.apply(new Attempt(leaderId, deadlineNanos));
+        return operation.apply(new Attempt(leaderId, deadline));
       } catch (TrivetException e) {
         if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW
             && e.getSqlState() != SqlState.CONNECTION_FAILURE) {
           throw e;
         }
-        if (hasPassed(deadlineNanos)) {
+        if (deadline.hasPassed()) {
           throw new TrivetException(
               SqlState.CANNOT_CONNECT_NOW,
               "coordinator %s has no quorum: %s".formatted(transport.getNodeId(), e.getMessage()),

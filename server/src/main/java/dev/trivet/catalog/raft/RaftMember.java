@@ -54,6 +54,9 @@ final class RaftMember implements AutoCloseable {
   /** To a follower: fails if it knows of a later term. */
   record ConfirmLeader(long term) implements Request<Void> {}
 
+  /** Returns a member's leader, or else its own id. Fails unless the member takes part in Raft. */
+  record GetLeader() implements Request<String> {}
+
   private final Transport transport;
   private final List<String> peerIds;
   private final Duration requestTimeout;
@@ -105,6 +108,7 @@ final class RaftMember implements AutoCloseable {
     transport.register(SubmitEntry.class, this::submitEntry);
     transport.register(ReadVersion.class, _ -> readVersion());
     transport.registerAction(ConfirmLeader.class, this::confirmLeader);
+    transport.registerOnEventLoop(GetLeader.class, _ -> getLeaderOrOwnId());
     peerPolls.start();
     historyWrites.start();
   }
@@ -227,6 +231,14 @@ final class RaftMember implements AutoCloseable {
     // The log is empty if a snapshot has replaced all of it.
     TermIndex last = logEnd == null ? stateMachine.getLastAppliedTermIndex() : logEnd;
     return new LogPosition(division.getInfo().getCurrentTerm(), last.getTerm(), last.getIndex());
+  }
+
+  private String getLeaderOrOwnId() {
+    if (hasFailed() || isAbstaining()) {
+      throw new TrivetException(
+          SqlState.CANNOT_CONNECT_NOW, transport.getNodeId() + " takes no part in the catalog");
+    }
+    return findLeaderId().orElse(transport.getNodeId());
   }
 
   private Outcome submitEntry(SubmitEntry request) {

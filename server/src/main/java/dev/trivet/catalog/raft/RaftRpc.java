@@ -10,7 +10,10 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -32,7 +35,13 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
-/** Carries Ratis's messages over the transport, through the {@link RestartGuard}. */
+/**
+ * Carries Ratis's messages over the transport, through the {@link RestartGuard}.
+ *
+ * <p>Ratis sends no heartbeat while a follower syncs entries, so a slow disk would end the term,
+ * and the election needs that disk too. {@link CheckWrite} replaces the heartbeats meanwhile. It
+ * affects only when elections start, so not Raft's safety.
+ */
 final class RaftRpc implements ServerFactory, RaftServerRpc {
   enum Operation {
     VOTE,
@@ -43,6 +52,11 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   /** A serialized Ratis request. The response is the serialized reply. */
   record RaftMessage(Operation operation, byte[] protobuf) implements Request<byte[]> {}
 
+  /** From the leader: returns whether the follower is still handling a leader's message. */
+  record CheckWrite() implements Request<Boolean> {}
+
+  private static final int CHECKS_PER_TIMEOUT = 8;
+
   private final Transport transport;
   private final RestartGuard guard;
   private final Duration timeout;
@@ -50,6 +64,8 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   private final LogDirectory logDirectory;
   private final CatalogStateMachine stateMachine;
   private final Object appendLock = new Object();
+  private final AtomicInteger writeCount = new AtomicInteger();
+  private volatile long votesAllowedNanos = System.nanoTime();
 
   RaftRpc(
       Transport transport,
@@ -69,6 +85,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   /** Starts passing incoming messages to {@code server}. */
   void serveMessages(RaftServer server) {
     transport.register(RaftMessage.class, message -> handleMessage(server, message));
+    transport.registerOnEventLoop(CheckWrite.class, _ -> checkWrite());
   }
 
   @Override
@@ -85,7 +102,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     try {
-      guard.checkCandidate(request);
+      checkCandidate(request);
       logDirectory.syncChanges();
     } catch (TrivetException e) {
       throw toIoException(e);
@@ -167,11 +184,55 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
     CompletableFuture<byte[]> reply =
         transport.call(nodeId, new RaftMessage(operation, request.toByteArray()));
     try {
-      return Futures.await(reply, timeout);
+      return operation == Operation.VOTE
+          ? Futures.await(reply, timeout)
+          : awaitFollower(nodeId, reply);
     } catch (TrivetException e) {
       throw toIoException(e);
     } finally {
       reply.cancel(false);
+    }
+  }
+
+  /** Waits until the follower has neither replied nor confirmed its write for {@link #timeout}. */
+  private byte[] awaitFollower(String nodeId, CompletableFuture<byte[]> reply) {
+    Duration interval = timeout.dividedBy(CHECKS_PER_TIMEOUT);
+    AtomicInteger unconfirmedCount = new AtomicInteger();
+    while (!Futures.awaitQuietly(List.of(reply), interval)) {
+      if (unconfirmedCount.incrementAndGet() == CHECKS_PER_TIMEOUT) {
+        throw new TrivetException(
+            SqlState.CONNECTION_FAILURE,
+            "no reply from " + nodeId + " within " + timeout.toMillis() + " ms");
+      }
+      var _ =
+          transport
+              .call(nodeId, new CheckWrite())
+              .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+              .thenAccept(
+                  isWriting -> {
+                    if (isWriting) {
+                      unconfirmedCount.set(0);
+                      followers.recordContact(nodeId);
+                    }
+                  });
+    }
+    return Futures.await(reply);
+  }
+
+  private boolean checkWrite() {
+    if (writeCount.get() == 0) {
+      return false;
+    }
+    votesAllowedNanos = System.nanoTime() + timeout.toNanos() / 2;
+    return true;
+  }
+
+  /** An election that skips the pre-vote follows a leader's exit, so it is never delayed. */
+  private void checkCandidate(RequestVoteRequestProto request) {
+    guard.checkCandidate(request);
+    if (request.getPreVote() && System.nanoTime() - votesAllowedNanos < 0) {
+      throw new TrivetException(
+          SqlState.CANNOT_CONNECT_NOW, transport.getNodeId() + " still has a leader");
     }
   }
 
@@ -180,6 +241,8 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
       throw new TrivetException(
           SqlState.CANNOT_CONNECT_NOW, transport.getNodeId() + " is stopping");
     }
+    int addedWriteCount = message.operation == Operation.VOTE ? 0 : 1;
+    writeCount.addAndGet(addedWriteCount);
     try {
       byte[] reply = dispatchMessage(server, message).toByteArray();
       logDirectory.syncChanges();
@@ -188,6 +251,8 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
       throw new TrivetException(SqlState.DATA_CORRUPTED, e.toString(), e);
     } catch (IOException e) {
       throw new TrivetException(SqlState.CANNOT_CONNECT_NOW, e.toString(), e);
+    } finally {
+      writeCount.addAndGet(-addedWriteCount);
     }
   }
 
@@ -195,7 +260,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
     return switch (message.operation) {
       case VOTE -> {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message.protobuf);
-        guard.checkCandidate(request);
+        checkCandidate(request);
         yield server.requestVote(request);
       }
       case APPEND -> {
