@@ -98,6 +98,10 @@ sealed interface Event {
       return sqlState.equals("40001");
     }
 
+    boolean blamesWorker() {
+      return message.contains("worker");
+    }
+
     boolean isTimeout() {
       return sqlState.equals("57014");
     }

@@ -49,7 +49,7 @@ final class ServiceChecker {
     } else if (!error.isTimeout()
         || overrunNanos < 0
         || timeout.toMillis() == QuerySpec.FULL_TIMEOUT_MILLIS) {
-      checkAvailability(call, query.spec());
+      checkAvailability(call, error, query.spec());
       checkErrorMessage(call, error);
     }
   }
@@ -77,7 +77,7 @@ final class ServiceChecker {
     } else if (error != null
         && (!error.isSerializationFailure()
             || conflictingWrites.stream().noneMatch(other -> other.mayHaveCommittedDuring(call)))) {
-      checkAvailability(call, request);
+      checkAvailability(call, error, request);
     }
   }
 
@@ -92,13 +92,16 @@ final class ServiceChecker {
     }
   }
 
-  private void checkAvailability(Call call, Object request) {
+  /** A coordinator's fault excuses no error about workers, which are healthy meanwhile. */
+  private void checkAvailability(Call call, Failure error, Object request) {
     boolean isExcused =
         findFaults(call).stream()
             .anyMatch(
                 fault ->
                     fault.kind().getScope().isOutage()
-                        || (isOwnCoordinator(fault, call) && fault.kind().disablesCoordinator()));
+                        || (isOwnCoordinator(fault, call)
+                            && fault.kind().disablesCoordinator()
+                            && !error.blamesWorker()));
     if (recordsFaults && !isExcused) {
       report(Promise.AVAILABILITY, call, request + " failed");
     }

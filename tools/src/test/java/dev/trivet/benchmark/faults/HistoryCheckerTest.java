@@ -94,6 +94,17 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void coordinatorThatIsCutOffMustNotBlameWorkers() {
+    Event fault = injectFault(FaultKind.PARTITION_COORDINATOR, "coordinator-0", 1, 9);
+    Failure blame = new Failure("57P03", "no worker is up");
+    assertViolates(List.of(), fault, new Event.Query(QUERY, createCall(2, 3, REFUSED), List.of()));
+    assertViolates(
+        List.of(Promise.AVAILABILITY),
+        fault,
+        new Event.Query(QUERY, createCall(2, 3, blame), List.of()));
+  }
+
+  @Test
   void lossOfBothReplicasMustBeNamed() {
     assertViolates(
         List.of(Promise.EXPLICIT_ERROR),
