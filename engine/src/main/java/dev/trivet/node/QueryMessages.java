@@ -71,6 +71,9 @@ public final class QueryMessages {
       Map<Integer, byte[]> firstBlocks)
       implements FragmentOutcome {}
 
+  /** The replicated build side of a join has more rows than its broadcast allows. */
+  public record Overflowed(int joinId) implements FragmentOutcome {}
+
   /** An error, with the peers that caused it or that the worker lost during the attempt. */
   public record Failed(SqlState sqlState, String message, List<String> lostNodeIds)
       implements FragmentOutcome {}

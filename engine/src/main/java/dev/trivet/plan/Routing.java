@@ -25,11 +25,6 @@ public sealed interface Routing {
     public Broadcast(long estimatedBytes) {
       this(estimatedBytes, Long.MAX_VALUE);
     }
-
-    /** Returns the message of the error with which {@code maxRowCount} ends the fragment. */
-    public static String describeExcess(int joinId) {
-      return "the replicated build side of join " + joinId + " has far more rows than estimated";
-    }
   }
 
   /**

@@ -85,8 +85,9 @@ final class LoadSealer {
       long loadId, int bucket, List<StagedBatch> batches, long expectedRowCount) {
     long rowCount = countRows(batches);
     if (rowCount != expectedRowCount || rowCount == 0) {
+      // A restart discards the staged rows, so only an excess shows corruption.
       throw new TrivetException(
-          SqlState.DATA_CORRUPTED,
+          rowCount < expectedRowCount ? SqlState.SERIALIZATION_FAILURE : SqlState.DATA_CORRUPTED,
           "the worker staged %d rows of load %d for bucket %d, but the writers sent %d"
               .formatted(rowCount, loadId, bucket, expectedRowCount));
     }

@@ -74,6 +74,24 @@ public final class LoadWriter implements BatchSink {
     return "load-" + loadId;
   }
 
+  /** Returns whether a restart or a broken connection has caused a worker's {@code failure}. */
+  public static boolean isTransient(TrivetException failure) {
+    return switch (failure.getSqlState()) {
+      case CONNECTION_FAILURE, CANNOT_CONNECT_NOW, ADMIN_SHUTDOWN, SERIALIZATION_FAILURE -> true;
+      // The leader has aborted the load while its coordinator was cut off.
+      case OBJECT_NOT_IN_PREREQUISITE_STATE -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns the error for a bucket that transient failures have cost its replicas. */
+  public static TrivetException createRetryError(LoadTarget target, int bucket, String details) {
+    return new TrivetException(
+        SqlState.SERIALIZATION_FAILURE,
+        "restarts or broken connections interrupted the load of bucket %d of \"%s\"%s; nothing was committed, so retry the load"
+            .formatted(bucket, target.tableName(), details));
+  }
+
   @Override
   public void accept(Batch batch) {
     for (int column = 0; column < types.size(); column++) {
@@ -191,8 +209,14 @@ public final class LoadWriter implements BatchSink {
       if (bucketRowCounts[bucket] > 0 && failures.keySet().containsAll(nodeIds)) {
         failures.keySet().retainAll(nodeIds);
         ReplicaSender sender = requireNonNull(senders.get(nodeIds.getFirst()));
+        TrivetException failure = requireNonNull(sender.getFailure());
+        if (isTransient(failure)) {
+          // A coordinator may itself be cut off, and its retry names the workers that are down.
+          boolean isCoordinator = transport.hasAddress(transport.getNodeId());
+          throw createRetryError(target, bucket, isCoordinator ? "" : " " + failures);
+        }
         throw new TrivetException(
-            requireNonNull(sender.getFailure()).getSqlState(),
+            failure.getSqlState(),
             "cannot load table \"%s\": every replica of bucket %d failed: %s"
                 .formatted(target.tableName(), bucket, failures));
       }

@@ -6,6 +6,7 @@ import dev.trivet.exchange.ExchangeService;
 import dev.trivet.execution.BlockStore;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
+import dev.trivet.execution.pipeline.BroadcastLimitException;
 import dev.trivet.io.Call;
 import dev.trivet.io.Clock;
 import dev.trivet.io.CpuScheduler;
@@ -23,6 +24,7 @@ import dev.trivet.node.QueryMessages.Failed;
 import dev.trivet.node.QueryMessages.FragmentOutcome;
 import dev.trivet.node.QueryMessages.GetProgress;
 import dev.trivet.node.QueryMessages.MirrorBlock;
+import dev.trivet.node.QueryMessages.Overflowed;
 import dev.trivet.node.QueryMessages.RaiseThreshold;
 import dev.trivet.node.QueryMessages.ReadBlock;
 import dev.trivet.node.QueryMessages.ReadFromReplicas;
@@ -135,6 +137,9 @@ public final class FragmentService implements AutoCloseable {
       TrivetException error = TrivetException.from(e);
       if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
         LOG.error("fragment {} of query {} failed", request.fragment().id(), request.queryId(), e);
+      }
+      if (error instanceof BroadcastLimitException excess) {
+        return new Overflowed(excess.getJoinId());
       }
       if (error instanceof PeerDiskFailure failure) {
         return new Failed(error.getSqlState(), error.getMessage(), List.of(failure.getNodeId()));

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The queries that a worker holds state for. A query ends when its coordinator says so, no longer
@@ -30,6 +31,7 @@ final class WorkerQueries {
   private final TemporarySpace space;
   private final MemoryPool memoryPool;
   private final Map<Long, WorkerQuery> queries = new HashMap<>();
+  private final AtomicInteger endingCount = new AtomicInteger();
 
   /** Calls are not ordered, so a query's first request can arrive after its end. */
   private final SequencedSet<Long> endedQueryIds = new LinkedHashSet<>();
@@ -59,8 +61,9 @@ final class WorkerQueries {
     return query;
   }
 
+  /** Includes the ended queries whose threads still run. */
   synchronized int getCount() {
-    return queries.size();
+    return queries.size() + endingCount.get();
   }
 
   /** Ends a query, and waits until its memory is free. */
@@ -72,10 +75,12 @@ final class WorkerQueries {
         endedQueryIds.removeFirst();
       }
       query = queries.remove(queryId);
+      if (query == null) {
+        return;
+      }
+      endingCount.incrementAndGet();
     }
-    if (query != null) {
-      Futures.await(query.end());
-    }
+    Futures.await(query.end().thenRun(endingCount::decrementAndGet));
   }
 
   void endAll() {

@@ -1,6 +1,5 @@
 package dev.trivet.optimizer;
 
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.plan.QueryPlan;
 import java.util.Map;
@@ -27,7 +26,10 @@ public record OptimizedPlan(
      */
     @Nullable OptimizedPlan revise(RunState state);
 
-    /** Returns the plan to start again with, or null if {@code error} is the query's own. */
-    @Nullable OptimizedPlan replan(TrivetException error);
+    /** Returns the plan to start again with after a join has exceeded its broadcast's limit. */
+    OptimizedPlan replanLargeBroadcast(int joinId);
+
+    /** Returns a plan that assumes no lookup key to be unique, or null if this one does not. */
+    @Nullable OptimizedPlan replanWithoutLateLookups();
   }
 }

@@ -1,8 +1,8 @@
 package dev.trivet.optimizer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.catalog.CatalogSnapshot;
-import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.optimizer.PlannerSettings.NodeShares;
 import dev.trivet.optimizer.PlannerSettings.Optimization;
@@ -28,7 +28,6 @@ import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
-import dev.trivet.plan.Routing;
 import dev.trivet.plan.TaskLayout;
 import java.util.Arrays;
 import java.util.Collections;
@@ -215,19 +214,19 @@ public final class Optimizer {
     }
 
     @Override
-    public @Nullable OptimizedPlan replan(TrivetException error) {
-      if (isLate && error.getSqlState() == SqlState.CARDINALITY_VIOLATION) {
-        lateRoot = null;
-        return choosePlan(System.nanoTime());
+    public OptimizedPlan replanLargeBroadcast(int joinId) {
+      estimator.addCorrections(List.of(requireNonNull(result.corrections().get(joinId))));
+      correctionCount++;
+      return choosePlan(System.nanoTime());
+    }
+
+    @Override
+    public @Nullable OptimizedPlan replanWithoutLateLookups() {
+      if (!isLate) {
+        return null;
       }
-      for (Map.Entry<Integer, RowCountCorrection> entry : result.corrections().entrySet()) {
-        if (error.getMessage().equals(Routing.Broadcast.describeExcess(entry.getKey()))) {
-          estimator.addCorrections(List.of(entry.getValue()));
-          correctionCount++;
-          return choosePlan(System.nanoTime());
-        }
-      }
-      return null;
+      lateRoot = null;
+      return choosePlan(System.nanoTime());
     }
 
     /** Committed outputs are partitioned by the running plan's layout, so that has to stay. */

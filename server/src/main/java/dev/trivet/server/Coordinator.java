@@ -8,6 +8,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.admission.AdmissionService;
 import dev.trivet.coordinator.maintenance.Maintenance;
+import dev.trivet.coordinator.membership.FailureDiagnoser;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.MembershipService;
 import dev.trivet.coordinator.membership.StallDetector;
@@ -60,7 +61,8 @@ public final class Coordinator implements AutoCloseable {
                 node.getClock(),
                 config.getCoordinatorIds(),
                 config.timing().failureTimeout()));
-    transactions = new Transactions(catalog, membership, transport, node.getClock());
+    FailureDiagnoser diagnoser = new FailureDiagnoser(node, membership);
+    transactions = new Transactions(catalog, membership, diagnoser, transport, node.getClock());
     node.addService(
         new Maintenance(
             node,
@@ -81,7 +83,13 @@ public final class Coordinator implements AutoCloseable {
                 catalog::findLeaderId));
     QueryRunner queryRunner =
         new QueryRunner(
-            transport, node.getClock(), membership, stalls, admission, node.getDisks().getFirst());
+            transport,
+            node.getClock(),
+            membership,
+            stalls,
+            diagnoser,
+            admission,
+            node.getDisks().getFirst());
     sessions =
         node.addService(
             new SessionManager(

@@ -4,8 +4,6 @@ import static dev.trivet.optimizer.TestPlanner.findNodes;
 import static dev.trivet.optimizer.TestPlanner.findScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Exchange;
@@ -215,14 +213,9 @@ class DistributionTest {
         .flatExtracting(Scan::outputs)
         .extracting(Column::name)
         .doesNotContain("receipt_code", "batch_code", "product_name");
-    OptimizedPlan plain =
-        plan.replanner().replan(new TrivetException(SqlState.CARDINALITY_VIOLATION, "two rows"));
+    OptimizedPlan plain = plan.replanner().replanWithoutLateLookups();
     assertThat(findNodes(plain, TopFilter.class)).isEmpty();
-    assertThat(
-            plain
-                .replanner()
-                .replan(new TrivetException(SqlState.CARDINALITY_VIOLATION, "two rows")))
-        .isNull();
+    assertThat(plain.replanner().replanWithoutLateLookups()).isNull();
   }
 
   @Test
@@ -232,16 +225,7 @@ class DistributionTest {
             "SELECT sum(quantity * unit_cost) FROM sales JOIN lots USING (lot_id) WHERE is_recalled");
     Join join = findNodes(plan, Join.class).getFirst();
     assertThat(join.isReplicated()).isTrue();
-    assertThat(
-            plan.replanner()
-                .replan(new TrivetException(SqlState.DIVISION_BY_ZERO, "division by zero")))
-        .isNull();
-    OptimizedPlan revised =
-        plan.replanner()
-            .replan(
-                new TrivetException(
-                    SqlState.CONFIGURATION_LIMIT_EXCEEDED,
-                    Routing.Broadcast.describeExcess(join.id())));
+    OptimizedPlan revised = plan.replanner().replanLargeBroadcast(join.id());
     assertThat(findNodes(revised, Join.class))
         .singleElement()
         .matches(other -> !other.isReplicated());

@@ -2,8 +2,6 @@ package dev.trivet.execution.pipeline;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
-import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.join.BuildSide;
 import dev.trivet.execution.join.JoinBuilder;
 import dev.trivet.execution.join.JoinOperator;
@@ -80,8 +78,7 @@ final class JoinPipelines {
       public void accept(Batch batch) {
         rowCount += batch.rowCount();
         if (rowCount > maxRowCount) {
-          throw new TrivetException(
-              SqlState.CONFIGURATION_LIMIT_EXCEEDED, Routing.Broadcast.describeExcess(join.id()));
+          throw new BroadcastLimitException(join.id());
         }
         downstream.accept(batch);
       }

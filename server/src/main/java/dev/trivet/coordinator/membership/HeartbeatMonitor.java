@@ -18,12 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -107,6 +109,13 @@ final class HeartbeatMonitor implements Membership {
   @Override
   public synchronized Optional<WorkerStatus> findWorker(String nodeId) {
     return Optional.ofNullable(workers.get(nodeId)).map(entry -> createStatus(entry, Map.of()));
+  }
+
+  @Override
+  public synchronized Set<String> getAdmittedIds() {
+    return describeWorkers(entry -> entry.phase == Phase.ADMITTED).stream()
+        .map(worker -> worker.address().nodeId())
+        .collect(Collectors.toSet());
   }
 
   @Override

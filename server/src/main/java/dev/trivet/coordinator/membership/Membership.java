@@ -2,6 +2,7 @@ package dev.trivet.coordinator.membership;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -32,6 +33,9 @@ public interface Membership {
   List<WorkerStatus> getWorkers();
 
   Optional<WorkerStatus> findWorker(String nodeId);
+
+  /** Returns the workers that are up, and those that only {@link #reportSuspect} excludes. */
+  Set<String> getAdmittedIds();
 
   default boolean isUp(String nodeId) {
     return findWorker(nodeId).filter(WorkerStatus::isUp).isPresent();

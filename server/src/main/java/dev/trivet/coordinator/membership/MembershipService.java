@@ -69,7 +69,7 @@ public final class MembershipService implements AutoCloseable {
   /** Has all workers measure their rates again. Other coordinators learn them by heartbeat. */
   public void measureRates() {
     List<WorkerDescription> workers = monitor.getConnectedWorkers();
-    awaitQuietly(
+    Futures.awaitQuietly(
         workers.stream().map(worker -> calibrateWorker(worker, workers, true)).toList(),
         CALIBRATION_TIMEOUT);
   }
@@ -110,9 +110,9 @@ public final class MembershipService implements AutoCloseable {
   private void distributeAddresses(List<NodeAddress> addresses) {
     addresses.forEach(address -> transport.setAddress(address.nodeId(), address.toSocketAddress()));
     List<String> nodeIds = addresses.stream().map(NodeAddress::nodeId).toList();
-    awaitQuietly(
-        List.copyOf(transport.callAll(nodeIds, new SetAddresses(addresses)).values()),
-        timing.failureTimeout());
+    // A worker that fails here is found by the monitor, and admitted again when it returns.
+    Futures.awaitQuietly(
+        transport.callAll(nodeIds, new SetAddresses(addresses)).values(), timing.failureTimeout());
   }
 
   /** Each worker probes its link against the next one, so no link carries two probes. */
@@ -135,13 +135,5 @@ public final class MembershipService implements AutoCloseable {
           worker.address().nodeId(),
           TrivetException.from(error).getMessage());
     }
-  }
-
-  /** A worker that fails here is found by the monitor, and admitted again when it returns. */
-  private static void awaitQuietly(List<CompletableFuture<Void>> calls, Duration timeout) {
-    Futures.await(
-        CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
-            .handle((_, error) -> error == null)
-            .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
   }
 }

@@ -8,17 +8,16 @@ import dev.trivet.node.QueryMessages.GetProgress;
 import dev.trivet.node.QueryMessages.ReadFromReplicas;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.WorkerProgress;
+import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.optimizer.PlannerSettings;
 import dev.trivet.optimizer.PlannerSettings.NodeShares;
 import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.plan.FragmentProgress;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.ObjDoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,23 +34,28 @@ final class AttemptMonitor {
   /** An error is noticed at most this fraction of the attempt's time after it shows. */
   private static final double INTERVAL_GROWTH = 0.2;
 
+  /** Judges the running plan by the summed counters, and by the attempt's seconds so far. */
+  interface PlanReviser {
+    /** Returns a faster plan, or null. */
+    @Nullable OptimizedPlan revisePlan(FragmentProgress progress, double runningSeconds);
+  }
+
   private final QueryRunner runner;
   private final RunFragment request;
   private final Set<String> workerIds;
   private final @Nullable DiskLagDetector lagDetector;
   private final ThresholdPublisher thresholds;
-  private final ObjDoubleConsumer<FragmentProgress> listener;
+  private final PlanReviser reviser;
 
-  /** {@code listener} gets the summed counters and the attempt's seconds so far, and may throw. */
   AttemptMonitor(
       QueryRunner runner,
       RunFragment request,
       PlannerSettings settings,
       List<WorkerStatus> workers,
-      ObjDoubleConsumer<FragmentProgress> listener) {
+      PlanReviser reviser) {
     this.runner = runner;
     this.request = request;
-    this.listener = listener;
+    this.reviser = reviser;
     workerIds = Set.copyOf(request.layout().taskNodeIds());
     thresholds = new ThresholdPublisher(runner.transport, request, workerIds);
     lagDetector =
@@ -62,35 +66,37 @@ final class AttemptMonitor {
             : null;
   }
 
-  /** Returns once {@code end} is done, and throws if it fails. */
-  void monitorUntil(CompletableFuture<?> end) {
+  /** Returns the result of {@code end}, unless a faster plan is found first. */
+  RunOutcome monitorUntil(CompletableFuture<RunOutcome> end) {
     long startNanos = runner.clock.getNanoTime();
     double minSeconds =
         Math.max(MIN_INTERVAL_SECONDS, MIN_INTERVAL_SECONDS_PER_WORKER * workerIds.size());
     while (true) {
       double seconds =
           Math.max(minSeconds, INTERVAL_GROWTH * runner.clock.getSecondsSince(startNanos));
-      Futures.await(
-          end.copy().completeOnTimeout(null, (long) (seconds * 1e6), TimeUnit.MICROSECONDS));
+      Futures.awaitQuietly(List.of(end), Duration.ofNanos((long) (seconds * 1e9)));
       Map<String, WorkerProgress> reports = end.isDone() ? Map.of() : pollWorkers(end);
       if (end.isDone()) {
-        Futures.await(end);
-        return;
+        return end.join();
       }
       thresholds.acceptReports(reports.values());
       if (reports.size() == workerIds.size()) {
-        acceptReports(reports, runner.clock.getSecondsSince(startNanos));
+        double runningSeconds = runner.clock.getSecondsSince(startNanos);
+        FragmentProgress progress =
+            reports.values().stream()
+                .map(WorkerProgress::counters)
+                .reduce(FragmentProgress::add)
+                .orElseThrow();
+        OptimizedPlan revised = reviser.revisePlan(progress, runningSeconds);
+        if (revised != null) {
+          return new RunOutcome.Revised(revised);
+        }
+        relieveLaggingDisks(reports, runningSeconds);
       }
     }
   }
 
-  private void acceptReports(Map<String, WorkerProgress> reports, double seconds) {
-    listener.accept(
-        reports.values().stream()
-            .map(WorkerProgress::counters)
-            .reduce(FragmentProgress::add)
-            .orElseThrow(),
-        seconds);
+  private void relieveLaggingDisks(Map<String, WorkerProgress> reports, double seconds) {
     if (lagDetector != null) {
       for (String nodeId : lagDetector.findNewLaggingWorkers(reports, seconds)) {
         LOG.info(
@@ -114,13 +120,6 @@ final class AttemptMonitor {
         CompletableFuture.allOf(calls.values().toArray(CompletableFuture[]::new))
             .exceptionally(_ -> null);
     Futures.await(CompletableFuture.anyOf(replies, end));
-    Map<String, WorkerProgress> reports = new HashMap<>();
-    calls.forEach(
-        (nodeId, call) -> {
-          if (call.state() == CompletableFuture.State.SUCCESS) {
-            reports.put(nodeId, call.join());
-          }
-        });
-    return reports;
+    return Futures.getResults(calls);
   }
 }

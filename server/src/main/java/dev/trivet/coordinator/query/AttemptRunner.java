@@ -1,5 +1,7 @@
 package dev.trivet.coordinator.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
@@ -7,11 +9,11 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.sort.MergingReader;
 import dev.trivet.execution.sort.RowOrder;
-import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.node.QueryMessages.Completed;
 import dev.trivet.node.QueryMessages.Failed;
 import dev.trivet.node.QueryMessages.FragmentOutcome;
+import dev.trivet.node.QueryMessages.Overflowed;
 import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.StoredOutput;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt of a fragment, from the coordinator's side. */
@@ -38,7 +41,8 @@ final class AttemptRunner {
   private final RunFragment request;
   private final Map<String, FragmentStatistics> statistics = new LinkedHashMap<>();
   private final Map<Integer, byte[]> firstBlocks = new HashMap<>();
-  private final CompletableFuture<Void> messageLoss = new CompletableFuture<>();
+  private final CompletableFuture<RunOutcome> end = new CompletableFuture<>();
+  private final Map<String, FragmentOutcome> replies = new ConcurrentHashMap<>();
 
   AttemptRunner(QueryRunner runner, RunFragment request) {
     this.runner = runner;
@@ -53,38 +57,52 @@ final class AttemptRunner {
     return statistics;
   }
 
-  /** Returns once every worker has stored its output, or throws as soon as one fails. */
-  StoredOutput run(AttemptMonitor monitor) {
-    Map<String, CompletableFuture<Completed>> calls = new LinkedHashMap<>();
+  /** Returns whether the attempt was sent to a worker that has not reported its end. */
+  boolean isUnfinishedOn(String nodeId) {
+    return !replies.containsKey(nodeId) && request.layout().taskNodeIds().contains(nodeId);
+  }
+
+  /** Returns once every worker has stored its output, or as soon as there is another outcome. */
+  RunOutcome run(AttemptMonitor monitor) {
     runner.runningAttempts.put(request.attemptId(), this);
     try {
-      runner
-          .transport
-          .callAll(getWorkerIds(), request)
-          .forEach((id, call) -> calls.put(id, call.handle((r, e) -> checkOutcome(id, r, e))));
-      monitor.monitorUntil(
-          CompletableFuture.anyOf(Futures.combineAll(calls.values()), messageLoss));
+      CompletableFuture<?>[] calls =
+          runner.transport.callAll(getWorkerIds(), request).entrySet().stream()
+              .map(
+                  call ->
+                      call.getValue()
+                          .whenComplete((reply, error) -> acceptReply(call.getKey(), reply, error)))
+              .toArray(CompletableFuture[]::new);
+      // A reply other than Completed has already set the outcome.
+      var _ =
+          CompletableFuture.allOf(calls).thenRun(() -> end.complete(new RunOutcome.Succeeded()));
+      return monitor.monitorUntil(end);
     } finally {
       runner.runningAttempts.remove(request.attemptId());
     }
+  }
+
+  /** Combines the workers' replies. Requires that {@link #run} has succeeded. */
+  StoredOutput collectOutput() {
     int[] blockCounts = new int[request.layout().getTaskCount()];
-    calls.forEach(
-        (nodeId, call) -> {
-          statistics.put(nodeId, call.join().statistics());
-          firstBlocks.putAll(call.join().firstBlocks());
-          call.join().blockCounts().forEach((task, count) -> blockCounts[task] = count);
-        });
+    for (String nodeId : getWorkerIds()) {
+      Completed reply = (Completed) requireNonNull(replies.get(nodeId));
+      statistics.put(nodeId, reply.statistics());
+      firstBlocks.putAll(reply.firstBlocks());
+      reply.blockCounts().forEach((task, count) -> blockCounts[task] = count);
+    }
     return new StoredOutput(request.attemptId(), request.layout().taskNodeIds(), blockCounts);
   }
 
-  /** Fails {@link #run}, in which a receiver might otherwise wait for the lost messages forever. */
+  /** Ends {@link #run}, in which a receiver might otherwise wait for the lost messages forever. */
   void acceptLoss(ReportLostPeer report) {
-    messageLoss.completeExceptionally(
-        new NodeFailure(
-            report.nodeId(),
-            List.of(report.peerId()),
-            SqlState.CONNECTION_FAILURE,
-            report.message()));
+    end.complete(
+        new RunOutcome.NodeFailed(
+            new NodeFailure(
+                report.nodeId(),
+                List.of(report.peerId()),
+                SqlState.CONNECTION_FAILURE,
+                report.message())));
   }
 
   /** Merges the tasks' outputs by {@code order} into {@code sink}, and finishes it. */
@@ -123,17 +141,22 @@ final class AttemptRunner {
     sink.finish();
   }
 
-  private static Completed checkOutcome(
-      String nodeId, FragmentOutcome outcome, @Nullable Throwable error) {
+  private void acceptReply(String nodeId, FragmentOutcome reply, @Nullable Throwable error) {
     if (error != null) {
-      throw attribute(nodeId, TrivetException.from(error));
+      end.complete(RunOutcome.ofError(attribute(nodeId, TrivetException.from(error))));
+      return;
     }
-    return switch (outcome) {
-      case Completed completed -> completed;
-      case Failed failed when NodeFailure.isCausedByNode(failed.sqlState()) ->
-          throw new NodeFailure(nodeId, failed.lostNodeIds(), failed.sqlState(), failed.message());
-      case Failed failed -> throw new TrivetException(failed.sqlState(), failed.message());
-    };
+    replies.put(nodeId, reply);
+    switch (reply) {
+      case Completed _ -> {}
+      case Overflowed(int joinId) -> end.complete(new RunOutcome.BroadcastExceeded(joinId));
+      case Failed(SqlState state, String message, List<String> lostNodeIds) ->
+          end.complete(
+              RunOutcome.ofError(
+                  NodeFailure.isCausedByNode(state)
+                      ? new NodeFailure(nodeId, lostNodeIds, state, message)
+                      : new TrivetException(state, message)));
+    }
   }
 
   private static TrivetException attribute(String nodeId, TrivetException error) {

@@ -3,6 +3,7 @@ package dev.trivet.coordinator.query;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.admission.AdmissionService;
+import dev.trivet.coordinator.membership.FailureDiagnoser;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.SlowWorkerProber;
 import dev.trivet.coordinator.membership.StallDetector;
@@ -40,6 +41,7 @@ public final class QueryRunner {
   final Clock clock;
   final Membership membership;
   final StallDetector stalls;
+  final FailureDiagnoser diagnoser;
   final TemporarySpace space;
   final MemoryPool memoryPool = new MemoryPool(MEMORY_BYTES);
   final AdmissionService admission;
@@ -56,12 +58,14 @@ public final class QueryRunner {
       Clock clock,
       Membership membership,
       StallDetector stalls,
+      FailureDiagnoser diagnoser,
       AdmissionService admission,
       Disk disk) {
     this.transport = transport;
     this.clock = clock;
     this.membership = membership;
     this.stalls = stalls;
+    this.diagnoser = diagnoser;
     space = new TemporarySpace(List.of(disk));
     this.admission = admission;
     prober = new SlowWorkerProber(transport, clock);
@@ -80,10 +84,14 @@ public final class QueryRunner {
         ? optimize(request, ClusterResources.ofSingleLane(transport.getNodeId(), MEMORY_BYTES))
         : optimize(
             request,
-            checkAnyWorker(
-                membership.getUpWorkers().stream()
-                    .filter(worker -> request.snapshot().getState().usesWorker(worker.getNodeId()))
-                    .toList()));
+            diagnoser.callWithConfirmedView(
+                () ->
+                    checkAnyWorker(
+                        membership.getUpWorkers().stream()
+                            .filter(
+                                worker ->
+                                    request.snapshot().getState().usesWorker(worker.getNodeId()))
+                            .toList())));
   }
 
   /** Returns the complete result, which the caller closes. */

@@ -3,6 +3,7 @@ package dev.trivet.coordinator.transaction;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
+import dev.trivet.coordinator.membership.FailureDiagnoser;
 import dev.trivet.storage.LoadTarget;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StoredLoad;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Load {
   private final Placement placement;
   private final BiConsumer<Load, TableStatistics> stageLoad;
+  private final FailureDiagnoser diagnoser;
   private final LoadRecord record;
   private final LoadReplicas replicas;
   private @Nullable StoredLoad storedLoad;
@@ -33,8 +35,10 @@ public final class Load {
       BiConsumer<Load, TableStatistics> stageLoad) {
     this.placement = placement;
     this.stageLoad = stageLoad;
+    diagnoser = transactions.getDiagnoser();
     List<List<String>> nodeIds =
-        LoadReplicas.chooseNodes(transactions.getMembership(), placement, table.name());
+        diagnoser.callWithConfirmedView(
+            () -> LoadReplicas.chooseNodes(transactions.getMembership(), placement, table.name()));
     record = transactions.registerLoad(table, label, false);
     replicas =
         new LoadReplicas(
@@ -65,8 +69,12 @@ public final class Load {
 
   /** Replaces the copies on workers that have failed. */
   void restoreCopies(Placement currentPlacement) {
-    replicas.restoreCopies(currentPlacement);
-    storedLoad = replicas.getStoredLoad();
+    storedLoad =
+        diagnoser.callWithConfirmedView(
+            () -> {
+              replicas.restoreCopies(currentPlacement);
+              return replicas.getStoredLoad();
+            });
   }
 
   boolean isStaged() {

@@ -12,6 +12,7 @@ import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.BucketSet;
 import dev.trivet.storage.LoadTarget;
+import dev.trivet.storage.LoadWriter;
 import dev.trivet.storage.ObservedDomain;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StorageMessages.CompactLoads;
@@ -200,7 +201,7 @@ public final class LoadReplicas {
       for (int bucket : holders.keySet()) {
         for (String nodeId : chooseCopyTargets(bucket, placement, incarnations, excluded)) {
           if (round == MAX_COPY_ROUNDS) {
-            throw createShortageError(bucket);
+            throw createShortageError(bucket, placement);
           }
           List<String> sources = getSources(bucket, incarnations);
           requests
@@ -228,7 +229,7 @@ public final class LoadReplicas {
             .toList();
     List<String> chosen = placement.chooseReplicas(bucket, preferred, excluded);
     if (chosen.size() < placement.getReplicaCount() || getSources(bucket, incarnations).isEmpty()) {
-      throw createShortageError(bucket);
+      throw createShortageError(bucket, placement);
     }
     replicas.set(bucket, chosen);
     return chosen.stream()
@@ -298,7 +299,18 @@ public final class LoadReplicas {
     holders.computeIfAbsent(section.bucket(), _ -> new TreeMap<>()).put(nodeId, incarnation);
   }
 
-  private TrivetException createShortageError(int bucket) {
+  /** Returns whether the bucket lacks copies only because of failures that have ended. */
+  private boolean isShortageTransient(int bucket, Placement placement) {
+    Set<String> downIds = getUnusableNodes(placement, getIncarnations(membership));
+    return placement.nodes().size() - downIds.size() >= placement.getReplicaCount()
+        && !downIds.containsAll(target.replicaMap().getReplicas(bucket))
+        && (failures.isEmpty() || failures.values().stream().anyMatch(LoadWriter::isTransient));
+  }
+
+  private TrivetException createShortageError(int bucket, Placement placement) {
+    if (isShortageTransient(bucket, placement)) {
+      return LoadWriter.createRetryError(target, bucket, "");
+    }
     String message =
         "could not store two copies of bucket %d of \"%s\" (workers %s)"
             .formatted(bucket, target.tableName(), String.join(", ", replicas.get(bucket)));

@@ -7,6 +7,7 @@ import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.membership.FailureDiagnoser;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.io.Clock;
@@ -38,12 +39,19 @@ public final class Transactions {
 
   private final Catalog catalog;
   private final Membership membership;
+  private final FailureDiagnoser diagnoser;
   private final Transport transport;
   private final Clock clock;
   private final Set<Long> activeLoadIds = ConcurrentHashMap.newKeySet();
   private final AtomicInteger registeringCount = new AtomicInteger();
 
-  public Transactions(Catalog catalog, Membership membership, Transport transport, Clock clock) {
+  public Transactions(
+      Catalog catalog,
+      Membership membership,
+      FailureDiagnoser diagnoser,
+      Transport transport,
+      Clock clock) {
+    this.diagnoser = diagnoser;
     this.catalog = catalog;
     this.membership = membership;
     this.transport = transport;
@@ -164,6 +172,10 @@ public final class Transactions {
 
   Membership getMembership() {
     return membership;
+  }
+
+  FailureDiagnoser getDiagnoser() {
+    return diagnoser;
   }
 
   Transport getTransport() {

@@ -1,0 +1,158 @@
+package dev.trivet.coordinator.membership;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Request;
+import dev.trivet.io.Transport;
+import dev.trivet.node.Node;
+import dev.trivet.node.NodeMessages.AnnounceShutdown;
+import dev.trivet.node.NodeMessages.Ping;
+import dev.trivet.node.NodeState;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Determines why workers are missing from this coordinator's view, before a statement fails for it.
+ * A coordinator that is or was cut off misses healthy workers, so it asks the other coordinators.
+ */
+public final class FailureDiagnoser {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** To another coordinator: returns the workers beyond {@code knownIds} that answer its ping. */
+  record FindOtherWorkers(Set<String> knownIds) implements Request<List<String>> {}
+
+  private final Transport transport;
+  private final Clock clock;
+  private final Membership membership;
+  private final List<String> peerIds;
+  private final Duration failureTimeout;
+  private final Duration pingTimeout;
+  private final Set<Long> stoppedIncarnations = ConcurrentHashMap.newKeySet();
+
+  public FailureDiagnoser(Node node, Membership membership) {
+    this.membership = membership;
+    transport = node.getTransport();
+    clock = node.getClock();
+    peerIds =
+        node.getConfig().getCoordinatorIds().stream()
+            .filter(id -> !id.equals(transport.getNodeId()))
+            .toList();
+    failureTimeout = node.getConfig().timing().failureTimeout();
+    pingTimeout = failureTimeout.dividedBy(6);
+    transport.register(FindOtherWorkers.class, this::findOtherWorkers);
+    transport.registerAction(
+        AnnounceShutdown.class, request -> stoppedIncarnations.add(request.incarnation()));
+  }
+
+  /**
+   * Returns the result of {@code action}, which throws if too few workers are up. It is repeated if
+   * a missing worker returns. Its error is thrown only once another coordinator has confirmed the
+   * view; without that, the error says that this coordinator is cut off.
+   */
+  public <T> T callWithConfirmedView(Supplier<T> action) {
+    while (true) {
+      Set<String> upIds = getUpIds();
+      try {
+        return action.get();
+      } catch (TrivetException e) {
+        Futures.checkInterrupted();
+        awaitConfirmedView();
+        if (upIds.containsAll(getUpIds())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Waits until this coordinator has every worker that another one reaches, or throws 57P03. */
+  public void awaitConfirmedView() {
+    long deadlineNanos = clock.getNanoTime() + failureTimeout.toNanos();
+    while (!peerIds.isEmpty() && !isViewConfirmed()) {
+      if (clock.getNanoTime() - deadlineNanos >= 0) {
+        throw new TrivetException(
+            SqlState.CANNOT_CONNECT_NOW,
+            "coordinator %s is cut off from other nodes; connect to another coordinator"
+                .formatted(transport.getNodeId()));
+      }
+      clock.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /**
+   * Returns the sorted ids of those {@code workers} whose process has ended without a shutdown
+   * request. A worker that is only silent, or has only lost a connection, is not among them.
+   */
+  public List<String> findCrashedWorkers(Collection<WorkerStatus> workers) {
+    Set<String> downIds = new HashSet<>();
+    Set<Long> currentIncarnations = new HashSet<>();
+    for (WorkerStatus current : membership.getWorkers()) {
+      currentIncarnations.add(current.incarnation());
+      if (current.state() == NodeState.DOWN) {
+        downIds.add(current.getNodeId());
+      }
+    }
+    downIds.retainAll(workers.stream().map(WorkerStatus::getNodeId).toList());
+    List<String> refusingIds = pingWorkers(downIds, Future.State.FAILED);
+    return workers.stream()
+        .filter(worker -> !stoppedIncarnations.contains(worker.incarnation()))
+        .filter(
+            worker ->
+                refusingIds.contains(worker.getNodeId())
+                    || !currentIncarnations.contains(worker.incarnation()))
+        .map(WorkerStatus::getNodeId)
+        .sorted()
+        .toList();
+  }
+
+  /** The first reply decides, so that a frozen coordinator delays nothing. */
+  private boolean isViewConfirmed() {
+    CompletableFuture<Boolean> verdict = new CompletableFuture<>();
+    Collection<CompletableFuture<List<String>>> calls =
+        transport.callAll(peerIds, new FindOtherWorkers(membership.getAdmittedIds())).values();
+    for (CompletableFuture<List<String>> call : calls) {
+      var _ = call.thenAccept(otherIds -> verdict.complete(otherIds.isEmpty()));
+    }
+    try {
+      return Futures.awaitQuietly(List.of(verdict), pingTimeout.multipliedBy(2)) && verdict.join();
+    } finally {
+      calls.forEach(call -> call.cancel(false));
+    }
+  }
+
+  private List<String> findOtherWorkers(FindOtherWorkers request) {
+    Set<String> otherIds = new HashSet<>(getUpIds());
+    otherIds.removeAll(request.knownIds());
+    return pingWorkers(otherIds, Future.State.SUCCESS);
+  }
+
+  /** Returns the workers whose ping reaches {@code expectedState} within the timeout. */
+  private List<String> pingWorkers(Set<String> nodeIds, Future.State expectedState) {
+    Map<String, CompletableFuture<Boolean>> pings = transport.callAll(nodeIds, new Ping());
+    try {
+      Futures.awaitQuietly(pings.values(), pingTimeout);
+      return pings.entrySet().stream()
+          .filter(ping -> ping.getValue().state() == expectedState)
+          .map(Map.Entry::getKey)
+          .toList();
+    } finally {
+      pings.values().forEach(ping -> ping.cancel(false));
+    }
+  }
+
+  private Set<String> getUpIds() {
+    return membership.getUpWorkers().stream()
+        .map(WorkerStatus::getNodeId)
+        .collect(Collectors.toSet());
+  }
+}

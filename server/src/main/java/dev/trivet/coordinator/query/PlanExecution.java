@@ -1,0 +1,254 @@
+package dev.trivet.coordinator.query;
+
+import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Priority;
+import dev.trivet.node.QueryMessages.AbortAttempt;
+import dev.trivet.node.QueryMessages.DemoteQuery;
+import dev.trivet.node.QueryMessages.EndQuery;
+import dev.trivet.node.QueryMessages.RunFragment;
+import dev.trivet.node.QueryMessages.StoredOutput;
+import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.optimizer.RunState;
+import dev.trivet.optimizer.estimate.Observation;
+import dev.trivet.optimizer.estimate.ProgressExtrapolator;
+import dev.trivet.plan.Fragment;
+import dev.trivet.plan.FragmentProgress;
+import dev.trivet.plan.FragmentStatistics;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.Plans;
+import dev.trivet.plan.QueryPlan;
+import dev.trivet.plan.QueryStatistics.FragmentRun;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the fragments of a query's current plan, and keeps their outputs from run to run. */
+final class PlanExecution {
+  private static final Duration ABORT_TIMEOUT = Duration.ofMillis(500);
+  private static final int MIN_FIRST_BLOCK_ROW_COUNT = 16;
+
+  /** The workers of one run, and the replicas on them. */
+  record Resources(List<WorkerStatus> workers, TableVersions tables) {}
+
+  private final QueryRunner runner;
+  private final QueryRequest request;
+  private final long queryId;
+  private final long startNanos;
+  private final Set<String> contactedWorkerIds = ConcurrentHashMap.newKeySet();
+  private final List<Long> releasedAttemptIds = new ArrayList<>();
+  private final Map<Integer, Integer> attemptCounts = new HashMap<>();
+  private final Map<Integer, FragmentRun> runs = new TreeMap<>();
+  private OptimizedPlan optimized;
+  private FragmentScheduler scheduler;
+  private @Nullable AttemptRunner lastAttempt;
+  private volatile Priority priority = Priority.URGENT;
+
+  PlanExecution(
+      QueryRunner runner, QueryRequest request, long queryId, long startNanos, OptimizedPlan plan) {
+    this.runner = runner;
+    this.request = request;
+    this.queryId = queryId;
+    this.startNanos = startNanos;
+    optimized = plan;
+    scheduler = new FragmentScheduler(plan.plan());
+  }
+
+  OptimizedPlan getPlan() {
+    return optimized;
+  }
+
+  List<FragmentRun> getFragmentRuns() {
+    return List.copyOf(runs.values());
+  }
+
+  /** Returns whether a worker has not reported the end of the latest attempt. */
+  boolean isUnfinishedOn(WorkerStatus worker) {
+    return lastAttempt != null && lastAttempt.isUnfinishedOn(worker.getNodeId());
+  }
+
+  /** Runs on the admission thread. Workers that are contacted later get it with their fragment. */
+  void applyPriority(Priority newPriority) {
+    priority = newPriority;
+    runner.transport.callAll(contactedWorkerIds, new DemoteQuery(queryId, newPriority));
+  }
+
+  /** Runs the remaining fragments, of which the last one fills {@code spool}. */
+  RunOutcome runFragments(Resources resources, ResultSpool spool, Runnable onFragmentEnd) {
+    for (Fragment fragment : scheduler.getRemainingFragments()) {
+      RunOutcome outcome = runFragment(fragment, resources, spool);
+      if (!(outcome instanceof RunOutcome.Succeeded)) {
+        return outcome;
+      }
+      onFragmentEnd.run();
+      OptimizedPlan revised = isLast(fragment) ? null : reviseAfterCommit(fragment);
+      if (revised != null) {
+        return new RunOutcome.Revised(revised);
+      }
+    }
+    return new RunOutcome.Succeeded();
+  }
+
+  /**
+   * Moves the plan to {@code usableIds}, after the outputs on {@code lostIds} are gone. Returns
+   * false if no committed output remains.
+   */
+  boolean tryResume(Set<String> lostIds, Set<String> usableIds) {
+    releasedAttemptIds.addAll(scheduler.dropLostOutputs(lostIds, usableIds));
+    return scheduler.tryResume();
+  }
+
+  /** Switches to a plan that reads the committed outputs. Returns false if there are none. */
+  boolean tryContinueWith(OptimizedPlan plan) {
+    if (scheduler.getCommittedFragmentIds().isEmpty()) {
+      return false;
+    }
+    optimized = plan;
+    request.progress().setPlan(plan);
+    scheduler.continueWith(plan.plan());
+    int lastKeptId = Collections.max(scheduler.getCommittedFragmentIds());
+    runs.keySet().removeIf(fragmentId -> fragmentId > lastKeptId);
+    return true;
+  }
+
+  void restartWith(OptimizedPlan plan) {
+    releasedAttemptIds.addAll(scheduler.getCommittedAttemptIds());
+    optimized = plan;
+    request.progress().setPlan(plan);
+    scheduler = new FragmentScheduler(plan.plan());
+    runs.clear();
+  }
+
+  /** Waits briefly for the workers to free their memory; a frozen one never answers. */
+  void abortReleasedAttempts(@Nullable String failedNodeId) {
+    List<CompletableFuture<Void>> calls = new ArrayList<>();
+    for (long attemptId : releasedAttemptIds) {
+      runner
+          .transport
+          .callAll(contactedWorkerIds, new AbortAttempt(queryId, attemptId))
+          .forEach(
+              (nodeId, call) -> {
+                if (!nodeId.equals(failedNodeId)) {
+                  calls.add(call);
+                }
+              });
+    }
+    releasedAttemptIds.clear();
+    Futures.awaitQuietly(calls, ABORT_TIMEOUT);
+  }
+
+  /** Has the workers stop the query, without waiting for them. */
+  void endQuery() {
+    runner.transport.callAll(contactedWorkerIds, new EndQuery(queryId));
+  }
+
+  private RunOutcome runFragment(Fragment fragment, Resources resources, ResultSpool spool) {
+    releasedAttemptIds.addAll(scheduler.releaseUnusedOutputs());
+    double startSeconds = runner.clock.getSecondsSince(startNanos);
+    RunFragment call = createCall(fragment, resources.tables());
+    AttemptRunner attempt = new AttemptRunner(runner, call);
+    lastAttempt = attempt;
+    contactedWorkerIds.addAll(attempt.getWorkerIds());
+    int attemptCount = attemptCounts.merge(fragment.id(), 1, Integer::sum);
+    // Listed first, so that the next fragment or the restart drops it unless it commits.
+    releasedAttemptIds.add(call.attemptId());
+    RunOutcome outcome =
+        attempt.run(
+            new AttemptMonitor(
+                runner,
+                call,
+                request.settings(),
+                resources.workers(),
+                (progress, seconds) -> reviseDuringAttempt(fragment, progress, seconds)));
+    if (!(outcome instanceof RunOutcome.Succeeded)) {
+      return outcome;
+    }
+    StoredOutput output = attempt.collectOutput();
+    if (isLast(fragment)) {
+      attempt.fetchResult(output, optimized.plan().resultOrder(), spool.openSink());
+    } else {
+      releasedAttemptIds.clear();
+      scheduler.commit(fragment, new CommittedOutput(output, call.mirrorNodeIds()));
+    }
+    double elapsedSeconds = runner.clock.getSecondsSince(startNanos) - startSeconds;
+    runs.put(
+        fragment.id(),
+        new FragmentRun(
+            fragment.id(), attemptCount, startSeconds, elapsedSeconds, attempt.getStatistics()));
+    return outcome;
+  }
+
+  private RunFragment createCall(Fragment fragment, TableVersions tables) {
+    boolean isLast = isLast(fragment);
+    return new RunFragment(
+        queryId,
+        runner.createId(),
+        fragment,
+        scheduler.getLayout(),
+        tables.find(fragment.root()),
+        scheduler.getInputs(fragment),
+        isLast ? List.of() : scheduler.chooseMirrors(fragment),
+        isLast ? getFirstBlockRowCount(optimized.plan()) : 0,
+        isLast,
+        List.copyOf(releasedAttemptIds),
+        priority,
+        compressesExchanges(),
+        request.options());
+  }
+
+  private boolean isLast(Fragment fragment) {
+    return fragment.id() == optimized.plan().fragments().getLast().id();
+  }
+
+  private @Nullable OptimizedPlan reviseAfterCommit(Fragment fragment) {
+    long rowCount =
+        Objects.requireNonNull(runs.get(fragment.id())).workers().values().stream()
+            .mapToLong(FragmentStatistics::outputRowCount)
+            .sum();
+    List<Observation> observations = List.of(Observation.ofCommittedOutput(rowCount));
+    return optimized
+        .replanner()
+        .revise(
+            new RunState(fragment.id(), observations, 0, 0, scheduler.getCommittedFragmentIds()));
+  }
+
+  private @Nullable OptimizedPlan reviseDuringAttempt(
+      Fragment fragment, FragmentProgress progress, double runningSeconds) {
+    ToLongFunction<Scan> tableRowCounts =
+        scan -> request.snapshot().getTable(scan.tableId()).getRowCount();
+    RunState state =
+        new RunState(
+            fragment.id(),
+            ProgressExtrapolator.extrapolate(
+                fragment, scheduler.getLayout(), progress, tableRowCounts),
+            runningSeconds,
+            progress.getScannedFraction(
+                Plans.findNodes(fragment.root(), Scan.class), tableRowCounts),
+            scheduler.getCommittedFragmentIds());
+    return optimized.replanner().revise(state);
+  }
+
+  private boolean compressesExchanges() {
+    return switch (request.options().exchangeCompression()) {
+      case AUTO -> optimized.prediction().getTotalWork().favorsCompression();
+      case ON -> true;
+      case OFF -> false;
+    };
+  }
+
+  /** With a LIMIT, each task first sends twice its even share, and more only on demand. */
+  private static int getFirstBlockRowCount(QueryPlan plan) {
+    double share = ((double) plan.offset() + plan.limit()) / plan.layout().getTaskCount();
+    return share > 1000 ? 0 : MIN_FIRST_BLOCK_ROW_COUNT + (int) (2 * share);
+  }
+}
