@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import dev.trivet.io.Futures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,33 +18,33 @@ import java.util.concurrent.CompletableFuture;
 /** Keeps every core and one real disk of this host busy, outside any node, until it is closed. */
 final class HostSaturator implements AutoCloseable {
   private static final int THREADS_PER_CORE = 4;
-  private static final int WRITER_COUNT = 8;
+
   private static final int BLOCK_BYTES = 1 << 20;
 
-  /** A node's {@code fsync} may wait for the dirty pages of all the files. */
-  private static final long FILE_BYTES = 512L << 20;
+  /** A node's {@code fsync} may wait for the dirty pages of the large files. */
+  private static final int LARGE_FILE_COUNT = 4;
 
-  /** Buffered writes need more CPU time than they get, so direct reads fill the device's queue. */
-  private static final int READ_PASS_COUNT = 8;
+  private static final long LARGE_FILE_BYTES = 768L << 20;
 
-  private static final int PAGE_BYTES = 4096;
+  /** The small files' syncs keep the device's queue full while the large ones are only cached. */
+  private static final int SMALL_FILE_COUNT = 32;
+
+  private static final long SMALL_FILE_BYTES = 4L << 20;
 
   private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
+  private final byte[] block = new byte[BLOCK_BYTES];
   private volatile boolean isClosed;
 
   HostSaturator(Path directory) {
+    new SplittableRandom(0).nextBytes(block);
     int threadCount = THREADS_PER_CORE * Runtime.getRuntime().availableProcessors();
     for (int index = 0; index < threadCount; index++) {
       repeatUntilClosed(() -> {});
     }
-    for (int index = 0; index < WRITER_COUNT; index++) {
+    for (int index = 0; index < LARGE_FILE_COUNT + SMALL_FILE_COUNT; index++) {
       Path file = directory.resolve("saturation-" + index);
-      ByteBuffer block =
-          ByteBuffer.allocateDirect(BLOCK_BYTES + PAGE_BYTES)
-              .alignedSlice(PAGE_BYTES)
-              .slice(0, BLOCK_BYTES);
-      new SplittableRandom(index).longs(BLOCK_BYTES / Long.BYTES).forEach(block::putLong);
-      repeatUntilClosed(() -> writeAndRead(file, block));
+      long fileBytes = index < LARGE_FILE_COUNT ? LARGE_FILE_BYTES : SMALL_FILE_BYTES;
+      repeatUntilClosed(() -> writeAndSync(file, fileBytes));
     }
   }
 
@@ -66,18 +65,12 @@ final class HostSaturator implements AutoCloseable {
     tasks.add(CompletableFuture.runAsync(loop, Thread.ofPlatform().daemon()::start));
   }
 
-  private void writeAndRead(Path file, ByteBuffer block) {
-    try (FileChannel writer = FileChannel.open(file, CREATE, WRITE);
-        FileChannel reader = FileChannel.open(file, ExtendedOpenOption.DIRECT, DELETE_ON_CLOSE)) {
-      while (writer.position() < FILE_BYTES && !isClosed) {
-        writer.write(block.clear());
+  private void writeAndSync(Path file, long fileBytes) {
+    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE, DELETE_ON_CLOSE)) {
+      while (channel.position() < fileBytes && !isClosed) {
+        channel.write(ByteBuffer.wrap(block));
       }
-      writer.force(true);
-      for (long bytes = 0;
-          bytes < READ_PASS_COUNT * FILE_BYTES && !isClosed;
-          bytes += BLOCK_BYTES) {
-        reader.read(block.clear(), bytes % FILE_BYTES);
-      }
+      channel.force(true);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot saturate the disk with " + file, e);
     }
