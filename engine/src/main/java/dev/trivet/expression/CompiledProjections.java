@@ -3,6 +3,7 @@ package dev.trivet.expression;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.Vector;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -38,6 +39,7 @@ public final class CompiledProjections {
   public void project(Batch batch, BatchSink sink) {
     for (CompiledExpression[] projection : projections) {
       for (int start = 0; start < batch.rowCount() && (start == 0 || sink.needsInput()); ) {
+        TimeSlice.checkpoint();
         Batch output = slicer.evaluateSlice(batch, start, slice -> evaluate(projection, slice));
         start += output.rowCount();
         sink.accept(output);
@@ -48,6 +50,7 @@ public final class CompiledProjections {
   private static Batch evaluate(CompiledExpression[] projection, Batch batch) {
     Vector[] columns = new Vector[projection.length];
     for (int i = 0; i < columns.length; i++) {
+      TimeSlice.chargeWork(batch.rowCount());
       columns[i] = projection[i].evaluate(batch);
     }
     return new Batch(batch.rowCount(), columns);

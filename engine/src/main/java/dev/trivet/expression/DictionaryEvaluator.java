@@ -12,6 +12,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.columnar.VectorGatherer;
+import dev.trivet.io.Futures;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,7 @@ final class DictionaryEvaluator implements CompiledExpression {
       try {
         entryResults = evaluateEntries(current);
       } catch (TrivetException _) {
+        Futures.checkInterrupted();
         rowsUntilCaching = Long.MAX_VALUE;
       }
     }

@@ -7,12 +7,15 @@ import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Expression;
 import java.time.DateTimeException;
 import java.util.List;
 
 /** Runs an {@link Implementation} on each row: the evaluator of every function without a kernel. */
 final class RowEvaluator implements CompiledExpression {
+
+  private static final int ROWS_PER_CHECKPOINT = 64;
 
   private final Implementation implementation;
   private final List<CompiledExpression> evaluators;
@@ -54,6 +57,9 @@ final class RowEvaluator implements CompiledExpression {
     Implementation.Body body = implementation.body();
     int maxStringBytes = BufferLimits.getMaxStringBytes(rowCount);
     for (int row = 0; row < rowCount; row++) {
+      if (row % ROWS_PER_CHECKPOINT == 0) {
+        TimeSlice.checkpoint();
+      }
       arguments.setRow(row);
       if (checksNulls && arguments.hasNull()) {
         output.appendNull();

@@ -55,6 +55,7 @@ public final class LoadWriter implements BatchSink {
   private final long[] bucketRowCounts;
   private long bufferedBytes;
   private boolean isFinished;
+  private boolean namesUnreachableWorkers = true;
 
   /** Creates a writer that sends its rows whenever they take {@code bufferBytes} of memory. */
   public LoadWriter(Transport transport, LoadTarget target, long bufferBytes) {
@@ -67,6 +68,14 @@ public final class LoadWriter implements BatchSink {
     buffer = new BatchBuilder(types);
     bucketRows = new BatchBuilder(types);
     bucketRowCounts = new long[target.replicaMap().getBucketCount()];
+  }
+
+  /** A coordinator may itself be cut off. Its retry of the load names the workers that are down. */
+  public static LoadWriter createOnCoordinator(
+      Transport transport, LoadTarget target, long bufferBytes) {
+    LoadWriter writer = new LoadWriter(transport, target, bufferBytes);
+    writer.namesUnreachableWorkers = false;
+    return writer;
   }
 
   /** Returns the scope of the token with which a client may write to a load. */
@@ -88,8 +97,8 @@ public final class LoadWriter implements BatchSink {
   public static TrivetException createRetryError(LoadTarget target, int bucket, String details) {
     return new TrivetException(
         SqlState.SERIALIZATION_FAILURE,
-        "restarts or broken connections interrupted the load of bucket %d of \"%s\"%s; nothing was committed, so retry the load"
-            .formatted(bucket, target.tableName(), details));
+        "cannot load table \"%s\": restarts or broken connections interrupted every replica of bucket %d%s; retry the load"
+            .formatted(target.tableName(), bucket, details));
   }
 
   @Override
@@ -211,9 +220,7 @@ public final class LoadWriter implements BatchSink {
         ReplicaSender sender = requireNonNull(senders.get(nodeIds.getFirst()));
         TrivetException failure = requireNonNull(sender.getFailure());
         if (isTransient(failure)) {
-          // A coordinator may itself be cut off, and its retry names the workers that are down.
-          boolean isCoordinator = transport.hasAddress(transport.getNodeId());
-          throw createRetryError(target, bucket, isCoordinator ? "" : " " + failures);
+          throw createRetryError(target, bucket, namesUnreachableWorkers ? " " + failures : "");
         }
         throw new TrivetException(
             failure.getSqlState(),

@@ -40,14 +40,19 @@ final class Cancellation {
     this.timer = timer;
   }
 
-  /** Runs {@code action} so that it can be canceled. A {@code timeout} of zero means none. */
-  void runStatement(Duration timeout, Runnable action) {
+  /**
+   * Runs {@code action} so that it can be canceled. A {@code timeout} of zero means none, and
+   * {@code usedTime} counts toward it.
+   */
+  void runStatement(Duration timeout, Duration usedTime, Runnable action) {
     Run run = beginRun();
     Future<?> deadline =
         timeout.isZero()
             ? null
             : timer.schedule(
-                () -> interruptRun(run, Reason.TIMEOUT), timeout.toMillis(), TimeUnit.MILLISECONDS);
+                () -> interruptRun(run, Reason.TIMEOUT),
+                timeout.minus(usedTime).toMillis(),
+                TimeUnit.MILLISECONDS);
     try {
       action.run();
     } catch (RuntimeException failure) {

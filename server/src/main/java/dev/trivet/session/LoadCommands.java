@@ -131,7 +131,7 @@ record LoadCommands(StatementContext context, QueryRecord record) {
   }
 
   private LoadWriter createWriter(Load load) {
-    return new LoadWriter(
+    return LoadWriter.createOnCoordinator(
         context.getSession().getServices().transport(), load.getTarget(), WRITE_BUFFER_BYTES);
   }
 

@@ -65,14 +65,16 @@ public final class Session implements AutoCloseable {
   public void executeScript(String sql) {
     closePreparedStatement("");
     List<ParsedStatement> statements = new ArrayList<>();
+    long startNanos = System.nanoTime();
     runPreparation(sql, () -> statements.addAll(SqlParser.parse(sql)));
+    Duration parseTime = Duration.ofNanos(System.nanoTime() - startNanos);
     if (statements.isEmpty()) {
       state.client().sendEmptyQueryResponse();
     }
     for (int i = 0; i < statements.size(); i++) {
       ParsedStatement statement = statements.get(i);
       boolean isLast = i == statements.size() - 1;
-      runCancellable(() -> executeSimple(statement, isLast));
+      runCancellable(i == 0 ? parseTime : Duration.ZERO, () -> executeSimple(statement, isLast));
     }
   }
 
@@ -170,8 +172,12 @@ public final class Session implements AutoCloseable {
   }
 
   private void runCancellable(Runnable action) {
+    runCancellable(Duration.ZERO, action);
+  }
+
+  private void runCancellable(Duration usedTime, Runnable action) {
     try {
-      cancellation.runStatement(state.settings().getStatementTimeout(), action);
+      cancellation.runStatement(state.settings().getStatementTimeout(), usedTime, action);
     } catch (TrivetException error) {
       if (error.getSqlState() == SqlState.QUERY_CANCELED) {
         // A revocation cancels the statement, and its error names the cause.

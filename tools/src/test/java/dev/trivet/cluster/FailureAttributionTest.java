@@ -45,16 +45,18 @@ class FailureAttributionTest extends LoadFixture {
     assertLoads(0);
   }
 
-  /** An open snapshot lets a statement get past the catalog without a quorum. */
   @Test
   void coordinatorThatIsCutOffBlamesNoWorker() throws SQLException {
     startClusterWithTable(InProcessOptions.ofWorkers(2).withCoordinatorCount(3));
     commitLoad(0);
     try (SqlClient client = new SqlClient(cluster.connect(COORDINATOR))) {
-      client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sum(id) FROM t");
+      Future<?> failure =
+          CompletableFuture.runAsync(
+              () -> client.assertError(ENDLESS_QUERY, "57P03", "coordinator-0 is cut off"),
+              Thread::startVirtualThread);
+      waitUntilRunningOn("worker-0");
       cluster.partitionNodes(Set.of(COORDINATOR));
-      client.assertError("SELECT sum(id) FROM t", "57P03", "coordinator-0 is cut off");
-      client.execute("ROLLBACK");
+      Futures.await(failure);
 
       cluster.healNetwork();
       client.assertRows("SELECT sum(id) FROM t", "499500");

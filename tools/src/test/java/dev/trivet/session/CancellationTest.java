@@ -71,7 +71,7 @@ class CancellationTest {
                 "split_part(%s, %s, 1)".formatted(text, needle),
                 "%s LIKE '%%' || %s || '%%'".formatted(text, needle),
                 "%s ILIKE '%%' || %s || '%%'".formatted(text, needle),
-                "%s ~ '((a?){200}){20}z'".formatted(text),
+                "%s ~ '(a?){900}z'".formatted(text),
                 "btrim(%s, %s)".formatted(text, characters),
                 "translate(%s, %s, '')".formatted(text, characters))
             .flatMap(
@@ -136,16 +136,17 @@ class CancellationTest {
   void smallJoinRunsBesideAQueryThatReservesAllMemory() throws Exception {
     String sql =
         """
-        SELECT count(*) FROM (SELECT a.note || b.note AS pair FROM notes a, notes b) x
-        JOIN (SELECT b.note || a.note AS pair FROM notes a, notes b) y USING (pair)
-        WHERE repeat(x.pair || y.pair, 100) || random() ~ '([a-f0-9]?){500}z'
+        SELECT count(*) FROM (SELECT a.note || b.note || c.id AS text FROM notes a, notes b, notes c) x
+        JOIN (SELECT a.id || b.note || c.note AS text FROM notes a, notes b, notes c) y USING (text)
         """;
     AdmissionService admission = cluster.getCoordinator("coordinator-0").getAdmission();
     try (SqlClient large = connectClient();
         SqlClient small = connectClient();
         Statement statement = large.connection().createStatement()) {
       Future<?> result = startFailingStatement(statement, sql, "57014");
-      InProcessCluster.waitUntil("the large query runs", () -> countWorkerQueries() > 0);
+      InProcessCluster.waitUntil(
+          "the large query spills",
+          () -> cluster.getWorker("worker-0").getFragments().getTemporaryBytes() > 0);
       assertThat(admission.getLoad().freeMemoryFraction()).isZero();
 
       small.assertRows(SMALL_JOIN, "1000");
