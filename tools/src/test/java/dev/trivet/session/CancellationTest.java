@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.coordinator.admission.AdmissionService;
+import dev.trivet.coordinator.admission.Demand;
+import dev.trivet.optimizer.cost.Work;
 import dev.trivet.pgwire.SqlClient;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -147,9 +149,13 @@ class CancellationTest {
       InProcessCluster.waitUntil(
           "the large query spills",
           () -> cluster.getWorker("worker-0").getFragments().getTemporaryBytes() > 0);
-      assertThat(admission.getLoad().freeMemoryFraction()).isZero();
-
-      small.assertRows(SMALL_JOIN, "1000");
+      // How much a spilling plan reserves is the planner's choice, so the test reserves the rest.
+      Demand remainder =
+          new Demand(admission.getLoad().freeMemoryFraction(), 1000, Work.NONE, false);
+      try (AdmissionService.Ticket ticket = admission.enqueueQuery(1, remainder, _ -> {})) {
+        ticket.awaitAdmission();
+        small.assertRows(SMALL_JOIN, "1000");
+      }
 
       statement.cancel();
       result.get();
