@@ -20,15 +20,18 @@ public final class QueryLog {
   private static final int MAX_LOGGED_TEXT_LENGTH = 200;
   private static final int HISTORY_LENGTH = 200;
   private static final int PLAN_HISTORY_LENGTH = 30;
+  private static final int MAX_RECORDS_PER_MILLISECOND = 10;
 
   private final LongUnaryOperator idFactory;
   private final Set<QueryRecord> active = new HashSet<>();
   private final List<QueryRecord> history = new ArrayList<>();
   private final Map<QueryRecord.State, Long> endedCounts = new EnumMap<>(QueryRecord.State.class);
   private double endedSeconds;
-  private long addedCount;
 
-  /** {@code idFactory} maps a record's 1-based sequence number to its identifier. */
+  /** Starts from the clock, so that it exceeds the numbers of this node's earlier processes. */
+  private long sequenceNumber = MAX_RECORDS_PER_MILLISECOND * System.currentTimeMillis();
+
+  /** {@code idFactory} maps a record's sequence number to its identifier. */
   QueryLog(LongUnaryOperator idFactory) {
     this.idFactory = idFactory;
   }
@@ -52,7 +55,7 @@ public final class QueryLog {
   }
 
   synchronized void addRecord(QueryRecord record) {
-    record.setId(idFactory.applyAsLong(++addedCount));
+    record.setId(idFactory.applyAsLong(++sequenceNumber));
     active.add(record);
   }
 

@@ -38,6 +38,24 @@ class RollingRestartTest {
     }
   }
 
+  @Test
+  void queryIdFromBeforeARestartNamesNoLaterQuery(@TempDir Path directory) throws SQLException {
+    String sql = "SELECT max(query_id) FROM system.queries";
+    try (InProcessCluster cluster =
+        InProcessCluster.start(directory, InProcessOptions.ofWorkers(1))) {
+      String queryId;
+      try (SqlClient client = new SqlClient(cluster.connect())) {
+        client.execute("SELECT 1");
+        queryId = client.selectRows(sql).getFirst();
+      }
+      restartOtherNodes(cluster, "worker-0");
+      try (SqlClient client = new SqlClient(cluster.connect())) {
+        client.execute("SELECT 1; SELECT 2; SELECT 3");
+        client.assertError("CALL trivet.cancel_query(" + queryId + ")", "42704");
+      }
+    }
+  }
+
   private static void restartOtherNodes(InProcessCluster cluster, String survivorId) {
     for (String nodeId : cluster.getNodeIds()) {
       if (!nodeId.equals(survivorId)) {
