@@ -74,6 +74,8 @@ public final class JavaCommand {
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+ExitOnOutOfMemoryError",
+            // Plans are planned and decoded recursively.
+            "-Xss8m",
             "-Dorg.slf4j.simpleLogger.log.dev.trivet.session.QueryLog=info",
             "-Dorg.slf4j.simpleLogger.showDateTime=true",
             "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
@@ -105,7 +107,6 @@ public final class JavaCommand {
         "-Xms512m",
         "-XX:MetaspaceSize=256m",
         "-Xmx" + (COORDINATOR_BASE_HEAP_BYTES + config.memoryBytes() * 3 / 2) / MEGABYTE + "m",
-        "-Xss8m",
         "-XX:ActiveProcessorCount=" + Math.max(2, 2 * config.laneCount()));
   }
 
