@@ -142,6 +142,8 @@ final class Arguments {
         parsedTexts[index] = text;
       }
     }
+    // Applying a template or a pattern takes at least one pass over it.
+    Strings.chargeLongOperation(Objects.requireNonNull(parsedTexts[index]).length());
     return (T) Objects.requireNonNull(parsed);
   }
 }

@@ -117,6 +117,7 @@ final class PatternFunctions {
   /** Expands {@code \1} to {@code \9}, {@code \&} and {@code \\}. */
   private static void appendReplacement(
       StringBuilder result, String replacement, RegexMatcher matcher) {
+    Strings.chargeLongOperation(replacement.length());
     int index = 0;
     while (index < replacement.length()) {
       char character = replacement.charAt(index++);

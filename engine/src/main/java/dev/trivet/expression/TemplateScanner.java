@@ -1,5 +1,6 @@
 package dev.trivet.expression;
 
+import dev.trivet.io.TimeSlice;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.MatchResult;
@@ -20,6 +21,7 @@ final class TemplateScanner {
     boolean isQuoted = false;
     int offset = 0;
     while (offset < template.length()) {
+      TimeSlice.checkpoint();
       if (template.charAt(offset) == '"') {
         isQuoted = !isQuoted;
         offset++;

@@ -1,6 +1,7 @@
 package dev.trivet.plan;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.io.TimeSlice;
 import java.util.List;
 
 /**
@@ -21,6 +22,7 @@ public record Column(int id, String name, DataType type) implements Expression {
   public int findIndex(List<Column> available) {
     for (int index = 0; index < available.size(); index++) {
       if (available.get(index).id == id) {
+        TimeSlice.chargeWork(index);
         return index;
       }
     }

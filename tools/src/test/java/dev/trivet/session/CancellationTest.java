@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.AfterAll;
@@ -86,6 +88,11 @@ class CancellationTest {
             SERIES_QUERY,
             REGEX_QUERY,
             "SELECT sum(i) FROM generate_series(1, 1000000000000) i",
+            "SELECT regexp_replace(repeat('a', 1000000), '(b?)', repeat('\\1', 1000000), 'g')",
+            "SELECT max(to_char(a.id + b.id, 'FM' || repeat('9', 300000))) FROM notes a, notes b",
+            IntStream.range(0, 1000)
+                .mapToObj(index -> "count(DISTINCT a.id + b.id * " + index + ")")
+                .collect(Collectors.joining(", ", "SELECT ", " FROM notes a, notes b")),
             "SELECT count(*) FROM notes a, notes b, notes c, notes d WHERE a.id + b.id < c.id * d.id",
             "SELECT count(*) FROM notes GROUP BY repeat(note, 400) ~ '([a-f0-9]?){500}z'",
             "SELECT sum(length(left(repeat('\u20ac', 4000000), a.id % 2 + b.id % 2))) FROM notes a, notes b");
