@@ -19,8 +19,8 @@ import java.util.stream.Stream;
  * @param distinctKeys the distinct distribution keys of a hash-distributed table, all key columns
  *     together; otherwise empty
  * @param sample up to {@link #SAMPLE_ROW_COUNT} uniformly drawn rows in random order, so that every
- *     prefix is a uniform sample too; all rows of a smaller table. Long text is truncated, so it
- *     serves only for estimates.
+ *     prefix is a uniform sample too; all rows of a smaller table, unless the {@link SampleBudget}
+ *     is exceeded. Long text is truncated, so it serves only for estimates.
  */
 public record TableStatistics(
     List<DataType> types,
@@ -49,6 +49,15 @@ public record TableStatistics(
   /** Returns the sampled rows, with all columns. */
   public Batch decodeSample() {
     return BatchCodec.decode(types, sample.data());
+  }
+
+  /** Returns these statistics with {@code fraction} of the sampled rows, but not none. */
+  TableStatistics shrinkSample(double fraction) {
+    Batch rows = decodeSample();
+    BatchBuilder kept = new BatchBuilder(types);
+    kept.appendRange(rows, 0, (int) Math.ceil(rows.rowCount() * fraction));
+    return new TableStatistics(
+        types, rowCount, columns, distinctKeys, new Bytes(BatchCodec.encode(types, kept.build())));
   }
 
   /** Returns these statistics with the domains and sizes that the workers report. */
@@ -116,9 +125,10 @@ public record TableStatistics(
     for (int drawn = 0; drawn < Math.min(getSampleRowLimit(types), totalRowCount); drawn++) {
       int side = random.nextLong(totalRowCount - drawn) < leftRowCount - drawnCounts[0] ? 0 : 1;
       int row = drawnCounts[side]++;
-      if (row < samples[side].rowCount()) {
-        merged.appendRange(samples[side], row, row + 1);
+      if (row == samples[side].rowCount()) {
+        break; // That sample was shrunk, and rows of the other side alone would not be uniform.
       }
+      merged.appendRange(samples[side], row, row + 1);
     }
     return merged.build();
   }

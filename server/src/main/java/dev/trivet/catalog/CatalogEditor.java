@@ -5,8 +5,10 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.SampleBudget;
 import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +98,10 @@ final class CatalogEditor {
     // The label's error comes first: it tells the client that a retry is not needed.
     checkSkippedLoad();
     preconditions.forEach(precondition -> precondition.checkState(initialState));
+    SampleBudget.limitSamples(
+        tables.values().stream().sorted(Comparator.comparingLong(Table::id)).toList(),
+        Table::statistics,
+        (table, shrunk) -> tables.put(table.name(), table.withLoads(table.loads(), shrunk)));
     Set<Long> usedMapIds =
         tables.values().stream()
             .flatMap(table -> table.loads().stream())

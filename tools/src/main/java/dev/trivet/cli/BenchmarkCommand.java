@@ -36,6 +36,7 @@ import picocli.CommandLine.Spec;
       ScaleCommand.class,
       RecoveryCommand.class,
       FaultsCommand.class,
+      LargeStatementsCommand.class,
       ChartCommand.class
     },
     footer = {"", "Example:", "  trivet benchmark queries --profile small-5 --scale-factor 0.1"})

@@ -2,6 +2,7 @@ package dev.trivet.coordinator.transaction;
 
 import dev.trivet.catalog.Change;
 import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.SampleBudget;
 import dev.trivet.storage.TableStatistics;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,12 @@ final class LoadGroup {
   void addLoad(Load load, TableStatistics loadStatistics) {
     loads.add(load);
     statistics = statistics.merge(loadStatistics);
+  }
+
+  /** Keeps the samples of a transaction's {@code groups} within what one entry may carry. */
+  static void limitSamples(List<LoadGroup> groups) {
+    SampleBudget.limitSamples(
+        groups, group -> group.statistics, (group, shrunk) -> group.statistics = shrunk);
   }
 
   Change createChange() {

@@ -41,6 +41,7 @@ public final class Transaction implements AutoCloseable {
   /** The groups that later loads may join: those staged since the last DDL. */
   private final Map<GroupKey, LoadGroup> openGroups = new HashMap<>();
 
+  private final List<LoadGroup> groups = new ArrayList<>();
   private final ReadSet readSet = new ReadSet();
   private final List<Load> loads = new ArrayList<>();
   private @Nullable CatalogSnapshot firstSnapshot;
@@ -273,10 +274,12 @@ public final class Transaction implements AutoCloseable {
     if (group == null) {
       group = new LoadGroup(load, statistics);
       openGroups.put(key, group);
+      groups.add(group);
       stagedChanges.add(group::createChange);
     } else {
       group.addLoad(load, statistics);
     }
+    LoadGroup.limitSamples(groups);
   }
 
   private List<Change> getChanges() {
