@@ -5,6 +5,10 @@ package dev.trivet.columnar;
  * their dictionaries. Other batches pass without a copy.
  */
 public final class BatchSplitter implements BatchSink {
+  /** A row cannot be split, so every operator and message on its way holds a whole copy. */
+  private static final long MAX_ROW_BYTES =
+      Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 24);
+
   private final int maxRowCount;
   private final BatchSink downstream;
 
@@ -15,9 +19,8 @@ public final class BatchSplitter implements BatchSink {
 
   @Override
   public void accept(Batch batch) {
-    if (batch.rowCount() == 1
-        || (batch.rowCount() <= maxRowCount
-            && BatchSizes.getMaxStringBytes(batch) <= Batch.MAX_STRING_BYTES)) {
+    if (batch.rowCount() <= maxRowCount
+        && BatchSizes.getMaxStringBytes(batch) <= Batch.MAX_STRING_BYTES) {
       downstream.accept(batch);
     } else {
       splitBatch(batch);
@@ -39,7 +42,17 @@ public final class BatchSplitter implements BatchSink {
     for (int start = 0, end; start < batch.rowCount() && needsInput(); start = end) {
       end = Math.min(batch.rowCount(), start + maxRowCount);
       end = BatchSizes.findEnd(row -> BatchSizes.getStringBytes(batch, row), start, end);
+      checkRowBytes(BatchSizes.getStringBytes(batch, start));
       downstream.accept(gatherer.slice(batch, start, end));
+    }
+  }
+
+  private static void checkRowBytes(long bytes) {
+    if (bytes > MAX_ROW_BYTES) {
+      throw new TrivetException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: a row has %d bytes, and this node has room for rows of %d"
+              .formatted(bytes, MAX_ROW_BYTES));
     }
   }
 }

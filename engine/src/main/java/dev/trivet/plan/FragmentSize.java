@@ -27,8 +27,17 @@ public final class FragmentSize {
     return Math.clamp(MAX_BATCH_VALUE_COUNT / columnCount, 1, batchRowCount);
   }
 
-  /** Returns the heap that a worker needs to receive and decode {@code fragment}. */
-  public static long estimatePlanBytes(Fragment fragment) {
+  /** Returns the heap that a worker with a pool of {@code memoryBytes} has for all its plans. */
+  public static long getMaxPlanBytes(long memoryBytes) {
+    return (32 << 20) + memoryBytes / 8;
+  }
+
+  /** Returns the heap that a worker needs to receive and decode {@code plan}. */
+  public static long estimatePlanBytes(QueryPlan plan) {
+    return plan.fragments().stream().mapToLong(FragmentSize::estimateFragmentBytes).sum();
+  }
+
+  private static long estimateFragmentBytes(Fragment fragment) {
     long bytes = 0;
     for (PlanNode node : Plans.findNodes(fragment.root(), PlanNode.class)) {
       bytes += (long) node.outputs().size() * BYTES_PER_TERM;

@@ -35,6 +35,7 @@ final class CopyInputStream extends InputStream {
 
   private boolean awaitData() {
     while (!done && !current.hasRemaining()) {
+      current = ByteBuffer.allocate(0); // The next call releases its reservation.
       switch (queue.take()) {
         case FrontendMessage.CopyData(byte[] data) -> current = ByteBuffer.wrap(data);
         case FrontendMessage.CopyDone _ -> done = true;
@@ -42,6 +43,7 @@ final class CopyInputStream extends InputStream {
         case FrontendMessage.Flush _, FrontendMessage.Sync _ -> {}
         case FrontendMessage.CopyFail(String reason) ->
             throw new TrivetException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + reason);
+        case FrontendMessage.Invalid invalid -> throw invalid.error();
         case FrontendMessage other ->
             throw new TrivetException(
                 SqlState.PROTOCOL_VIOLATION,

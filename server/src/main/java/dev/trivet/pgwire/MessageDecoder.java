@@ -2,6 +2,7 @@ package dev.trivet.pgwire;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.session.SessionMemory;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -18,6 +19,7 @@ final class MessageDecoder extends ByteToMessageDecoder {
   static final int MAX_MESSAGE_BYTES = 64 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(MessageDecoder.class);
+  private static final int MAX_UNRESERVED_MESSAGE_BYTES = 128 << 10;
   private static final int CANCEL_REQUEST = 80877102;
   private static final int SSL_REQUEST = 80877103;
   private static final int GSS_REQUEST = 80877104;
@@ -34,7 +36,10 @@ final class MessageDecoder extends ByteToMessageDecoder {
   private final @Nullable SslContext sslContext;
   private State state = State.STARTUP;
   private int encryptionRequestCount;
-  private volatile int maxMessageBytes = MAX_UNAUTHENTICATED_MESSAGE_BYTES;
+  private @Nullable LargeMessage largeMessage;
+
+  /** Null until the client has authenticated. */
+  private volatile @Nullable SessionMemory memory;
 
   MessageDecoder(MessageQueue queue, @Nullable SslContext sslContext) {
     this.queue = queue;
@@ -42,8 +47,8 @@ final class MessageDecoder extends ByteToMessageDecoder {
   }
 
   /** Raises the message size limit, once the client has authenticated. */
-  void allowLargeMessages() {
-    maxMessageBytes = MAX_MESSAGE_BYTES;
+  void allowLargeMessages(SessionMemory sessionMemory) {
+    memory = sessionMemory;
   }
 
   @Override
@@ -74,6 +79,10 @@ final class MessageDecoder extends ByteToMessageDecoder {
   }
 
   private void decodeTyped(ByteBuf input) {
+    if (largeMessage != null) {
+      largeMessage = largeMessage.readBody(input) ? null : largeMessage;
+      return;
+    }
     byte type = input.getByte(input.readerIndex());
     if (!MessageParser.isKnownType(type)) {
       throw new TrivetException(
@@ -84,12 +93,7 @@ final class MessageDecoder extends ByteToMessageDecoder {
       return;
     }
     int sizeBytes = body.readableBytes();
-    FrontendMessage message;
-    try {
-      message = new MessageParser(body).parse(type);
-    } catch (TrivetException error) {
-      message = new FrontendMessage.Invalid(type, error);
-    }
+    FrontendMessage message = MessageParser.parseMessage(type, body);
     if (message instanceof FrontendMessage.Terminate) {
       state = State.DISCARDING;
     }
@@ -146,16 +150,28 @@ final class MessageDecoder extends ByteToMessageDecoder {
     return context.pipeline().get(SslHandler.class) != null;
   }
 
-  /** Returns the body after {@code prefixBytes} and a length, or null if it is incomplete. */
+  /**
+   * Returns the body after {@code prefixBytes} and a length, or null if it is incomplete or begins
+   * a {@link LargeMessage}.
+   */
   private @Nullable ByteBuf readFrame(ByteBuf input, int prefixBytes) {
     if (input.readableBytes() < prefixBytes + Integer.BYTES) {
       return null;
     }
     int length = input.getInt(input.readerIndex() + prefixBytes);
+    SessionMemory sessionMemory = memory;
+    int maxMessageBytes =
+        sessionMemory == null ? MAX_UNAUTHENTICATED_MESSAGE_BYTES : MAX_MESSAGE_BYTES;
     if (length < Integer.BYTES || length > maxMessageBytes) {
       throw new TrivetException(
           SqlState.PROTOCOL_VIOLATION,
           "invalid message length %d: the limit is %d bytes".formatted(length, maxMessageBytes));
+    }
+    if (sessionMemory != null && length > MAX_UNRESERVED_MESSAGE_BYTES) {
+      largeMessage =
+          LargeMessage.begin(
+              input.readByte(), input.readInt() - Integer.BYTES, sessionMemory, queue);
+      return null;
     }
     if (input.readableBytes() < prefixBytes + length) {
       return null;

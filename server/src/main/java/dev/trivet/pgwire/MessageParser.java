@@ -26,7 +26,16 @@ final class MessageParser {
     return "pQPBDECHSdcfXF".indexOf(type) >= 0;
   }
 
-  FrontendMessage parse(byte type) {
+  /** Returns the message in {@code body}, or an {@link FrontendMessage.Invalid}. */
+  static FrontendMessage parseMessage(byte type, ByteBuf body) {
+    try {
+      return new MessageParser(body).parse(type);
+    } catch (TrivetException error) {
+      return new FrontendMessage.Invalid(type, error);
+    }
+  }
+
+  private FrontendMessage parse(byte type) {
     FrontendMessage message =
         switch (type) {
           case 'p' -> new FrontendMessage.SaslResponse(readBytes(body.readableBytes()));

@@ -12,16 +12,17 @@ import java.util.concurrent.TimeUnit;
  * while the queue is full, so a fast client cannot fill the heap.
  */
 final class MessageQueue {
-  private static final int CAPACITY_BYTES = 1 << 20;
+  private static final int CAPACITY_BYTES = 512 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
   /** How long the statements that precede a Terminate message may outlive the connection. */
   private static final long TERMINATE_GRACE_MILLIS = 1000;
 
-  private record Entry(FrontendMessage message, int sizeBytes) {}
+  private record Entry(FrontendMessage message, int sizeBytes, Runnable releaser) {}
 
   private final Channel channel;
   private final Queue<Entry> entries = new ArrayDeque<>();
+  private Runnable takenReleaser = () -> {};
   private long queuedBytes;
   private boolean terminated;
   private Runnable disconnectListener = () -> {};
@@ -35,8 +36,13 @@ final class MessageQueue {
     disconnectListener = listener;
   }
 
-  synchronized void add(FrontendMessage message, int bodyBytes) {
-    Entry entry = new Entry(message, bodyBytes + ENTRY_OVERHEAD_BYTES);
+  void add(FrontendMessage message, int bodyBytes) {
+    add(message, bodyBytes, () -> {});
+  }
+
+  /** Adds a message. {@code releaser} runs when its consumer asks for the following one. */
+  synchronized void add(FrontendMessage message, int bodyBytes, Runnable releaser) {
+    Entry entry = new Entry(message, bodyBytes + ENTRY_OVERHEAD_BYTES, releaser);
     entries.add(entry);
     queuedBytes += entry.sizeBytes();
     terminated |= message instanceof FrontendMessage.Terminate;
@@ -62,6 +68,7 @@ final class MessageQueue {
 
   /** Returns whether a message is queued within {@code timeout}. */
   synchronized boolean awaitMessage(Duration timeout) {
+    takenReleaser.run();
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     try {
       while (entries.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
@@ -75,6 +82,7 @@ final class MessageQueue {
 
   /** Waits for the next message. One that ends the connection is returned by every later call. */
   synchronized FrontendMessage take() {
+    takenReleaser.run();
     try {
       while (entries.isEmpty()) {
         wait();
@@ -85,6 +93,7 @@ final class MessageQueue {
     FrontendMessage message = entries.element().message();
     if (!(message instanceof FrontendMessage.Terminate
         || message instanceof FrontendMessage.Fatal)) {
+      takenReleaser = entries.element().releaser();
       queuedBytes -= entries.remove().sizeBytes();
     }
     if (queuedBytes <= CAPACITY_BYTES / 2) {

@@ -116,7 +116,7 @@ public final class PgServer implements AutoCloseable {
       }
       if (login.isPresent()) {
         try (Session session = login.get()) {
-          decoder.allowLargeMessages();
+          decoder.allowLargeMessages(session.getMemory());
           queue.setDisconnectListener(session::terminate);
           new Connection(queue, writer, session).run();
         }

@@ -1,5 +1,6 @@
 package dev.trivet.session;
 
+import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.time.Duration;
@@ -29,7 +30,7 @@ final class Cancellation {
   /** One run of a statement. Its identity keeps a late timer from canceling the next run. */
   private static final class Run {
     final Thread thread = Thread.currentThread();
-    @Nullable Reason reason;
+    @Nullable TrivetException error;
   }
 
   private final ScheduledExecutorService timer;
@@ -54,7 +55,7 @@ final class Cancellation {
                 timeout.minus(usedTime).toMillis(),
                 TimeUnit.MILLISECONDS);
     try {
-      action.run();
+      new HeapAccount(error -> failRun(run, error)).runTask(action);
     } catch (RuntimeException failure) {
       throw explainFailure(failure);
     } finally {
@@ -93,9 +94,13 @@ final class Cancellation {
     Thread.interrupted();
   }
 
-  private synchronized void interruptRun(Run run, Reason reason) {
-    if (run.equals(current) && run.reason == null) {
-      run.reason = reason;
+  private void interruptRun(Run run, Reason reason) {
+    failRun(run, createError(reason));
+  }
+
+  private synchronized void failRun(Run run, TrivetException error) {
+    if (run.equals(current) && run.error == null) {
+      run.error = error;
       run.thread.interrupt();
     }
   }
@@ -103,10 +108,8 @@ final class Cancellation {
   /** Returns the client's error for a failure of the running statement. */
   synchronized TrivetException explainFailure(Throwable failure) {
     TrivetException error = TrivetException.from(failure);
-    Reason reason = current == null ? null : current.reason;
-    return reason != null && error.getSqlState() == SqlState.QUERY_CANCELED
-        ? createError(reason)
-        : error;
+    TrivetException cause = current == null ? null : current.error;
+    return cause != null && error.getSqlState() == SqlState.QUERY_CANCELED ? cause : error;
   }
 
   private static TrivetException createError(Reason reason) {

@@ -15,7 +15,6 @@ import dev.trivet.sql.binder.BoundInsert;
 import dev.trivet.sql.binder.BoundQuery;
 import dev.trivet.sql.binder.TableDefinition;
 import dev.trivet.sql.binder.TableDefinitions;
-import dev.trivet.storage.LoadWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -30,7 +29,8 @@ import java.util.Optional;
  * that consecutive INSERTs of literals in a transaction share an {@link OpenLoad}.
  */
 record LoadCommands(StatementContext context, QueryRecord record) {
-  private static final int WRITE_BUFFER_BYTES = 16 << 20;
+  /** A finished load keeps each column's statistics, domain and section sizes until the commit. */
+  private static final long STAGED_BYTES_PER_COLUMN = 4 << 10;
 
   /** Begins a load, unless the session's load label is already committed. */
   static Optional<Load> beginLoad(StatementContext context, Transaction transaction, Table table) {
@@ -44,6 +44,10 @@ record LoadCommands(StatementContext context, QueryRecord record) {
           .sendNotice("load label \"" + label + "\" is already committed, skipping");
       return Optional.empty();
     }
+    context
+        .getSession()
+        .transaction()
+        .addStagedBytes(STAGED_BYTES_PER_COLUMN * table.layout().columns().size());
     return Optional.of(transaction.beginLoad(table.id(), label.isEmpty() ? null : label));
   }
 
@@ -125,14 +129,9 @@ record LoadCommands(StatementContext context, QueryRecord record) {
             .or(
                 () ->
                     beginLoad(context, transaction, table)
-                        .map(load -> new OpenLoad(table.id(), label, load, createWriter(load))));
+                        .map(load -> new OpenLoad(session, label, load)));
     open.ifPresent(session.transaction()::setOpenLoad);
     return open;
-  }
-
-  private LoadWriter createWriter(Load load) {
-    return LoadWriter.createOnCoordinator(
-        context.getSession().getServices().transport(), load.getTarget(), WRITE_BUFFER_BYTES);
   }
 
   private long loadQuery(Transaction transaction, Table table, BoundQuery query) {
@@ -148,21 +147,21 @@ record LoadCommands(StatementContext context, QueryRecord record) {
   /** Returns the count of rows written. Without a {@code load}, they must repeat an earlier one. */
   private long loadRows(Optional<OpenLoad> load, Table table, BatchReader rows) {
     if (load.isPresent()) {
-      return writeRows(load.get().writer(), table, rows);
+      return writeRows(load.get(), table, rows);
     }
     context.getSession().labelGuard().requireRepetition(LoadChecksum.compute(table, rows, _ -> {}));
     return 0;
   }
 
   /** If this throws, the rollback of the transaction aborts the load. */
-  private long writeRows(LoadWriter writer, Table table, BatchReader rows) {
+  private long writeRows(OpenLoad load, Table table, BatchReader rows) {
     record.setRowCount(0);
     LoadChecksum checksum =
         LoadChecksum.compute(
             table,
             rows,
             batch -> {
-              writer.accept(batch);
+              load.writeRows(batch);
               record.setRowCount(record.getRowCount() + batch.rowCount());
             });
     SessionState session = context.getSession();

@@ -2,6 +2,7 @@ package dev.trivet.session;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.execution.MemoryReservation;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -10,8 +11,18 @@ final class NamedObjects {
   static final int MAX_STATEMENT_COUNT = 10_000;
   static final int MAX_PORTAL_COUNT = 100;
 
-  private final Map<String, PreparedStatement> statements = new HashMap<>();
+  /** The memory of a parameter's or a result column's description. */
+  static final long ELEMENT_BYTES = 128;
+
+  private record Entry(PreparedStatement statement, MemoryReservation memory) {}
+
+  private final SessionMemory memory;
+  private final Map<String, Entry> statements = new HashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
+
+  NamedObjects(SessionMemory memory) {
+    this.memory = memory;
+  }
 
   void addStatement(String name, PreparedStatement statement) {
     if (!name.isEmpty() && statements.containsKey(name)) {
@@ -19,25 +30,35 @@ final class NamedObjects {
           SqlState.DUPLICATE_PREPARED_STATEMENT,
           "prepared statement \"" + name + "\" already exists");
     }
-    requireCapacity(name, statements.size(), MAX_STATEMENT_COUNT, "prepared statements");
-    statements.put(name, statement);
+    requireCapacity(name, statements, MAX_STATEMENT_COUNT, "prepared statements");
+    closeStatement(name);
+    int columnCount = statement.columns() == null ? 0 : statement.columns().size();
+    long bytes =
+        2L * name.length()
+            + ELEMENT_BYTES * (1 + statement.parameterTypes().size() + columnCount)
+            + (statement.parsed() == null ? 0 : statement.parsed().estimateRetainedBytes());
+    statements.put(name, new Entry(statement, memory.reserveBytes(bytes, "a prepared statement")));
   }
 
   PreparedStatement getStatement(String name) {
-    PreparedStatement statement = statements.get(name);
-    if (statement == null) {
+    Entry entry = statements.get(name);
+    if (entry == null) {
       throw new TrivetException(
           SqlState.INVALID_SQL_STATEMENT_NAME,
           "prepared statement \"" + name + "\" does not exist");
     }
-    return statement;
+    return entry.statement;
   }
 
   void closeStatement(String name) {
-    statements.remove(name);
+    Entry entry = statements.remove(name);
+    if (entry != null) {
+      entry.memory.close();
+    }
   }
 
   void closeStatements() {
+    statements.values().forEach(entry -> entry.memory.close());
     statements.clear();
   }
 
@@ -47,11 +68,18 @@ final class NamedObjects {
       throw new TrivetException(
           SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
     }
-    requireCapacity(name, portals.size(), MAX_PORTAL_COUNT, "open cursors");
+    requireCapacity(name, portals, MAX_PORTAL_COUNT, "open cursors");
   }
 
+  /** Takes over {@code portal}, and closes it if it throws. */
   void addPortal(String name, Portal portal) {
-    checkPortalName(name);
+    try {
+      checkPortalName(name);
+      portal.addBytes(2L * name.length());
+    } catch (TrivetException error) {
+      portal.close();
+      throw error;
+    }
     closePortal(name);
     portals.put(name, portal);
   }
@@ -94,7 +122,9 @@ final class NamedObjects {
             });
   }
 
-  private static void requireCapacity(String name, int count, int limit, String description) {
+  private static void requireCapacity(
+      String name, Map<String, ?> objects, int limit, String description) {
+    int count = objects.size() - (objects.containsKey("") ? 1 : 0);
     if (!name.isEmpty() && count >= limit) {
       throw new TrivetException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -64,7 +64,8 @@ record QueryCommands(StatementContext context, QueryRecord record) {
   RowCursor openCursor(Query query) {
     record.publish();
     BoundQuery bound = context.createBinder().bindQuery(query);
-    return new RowCursor(getColumns(bound), runQuery(bound));
+    QueryResult result = runQuery(bound);
+    return new RowCursor(getColumns(bound), result, result.getReaderBytes());
   }
 
   /** Runs a query to its end. No error of the query can follow the result's first row. */

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class QueryRecord {
   public static final int MAX_TEXT_LENGTH = 20_000;
 
+  private static final int MAX_KEPT_PLAN_BYTES = 4 << 20;
+
   /** What can precede a password, even in a statement with a syntax error. */
   private static final Pattern PASSWORD_PREFIX =
       Pattern.compile("\\b(password|(create|alter)\\s+(user|role))\\b", Pattern.CASE_INSENSITIVE);
@@ -52,7 +54,7 @@ public final class QueryRecord {
     coordinatorId = session.getServices().transport().getNodeId();
     processId = session.processId();
     login = session.login();
-    text = sql.substring(0, Math.min(MAX_TEXT_LENGTH, sql.length()));
+    text = truncateText(sql);
     this.canceller = canceller;
   }
 
@@ -135,7 +137,7 @@ public final class QueryRecord {
       outcome = new Outcome(Instant.now(), State.FINISHED, null);
     } else {
       State state = error.getSqlState() == SqlState.QUERY_CANCELED ? State.CANCELED : State.FAILED;
-      String message = error.getMessage();
+      String message = truncateText(error.getMessage());
       Matcher prefix = PASSWORD_PREFIX.matcher(text);
       if (id == 0 && prefix.find()) {
         text = text.substring(0, prefix.end()) + " [redacted]";
@@ -146,6 +148,13 @@ public final class QueryRecord {
     }
     // Through its thread, the canceller would keep a closed session reachable.
     canceller = () -> {};
+    if (progress.getPlanBytes() > MAX_KEPT_PLAN_BYTES) {
+      dropPlan();
+    }
     log.endRecord(this);
+  }
+
+  private static String truncateText(String text) {
+    return text.substring(0, Math.min(MAX_TEXT_LENGTH, text.length()));
   }
 }

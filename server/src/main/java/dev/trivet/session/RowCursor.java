@@ -3,6 +3,7 @@ package dev.trivet.session;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.BatchSizes;
 import dev.trivet.io.TimeSlice;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -14,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 final class RowCursor implements AutoCloseable {
   private final List<ResultColumn> columns;
   private final BatchReader reader;
+  private final long readerBytes;
   private final BatchBuilder slice;
   private @Nullable Batch current;
   private int position;
   private boolean closed;
 
-  RowCursor(List<ResultColumn> columns, BatchReader reader) {
+  RowCursor(List<ResultColumn> columns, BatchReader reader, long readerBytes) {
+    this.readerBytes = readerBytes;
     this.columns = columns;
     this.reader = reader;
     slice = new BatchBuilder(columns.stream().map(ResultColumn::type).toList());
@@ -27,11 +30,16 @@ final class RowCursor implements AutoCloseable {
 
   static RowCursor ofBatch(List<ResultColumn> columns, Batch batch) {
     Queue<Batch> batches = new ArrayDeque<>(batch.rowCount() == 0 ? List.of() : List.of(batch));
-    return new RowCursor(columns, batches::poll);
+    return new RowCursor(columns, batches::poll, BatchSizes.getMaxStringBytes(batch));
   }
 
   List<ResultColumn> getColumns() {
     return columns;
+  }
+
+  /** Returns the memory of the current batch, and of its copy on the way to the client. */
+  long getBufferBytes() {
+    return 2 * readerBytes;
   }
 
   /** Passes up to {@code rowLimit} rows to {@code consumer}, and returns how many there were. */
@@ -57,7 +65,8 @@ final class RowCursor implements AutoCloseable {
             remaining -= batch == null ? 0 : batch.rowCount();
             return batch;
           }
-        });
+        },
+        0);
   }
 
   @Override

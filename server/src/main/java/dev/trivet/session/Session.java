@@ -2,6 +2,7 @@ package dev.trivet.session;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.execution.MemoryReservation;
 import dev.trivet.pgcatalog.ParameterType;
 import dev.trivet.pgcatalog.PgType;
 import dev.trivet.plan.Expression.Constant;
@@ -52,6 +53,10 @@ public final class Session implements AutoCloseable {
         : Duration.ZERO;
   }
 
+  public SessionMemory getMemory() {
+    return state.memory();
+  }
+
   public ZoneId getZone() {
     return state.settings().getZone();
   }
@@ -66,15 +71,19 @@ public final class Session implements AutoCloseable {
     closePreparedStatement("");
     List<ParsedStatement> statements = new ArrayList<>();
     long startNanos = System.nanoTime();
-    runPreparation(sql, () -> statements.addAll(SqlParser.parse(sql)));
+    runPreparation(sql, () -> statements.addAll(parseScript(sql)));
     Duration parseTime = Duration.ofNanos(System.nanoTime() - startNanos);
     if (statements.isEmpty()) {
       state.client().sendEmptyQueryResponse();
     }
-    for (int i = 0; i < statements.size(); i++) {
-      ParsedStatement statement = statements.get(i);
-      boolean isLast = i == statements.size() - 1;
-      runCancellable(i == 0 ? parseTime : Duration.ZERO, () -> executeSimple(statement, isLast));
+    long retainedBytes =
+        statements.stream().mapToLong(ParsedStatement::estimateRetainedBytes).sum();
+    try (MemoryReservation _ = state.memory().reserveBytes(retainedBytes, "a parsed query")) {
+      for (int i = 0; i < statements.size(); i++) {
+        ParsedStatement statement = statements.get(i);
+        boolean isLast = i == statements.size() - 1;
+        runCancellable(i == 0 ? parseTime : Duration.ZERO, () -> executeSimple(statement, isLast));
+      }
     }
   }
 
@@ -83,7 +92,7 @@ public final class Session implements AutoCloseable {
     runPreparation(
         sql,
         () -> {
-          List<ParsedStatement> statements = SqlParser.parse(sql);
+          List<ParsedStatement> statements = parseScript(sql);
           if (statements.size() > 1) {
             throw new TrivetException(
                 SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
@@ -117,7 +126,9 @@ public final class Session implements AutoCloseable {
         columns == null
             ? null
             : new RowFormat(columns, binaryFormats.apply(columns.size()), getZone());
-    state.objects().addPortal(name, new Portal(statement.parsed(), parameters, format));
+    state
+        .objects()
+        .addPortal(name, new Portal(statement.parsed(), parameters, format, state.memory()));
   }
 
   /** Returns the format of a portal's rows, or null if it returns none. */
@@ -155,6 +166,7 @@ public final class Session implements AutoCloseable {
       state.objects().closePortals();
       state.transaction().rollback();
     } finally {
+      state.memory().close();
       state.manager().removeSession(state.processId());
     }
   }
@@ -198,10 +210,18 @@ public final class Session implements AutoCloseable {
     }
   }
 
+  private List<ParsedStatement> parseScript(String sql) {
+    try (MemoryReservation memory = state.memory().reserveBytes(0, "parsing")) {
+      return SqlParser.parse(sql, memory::resize);
+    }
+  }
+
   private void executeSimple(ParsedStatement statement, boolean isLast) {
     Result result = executeLogged(statement, List.of());
     long rowCount = 0;
-    try (RowCursor rows = result.rows()) {
+    try (RowCursor rows = result.rows();
+        MemoryReservation _ =
+            state.memory().reserveBytes(rows == null ? 0 : rows.getBufferBytes(), "a result")) {
       if (rows != null) {
         boolean[] binary =
             statement.statement() instanceof Statement.Fetch fetch
@@ -227,10 +247,11 @@ public final class Session implements AutoCloseable {
       return;
     }
     executor.checkTransactionStatus(statement.statement());
-    if (portal.result == null) {
-      portal.result = executeLogged(statement, portal.parameters);
+    Result result = portal.getResult();
+    if (result == null) {
+      result = executeLogged(statement, portal.parameters);
+      portal.setResult(result);
     }
-    Result result = portal.result;
     RowCursor rows = result.rows();
     if (rows == null) {
       cancellation.endRun();

@@ -28,6 +28,8 @@ public final class SessionManager implements AutoCloseable {
   private final QueryLog queryLog;
   private final ClusterQueries clusterQueries;
   private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
+  private final SessionMemory.Pool memoryPool =
+      new SessionMemory.Pool(Runtime.getRuntime().maxMemory());
   private final SecureRandom random = new SecureRandom();
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, Thread.ofVirtual().name("statement-timer").factory());
@@ -123,6 +125,10 @@ public final class SessionManager implements AutoCloseable {
 
   ScheduledExecutorService getTimer() {
     return timer;
+  }
+
+  SessionMemory.Pool getMemoryPool() {
+    return memoryPool;
   }
 
   void removeSession(int processId) {

@@ -7,23 +7,26 @@ record SessionState(
     Login login,
     Client client,
     Settings settings,
+    SessionMemory memory,
     NamedObjects objects,
     TransactionState transaction,
     LoadLabelGuard labelGuard) {
   static SessionState create(
       SessionManager manager, int processId, Login login, Settings settings, Client client) {
-    NamedObjects objects = new NamedObjects();
+    SessionMemory memory = new SessionMemory(manager.getMemoryPool());
+    NamedObjects objects = new NamedObjects(memory);
     LoadLabelGuard labelGuard = new LoadLabelGuard();
     TransactionState transaction =
         new TransactionState(
             manager.getServices().transactions(),
             settings,
+            memory,
             committed -> {
               objects.endTransaction(committed);
               labelGuard.endTransaction(committed, settings.getLoadLabel());
             });
     return new SessionState(
-        manager, processId, login, client, settings, objects, transaction, labelGuard);
+        manager, processId, login, client, settings, memory, objects, transaction, labelGuard);
   }
 
   Services getServices() {

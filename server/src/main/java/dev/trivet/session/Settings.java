@@ -10,12 +10,26 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One session's setting values. As in PostgreSQL, a rollback undoes SET. */
 final class Settings {
   /** The values of SET and of SET LOCAL at one time. */
-  record State(Map<Setting, String> sessionValues, Map<Setting, String> localValues) {}
+  record State(Map<Setting, String> sessionValues, Map<Setting, String> localValues) {
+    private static final long BASE_BYTES = 256;
+    private static final long ENTRY_BYTES = 16;
+
+    long estimateBytes() {
+      return BASE_BYTES
+          + Stream.concat(sessionValues.values().stream(), localValues.values().stream())
+              .mapToLong(value -> ENTRY_BYTES + 2L * value.length())
+              .sum();
+    }
+  }
+
+  /** As for a value in the startup message. */
+  private static final int MAX_VALUE_LENGTH = 10_000;
 
   /** What the client sent at login, to which RESET returns. */
   private final Map<Setting, String> loginValues = new HashMap<>();
@@ -110,6 +124,12 @@ final class Settings {
   }
 
   private static String normalizeValue(Setting setting, String value) {
+    if (value.length() > MAX_VALUE_LENGTH) {
+      throw new TrivetException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the value of parameter \"%s\" exceeds the limit of %d characters"
+              .formatted(setting.name(), MAX_VALUE_LENGTH));
+    }
     try {
       return setting.normalizer().apply(value);
     } catch (IllegalArgumentException error) {

@@ -3,8 +3,10 @@ package dev.trivet.session;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.execution.MemoryReservation;
 import dev.trivet.pgcatalog.ParameterType;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.ExpressionSize;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.Binder;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes statements, and dispatches each to the commands that run it. */
 final class StatementExecutor {
+  /** A value is converted to its type, and written into the plan's message. */
+  private static final int PARAMETER_COPY_COUNT = 4;
+
   private final SessionState session;
   private final SessionCommands sessionCommands;
   private final DirectLoads directLoads = new DirectLoads();
@@ -54,7 +59,8 @@ final class StatementExecutor {
     Parameters parameters =
         Parameters.ofTypes(declaredTypes.stream().map(ParameterType::getDataType).toList());
     List<ResultColumn> columns;
-    try (StatementContext context = new StatementContext(session, parameters)) {
+    try (MemoryReservation _ = reserveWorkingMemory(parsed, List.of());
+        StatementContext context = new StatementContext(session, parameters)) {
       columns = describeColumns(parsed.statement(), context);
     }
     List<ParameterType> types = new ArrayList<>();
@@ -90,10 +96,32 @@ final class StatementExecutor {
     if (needsFinishedLoads(parsed.statement())) {
       session.transaction().finishOpenLoad();
     }
-    try (StatementContext context =
-        new StatementContext(session, Parameters.ofValues(parameters))) {
+    if (isDefinition(parsed.statement())) {
+      session.transaction().addStagedBytes(parsed.estimateRetainedBytes());
+    }
+    try (MemoryReservation _ = reserveWorkingMemory(parsed, parameters);
+        StatementContext context = new StatementContext(session, Parameters.ofValues(parameters))) {
       return dispatch(parsed, context, record);
     }
+  }
+
+  private MemoryReservation reserveWorkingMemory(
+      ParsedStatement parsed, List<Constant> parameters) {
+    long parameterBytes = PARAMETER_COPY_COUNT * ExpressionSize.of(parameters).getConstantBytes();
+    return session
+        .memory()
+        .reserveBytes(parsed.estimateWorkingBytes() + parameterBytes, "planning");
+  }
+
+  private static boolean isDefinition(Statement statement) {
+    return switch (statement) {
+      case Statement.CreateTable _,
+          Statement.CreateView _,
+          Statement.CreateUser _,
+          Statement.AlterUser _ ->
+          true;
+      default -> false;
+    };
   }
 
   /** COMMIT finishes an open load itself, so that a failure ends the transaction. */
@@ -135,7 +163,7 @@ final class StatementExecutor {
       case Statement.CreateUser create -> users.createUser(create);
       case Statement.AlterUser alter -> users.alterUser(alter);
       case Statement.DropUser drop -> users.dropUsers(drop);
-      case Statement.Prepare prepare -> prepareNamed(prepare, parsed.text());
+      case Statement.Prepare prepare -> prepareNamed(prepare, parsed);
       case Statement.Execute execute -> executeNamed(execute, context, record);
       case Statement.DeclareCursor declare -> declareCursor(declare, parsed, queries);
       case Statement.Fetch fetch -> fetchRows(fetch);
@@ -187,13 +215,16 @@ final class StatementExecutor {
         : getCursorFormat(fetch.name()).columns();
   }
 
-  private Result prepareNamed(Statement.Prepare prepare, String text) {
+  private Result prepareNamed(Statement.Prepare prepare, ParsedStatement parsed) {
     List<ParameterType> types =
         prepare.parameterTypes().stream().map(TypeNames::resolve).map(ParameterType::of).toList();
     session
         .objects()
         .addStatement(
-            prepare.name(), prepare(new ParsedStatement(prepare.statement(), text), types));
+            prepare.name(),
+            prepare(
+                new ParsedStatement(prepare.statement(), parsed.text(), parsed.tokenCount()),
+                types));
     return Result.ofTag("PREPARE");
   }
 
@@ -224,21 +255,28 @@ final class StatementExecutor {
     RowCursor rows = queries.openCursor(declare.query());
     boolean[] binary = new boolean[rows.getColumns().size()];
     Arrays.fill(binary, declare.binary());
-    Portal portal =
-        new Portal(
-            parsed,
-            List.of(),
-            new RowFormat(rows.getColumns(), binary, session.settings().getZone()));
-    portal.result = new Result(Result.SELECT, rows);
-    if (declare.withHold()) {
-      portal.lifetime = Portal.Lifetime.SESSION_IF_COMMITTED;
+    try {
+      Portal portal =
+          new Portal(
+              parsed,
+              List.of(),
+              new RowFormat(rows.getColumns(), binary, session.settings().getZone()),
+              session.memory());
+      if (declare.withHold()) {
+        portal.lifetime = Portal.Lifetime.SESSION_IF_COMMITTED;
+      }
+      session.objects().addPortal(declare.name(), portal);
+      portal.setResult(new Result(Result.SELECT, rows));
+    } catch (TrivetException error) {
+      session.objects().closePortal(declare.name());
+      rows.close();
+      throw error;
     }
-    session.objects().addPortal(declare.name(), portal);
     return Result.ofTag("DECLARE CURSOR");
   }
 
   private Result fetchRows(Statement.Fetch fetch) {
-    Result result = session.objects().getPortal(fetch.name()).result;
+    Result result = session.objects().getPortal(fetch.name()).getResult();
     if (result == null || result.rows() == null) {
       throw createNotCursor(fetch.name());
     }

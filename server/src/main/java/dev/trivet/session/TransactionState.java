@@ -9,6 +9,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.coordinator.transaction.Transactions;
+import dev.trivet.execution.MemoryReservation;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * up to a Sync message, form an implicit transaction; BEGIN turns it into a block.
  */
 final class TransactionState {
-  private record Savepoint(String name, Settings.State settings, int writeCount) {}
+  /** {@code totalBytes} is the memory of this savepoint and of all earlier ones. */
+  private record Savepoint(String name, Settings.State settings, int writeCount, long totalBytes) {}
 
   /** What an open transaction, implicit or explicit, holds. */
   private static final class Open {
@@ -44,14 +46,22 @@ final class TransactionState {
   private final Transactions transactions;
   private final Settings settings;
   private final Consumer<Boolean> endListener;
+  private final MemoryReservation stagedMemory;
+  private final MemoryReservation savepointMemory;
   private TransactionStatus status = TransactionStatus.IDLE;
   private volatile @Nullable Open open;
 
   /** {@code endListener} is told whether each transaction committed. */
-  TransactionState(Transactions transactions, Settings settings, Consumer<Boolean> endListener) {
+  TransactionState(
+      Transactions transactions,
+      Settings settings,
+      SessionMemory memory,
+      Consumer<Boolean> endListener) {
     this.transactions = transactions;
     this.settings = settings;
     this.endListener = endListener;
+    stagedMemory = memory.reserveBytes(0, "the transaction");
+    savepointMemory = memory.reserveBytes(0, "the list of savepoints");
   }
 
   /** Returns whether {@code setting} describes the current transaction, and ends with it. */
@@ -100,10 +110,15 @@ final class TransactionState {
     return getTransaction();
   }
 
+  /** Reserves memory for a change that the transaction keeps until it ends. */
+  void addStagedBytes(long bytes) {
+    stagedMemory.resize(stagedMemory.getBytes() + bytes);
+  }
+
   /** Returns the open load if it is of this table and label, and otherwise finishes it. */
   Optional<OpenLoad> continueLoad(long tableId, String label) {
     OpenLoad load = getOpen().openLoad;
-    if (load != null && (load.tableId() != tableId || !load.label().equals(label))) {
+    if (load != null && !load.matchesTarget(tableId, label)) {
       finishOpenLoad();
     }
     return Optional.ofNullable(getOpen().openLoad);
@@ -117,9 +132,10 @@ final class TransactionState {
   /** Must precede every statement that could observe the open load's rows. */
   void finishOpenLoad() {
     if (open != null && open.openLoad != null) {
-      OpenLoad load = open.openLoad;
-      open.openLoad = null;
-      load.finish();
+      try (OpenLoad load = open.openLoad) {
+        open.openLoad = null;
+        load.finish();
+      }
     }
   }
 
@@ -185,7 +201,11 @@ final class TransactionState {
 
   void createSavepoint(String name) {
     requireBlock("SAVEPOINT");
-    getOpen().savepoints.add(new Savepoint(name, settings.saveState(), getOpen().writeCount));
+    Settings.State state = settings.saveState();
+    savepointMemory.resize(savepointMemory.getBytes() + state.estimateBytes());
+    getOpen()
+        .savepoints
+        .add(new Savepoint(name, state, getOpen().writeCount, savepointMemory.getBytes()));
   }
 
   void releaseSavepoint(String name) {
@@ -229,19 +249,25 @@ final class TransactionState {
   private void dropSavepointsFrom(int index) {
     List<Savepoint> savepoints = getOpen().savepoints;
     savepoints.subList(index, savepoints.size()).clear();
+    savepointMemory.resize(index == 0 ? 0 : savepoints.getLast().totalBytes());
   }
 
   private void releaseWrites() {
     if (open != null && open.transaction != null) {
       open.transaction.rollback();
       open.transaction = null;
-      open.openLoad = null;
+      if (open.openLoad != null) {
+        open.openLoad.close();
+        open.openLoad = null;
+      }
     }
   }
 
   private void endTransaction(boolean committed) {
     open = null;
     status = TransactionStatus.IDLE;
+    stagedMemory.close();
+    savepointMemory.close();
     settings.clearLocalValues();
     endListener.accept(committed);
   }

@@ -129,6 +129,24 @@ class RepairTest extends LoadFixture {
   }
 
   @Test
+  void idleSnapshotKeepsOnlyTheFilesThatItCanRead() {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    Set<String> readableSections = listStoredSections();
+    try (CatalogSnapshot idle = openSnapshot(COORDINATOR)) {
+      commitLoad(1);
+      try (Transaction transaction = beginTransaction(COORDINATOR)) {
+        transaction.truncateTable(tableId);
+        transaction.commit();
+      }
+      InProcessCluster.waitUntil(
+          "only the later load is deleted", () -> listStoredSections().equals(readableSections));
+      assertLoads(idle, 0);
+    }
+    waitForExactlyTwoCopies();
+  }
+
+  @Test
   void catalogThatLostItsOnlyDiskDeletesNothing() {
     startClusterWithTable(InProcessOptions.ofWorkers(2));
     commitLoad(0);

@@ -1,12 +1,13 @@
 package dev.trivet.session;
 
+import static dev.trivet.cluster.ProcessClusters.COORDINATOR_HEAP_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.cli.TrivetCommand;
 import dev.trivet.cluster.ClusterNode;
-import dev.trivet.cluster.FreePorts;
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.LocalCluster;
+import dev.trivet.cluster.ProcessClusters;
 import dev.trivet.loader.FileLoader;
 import dev.trivet.loader.LoadRequest;
 import dev.trivet.loader.SqlUrl;
@@ -35,26 +36,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Promises that only real processes can show. */
 class ProcessClusterTest {
-  private static final long COORDINATOR_HEAP_BYTES = 512 << 20;
-
   @TempDir Path directory;
   private final AtomicInteger tableCount = new AtomicInteger();
   private LocalCluster cluster;
 
   @BeforeEach
   void startCluster() throws Exception {
-    ProcessBuilder command =
-        new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "--class-path=" + System.getProperty("java.class.path"),
-            TrivetCommand.class.getName(),
-            "cluster",
-            "up",
-            "--directory=" + directory.resolve("cluster"),
-            "--base-port=" + FreePorts.findBasePort());
-    command.environment().put("TRIVET_COORDINATOR_OPTIONS", "-Xmx" + COORDINATOR_HEAP_BYTES);
-    Programs.runProgram(command);
-    cluster = LocalCluster.open(directory.resolve("cluster"));
+    cluster = ProcessClusters.startCluster(directory.resolve("cluster"));
   }
 
   @AfterEach

@@ -4,6 +4,7 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
+import dev.trivet.catalog.SnapshotLeases;
 import dev.trivet.catalog.raft.RaftMember.ReadVersion;
 import dev.trivet.catalog.raft.RaftMember.SubmitEntry;
 import dev.trivet.columnar.SqlState;
@@ -17,11 +18,9 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
@@ -41,7 +40,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   private final List<String> memberIds;
   private final Duration quorumTimeout;
   private final MemberSupervisor supervisor;
-  private final Map<Object, Long> leasedVersions = new ConcurrentHashMap<>();
+  private final SnapshotLeases leases = new SnapshotLeases();
   private volatile boolean hasCaughtUp;
 
   /** Starts this node's member of the group {@code memberIds}, with its log on {@code disk}. */
@@ -61,19 +60,10 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
   @Override
   public CatalogSnapshot openSnapshot() {
-    // The lease precedes the read. A collector that misses it has read the catalog earlier, so it
-    // deletes only what this snapshot no longer contains.
-    Object lease = new Object();
-    leasedVersions.put(lease, getLocalState().version());
-    try {
-      CatalogState state = retryOnLeader(this::readState);
-      leasedVersions.put(lease, state.version());
-      hasCaughtUp = true;
-      return new CatalogSnapshot(state, () -> leasedVersions.remove(lease));
-    } catch (RuntimeException e) {
-      leasedVersions.remove(lease);
-      throw e;
-    }
+    CatalogSnapshot snapshot =
+        leases.openSnapshot(getLocalState(), () -> retryOnLeader(this::readState));
+    hasCaughtUp = true;
+    return snapshot;
   }
 
   @Override
@@ -123,9 +113,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     return hasCaughtUp && findLeaderId().isPresent();
   }
 
-  /** Returns the lowest version that an open snapshot may read, or {@code Long.MAX_VALUE}. */
-  public long getOldestLeasedVersion() {
-    return leasedVersions.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
+  public SnapshotLeases getLeases() {
+    return leases;
   }
 
   /** Makes this member fail every read and write that it would serve as leader, from now on. */

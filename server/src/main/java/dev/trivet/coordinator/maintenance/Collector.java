@@ -4,6 +4,8 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.SnapshotLeases.LeasedLoad;
+import dev.trivet.catalog.SnapshotLeases.Summary;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
@@ -20,6 +22,7 @@ import dev.trivet.storage.StorageMessages.DiscardStagedRows;
 import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,16 +32,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Aborts the loads that no coordinator drives, and deletes the files that nothing can read.
  *
- * <p>It deletes by a <em>horizon</em>: a state that was read from a quorum, and that no open
- * snapshot on any coordinator predates. A load that began by then and is neither running nor in a
- * table can never be in one again. The id of any other load is not in the horizon's history, and it
- * is left alone.
+ * <p>It deletes by a <em>horizon</em>: a state that was read from a quorum, apart from the loads
+ * that older snapshots on any coordinator report. A load that began by then and is neither running
+ * nor in a table can never be in one again. The id of any other load is not in the horizon's
+ * history, and it is left alone.
  */
 final class Collector {
-  /** Asks a coordinator about its snapshots, and about the running loads that it began. */
-  record GetActivity(List<Long> runningLoadIds) implements Request<Activity> {}
+  /** Asks a coordinator about its snapshots before {@code version}, and about its running loads. */
+  record GetActivity(long version, List<Long> runningLoadIds) implements Request<Activity> {}
 
-  record Activity(long oldestLeasedVersion, List<Long> abandonedLoadIds) {}
+  record Activity(Summary leases, List<Long> abandonedLoadIds) {}
 
   private final Node node;
   private final Transport transport;
@@ -68,26 +71,40 @@ final class Collector {
     loadIds.forEach(loadId -> settledVersions.putIfAbsent(loadId, current.version()));
     settledVersions.keySet().removeIf(id -> repairingIds.contains(id) || !loadIds.contains(id));
     discardStagedRows(current, inventory);
-    long oldestLeasedVersion = pollCoordinators(current);
+    Summary leases = pollCoordinators(current);
     CatalogState horizon =
-        oldestLeasedVersion >= current.version() || pendingHorizon == null
+        leases.oldestUnlistedVersion() >= current.version() || pendingHorizon == null
             ? current
             : pendingHorizon;
-    if (oldestLeasedVersion < horizon.version()) {
-      // Under constant traffic some snapshot is always older than the current state.
+    if (leases.oldestUnlistedVersion() < horizon.version()) {
+      // Under constant traffic some snapshot may always be opening at an older version.
       pendingHorizon = horizon;
       return false;
     }
     pendingHorizon = null;
-    deleteLoads(horizon, inventory);
-    deleteSurplusSections(horizon, current, inventory);
-    return horizon.version() == current.version();
+    Set<Long> leasedIds = findOutdatedLoads(leases, horizon);
+    deleteLoads(horizon, inventory, leasedIds);
+    deleteSurplusSections(horizon, current, inventory, leasedIds);
+    return horizon.version() == current.version() && leasedIds.isEmpty();
   }
 
-  /** Aborts abandoned loads, and returns the oldest version that any coordinator may still read. */
-  private long pollCoordinators(CatalogState current) {
+  /** Returns the loads that a snapshot reads from files which {@code horizon} does not name. */
+  private static Set<Long> findOutdatedLoads(Summary leases, CatalogState horizon) {
+    Map<Long, StoredLoad> liveLoads = horizon.getStoredLoads();
+    Set<Long> loadIds = new HashSet<>();
+    for (LeasedLoad leased : leases.loads()) {
+      StoredLoad live = liveLoads.get(leased.loadId());
+      if (live == null || live.replicaMapId() != leased.replicaMapId()) {
+        loadIds.add(leased.loadId());
+      }
+    }
+    return loadIds;
+  }
+
+  /** Aborts abandoned loads, and returns the leases of all coordinators. */
+  private Summary pollCoordinators(CatalogState current) {
     NodeConfig config = node.getConfig();
-    long oldestVersion = Long.MAX_VALUE;
+    Summary leases = Summary.NONE;
     List<Long> abandonedIds = new ArrayList<>();
     for (String coordinatorId : config.getCoordinatorIds()) {
       List<Long> runningIds =
@@ -95,20 +112,21 @@ final class Collector {
               .filter(load -> load.coordinatorId().equals(coordinatorId))
               .map(LoadRecord::loadId)
               .toList();
-      Activity activity = fetchActivity(coordinatorId, runningIds);
-      oldestVersion = Math.min(oldestVersion, activity.oldestLeasedVersion);
+      Activity activity =
+          fetchActivity(coordinatorId, new GetActivity(current.version(), runningIds));
+      leases = leases.merge(activity.leases);
       abandonedIds.addAll(activity.abandonedLoadIds);
     }
     if (!abandonedIds.isEmpty()) {
       catalog.commitChanges(List.of(new Change.AbortLoads(abandonedIds)));
     }
-    return oldestVersion;
+    return leases;
   }
 
   /** A silent coordinator may hold any lease until the lease timeout, and none after it. */
-  private Activity fetchActivity(String coordinatorId, List<Long> runningIds) {
+  private Activity fetchActivity(String coordinatorId, GetActivity request) {
     NodeConfig.Timing timing = node.getConfig().timing();
-    CompletableFuture<Activity> reply = transport.call(coordinatorId, new GetActivity(runningIds));
+    CompletableFuture<Activity> reply = transport.call(coordinatorId, request);
     try {
       Activity activity = Futures.await(reply, timing.failureTimeout().dividedBy(3));
       silentSinceNanos.remove(coordinatorId);
@@ -118,8 +136,8 @@ final class Collector {
       long nowNanos = node.getClock().getNanoTime();
       long silentNanos = nowNanos - silentSinceNanos.computeIfAbsent(coordinatorId, _ -> nowNanos);
       return silentNanos < timing.leaseTimeout().toNanos()
-          ? new Activity(0, List.of())
-          : new Activity(Long.MAX_VALUE, runningIds);
+          ? new Activity(Summary.UNKNOWN, List.of())
+          : new Activity(Summary.NONE, request.runningLoadIds);
     }
   }
 
@@ -143,7 +161,7 @@ final class Collector {
     return state.history().containsEntry(loadId) && !state.runningLoads().containsKey(loadId);
   }
 
-  private void deleteLoads(CatalogState horizon, ClusterInventory inventory) {
+  private void deleteLoads(CatalogState horizon, ClusterInventory inventory, Set<Long> leasedIds) {
     Map<Long, StoredLoad> liveLoads = horizon.getStoredLoads();
     Map<String, DeleteLoads> requests = new HashMap<>();
     inventory
@@ -153,6 +171,7 @@ final class Collector {
               List<Long> deadIds =
                   loads.keySet().stream()
                       .filter(id -> !liveLoads.containsKey(id) && hasEnded(horizon, id))
+                      .filter(id -> !leasedIds.contains(id))
                       .toList();
               if (!deadIds.isEmpty()) {
                 requests.put(nodeId, new DeleteLoads(deadIds));
@@ -163,11 +182,12 @@ final class Collector {
 
   /** Deletes a third copy only while both recorded copies are known to be intact. */
   private void deleteSurplusSections(
-      CatalogState horizon, CatalogState current, ClusterInventory inventory) {
+      CatalogState horizon, CatalogState current, ClusterInventory inventory, Set<Long> leasedIds) {
     Map<Long, StoredLoad> currentLoads = current.getStoredLoads();
     for (StoredLoad load : horizon.getStoredLoads().values()) {
       // A load may have moved away and back since the horizon, and a snapshot may lie in between.
       if (load.equals(currentLoads.get(load.loadId()))
+          && !leasedIds.contains(load.loadId())
           && settledVersions.getOrDefault(load.loadId(), Long.MAX_VALUE) <= horizon.version()) {
         Map<String, DeleteSections> requests = new HashMap<>();
         for (String nodeId : inventory.getNodeIds()) {

@@ -70,7 +70,7 @@ public final class Maintenance implements AutoCloseable {
             GetActivity.class,
             request ->
                 new Activity(
-                    catalog.getOldestLeasedVersion(),
+                    catalog.getLeases().summarizeBefore(request.version()),
                     transactions.findAbandonedLoads(request.runningLoadIds())));
     compactions = new PeriodicTask("compaction", Duration.ofDays(1), this::compactTables);
     rounds =

@@ -13,6 +13,7 @@ import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.ThreadScope;
 import dev.trivet.io.Futures;
 import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.plan.FragmentSize;
 import dev.trivet.plan.QueryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -70,8 +71,18 @@ final class DistributedQuery {
   private Demand computeDemand(OptimizedPlan optimized) {
     long memoryBytes =
         resources.workers().stream().mapToLong(WorkerStatus::memoryBytes).min().orElseThrow();
+    long planBytes = FragmentSize.estimatePlanBytes(optimized.plan());
+    long maxPlanBytes = FragmentSize.getMaxPlanBytes(memoryBytes);
+    if (planBytes > maxPlanBytes) {
+      throw new TrivetException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: the plan and its constants need %d bytes, and a worker with memory_bytes = %d has %d for plans"
+              .formatted(planBytes, memoryBytes, maxPlanBytes));
+    }
     return new Demand(
-        (double) optimized.plan().memoryBytes() / MemoryPool.getSpillableBytes(memoryBytes),
+        Math.max(
+            (double) planBytes / maxPlanBytes,
+            (double) optimized.plan().memoryBytes() / MemoryPool.getSpillableBytes(memoryBytes)),
         optimized.prediction().seconds(),
         optimized.prediction().getTotalWork(),
         request.options().sharesFairly());

@@ -2,6 +2,7 @@ package dev.trivet.coordinator.query;
 
 import dev.trivet.io.Clock;
 import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.plan.FragmentSize;
 import dev.trivet.plan.QueryStatistics;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class QueryProgress {
   private long phaseStartNanos = clock.getNanoTime();
   private volatile Phase phase = Phase.PLANNING;
   private volatile @Nullable OptimizedPlan plan;
+  private volatile long planBytes;
   private volatile @Nullable QueryStatistics statistics;
 
   public Phase getPhase() {
@@ -31,6 +33,11 @@ public final class QueryProgress {
 
   public Optional<OptimizedPlan> getPlan() {
     return Optional.ofNullable(plan);
+  }
+
+  /** Returns the memory of the plan, or 0 before there is one. */
+  public long getPlanBytes() {
+    return planBytes;
   }
 
   /** Returns the measurements of the fragments that are committed so far. */
@@ -52,6 +59,7 @@ public final class QueryProgress {
   }
 
   void setPlan(OptimizedPlan newPlan) {
+    planBytes = FragmentSize.estimatePlanBytes(newPlan.plan());
     plan = newPlan;
   }
 

@@ -30,6 +30,11 @@ public final class QueryResult implements BatchReader {
     return spool.getRowCount();
   }
 
+  /** Returns the most memory that this result holds between two reads. */
+  public long getReaderBytes() {
+    return spool.getReaderBytes();
+  }
+
   public OptimizedPlan getPlan() {
     return plan;
   }

@@ -55,6 +55,10 @@ final class ResultSpool implements AutoCloseable {
     return writer.getRowCount();
   }
 
+  long getReaderBytes() {
+    return writer.getReaderBytes();
+  }
+
   BatchReader openReader() {
     return BlockDecoder.open(types, store, 1, account);
   }

@@ -3,4 +3,18 @@ package dev.trivet.sql.parser;
 import dev.trivet.sql.ast.Statement;
 
 /** A statement and its part of the source text. */
-public record ParsedStatement(Statement statement, String text) {}
+public record ParsedStatement(Statement statement, String text, int tokenCount) {
+  /** Returns about the memory that parsing or planning takes for a text of this size. */
+  static long estimateWorkingBytes(long characterCount, long tokenCount) {
+    return 8 * characterCount + 256 * tokenCount;
+  }
+
+  public long estimateWorkingBytes() {
+    return estimateWorkingBytes(text.length(), tokenCount);
+  }
+
+  /** Returns about the memory of the text, and of the tree with its copies of the literals. */
+  public long estimateRetainedBytes() {
+    return 4L * text.length() + 64L * tokenCount;
+  }
+}

@@ -12,6 +12,7 @@ import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.PostgresParser.ScriptContext;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.BailErrorStrategy;
 import org.antlr.v4.runtime.CharStreams;
@@ -23,6 +24,8 @@ import org.antlr.v4.runtime.misc.ParseCancellationException;
 
 /** Parses SQL text. Safe for concurrent use. */
 public final class SqlParser {
+  private static final int TOKENS_PER_RESERVATION = 1024;
+
   private SqlParser() {}
 
   /** Returns the grammar's keywords, reserved or not, in lower case. */
@@ -37,11 +40,20 @@ public final class SqlParser {
 
   /** Returns the statements of {@code text}, which semicolons separate. There may be none. */
   public static List<ParsedStatement> parse(String text) {
-    return parseScript(tokenize(text)).statement().stream()
+    return parse(text, _ -> {});
+  }
+
+  /**
+   * Like {@link #parse(String)}. {@code reserver} gets the memory that is needed, and may throw.
+   */
+  public static List<ParsedStatement> parse(String text, LongConsumer reserver) {
+    return parseScript(tokenize(text, reserver)).statement().stream()
         .map(
             statement ->
                 new ParsedStatement(
-                    StatementBuilder.build(statement), Tokens.getSourceText(statement)))
+                    StatementBuilder.build(statement),
+                    Tokens.getSourceText(statement),
+                    statement.getStop().getTokenIndex() - statement.getStart().getTokenIndex() + 1))
         .toList();
   }
 
@@ -56,10 +68,11 @@ public final class SqlParser {
     return block.items().getFirst().expression();
   }
 
-  private static CommonTokenStream tokenize(String text) {
+  private static CommonTokenStream tokenize(String text, LongConsumer reserver) {
     if (text.length() > SqlLimits.MAX_STATEMENT_LENGTH) {
       throw createSizeError("characters", SqlLimits.MAX_STATEMENT_LENGTH);
     }
+    reserver.accept(ParsedStatement.estimateWorkingBytes(text.length(), 0));
     PostgresLexer lexer = new PostgresLexer(CharStreams.fromString(text));
     lexer.removeErrorListeners();
     CommonTokenStream tokens = new CommonTokenStream(lexer);
@@ -68,6 +81,9 @@ public final class SqlParser {
     for (Token token = tokens.LT(1); token.getType() != Token.EOF; token = tokens.LT(1)) {
       if (token.getTokenIndex() >= SqlLimits.MAX_TOKEN_COUNT) {
         throw createSizeError("tokens", SqlLimits.MAX_TOKEN_COUNT);
+      }
+      if (token.getTokenIndex() % TOKENS_PER_RESERVATION == TOKENS_PER_RESERVATION - 1) {
+        reserver.accept(ParsedStatement.estimateWorkingBytes(text.length(), token.getTokenIndex()));
       }
       depth = Math.max(0, depth + Tokens.getDepthChange(token));
       SqlLimits.checkNestingDepth(depth, Tokens.getPosition(token));

@@ -3,8 +3,8 @@ package dev.trivet.benchmark.memory;
 import java.util.SplittableRandom;
 
 /**
- * Generates a statement within the documented limits from a seed. Sizes are uniform in their
- * logarithm, so most statements are quick, and some need more than a default node's heap.
+ * Generates a statement within the documented limits from a seed. Small sizes are the most
+ * frequent, so most statements are quick, and some need more than a default node's heap.
  */
 public final class LargeStatementGenerator {
   private static final int MAX_TOTAL_BYTES = 1_000_000_000;
@@ -29,14 +29,14 @@ public final class LargeStatementGenerator {
 
   private LargeStatement pickStatement() {
     int totalBytes = pickSize(1 << 20, MAX_TOTAL_BYTES / sessionCount);
-    return switch (random.nextInt(5)) {
-      case 0, 1 ->
+    return switch (random.nextInt(9)) {
+      case 0, 1, 2, 3 ->
           LongStringQueries.create(
               pickValue(LongStringQueries.Source.values()),
               pickValue(LongStringQueries.Operator.values()),
               pickSize(1 << 10, LongStringQueries.MAX_LENGTH - 1024),
               totalBytes);
-      case 2, 3 -> pickLargePlan(pickValue(LargePlanQueries.Kind.values()));
+      case 4, 5, 6, 7 -> pickLargePlan(pickValue(LargePlanQueries.Kind.values()));
       default -> {
         int length = pickSize(100_000, SessionObjects.MAX_TEXT_LENGTH);
         int count = Math.clamp(totalBytes / length, 1, 100);
@@ -56,7 +56,8 @@ public final class LargeStatementGenerator {
   }
 
   private int pickSize(int minimum, int maximum) {
-    return (int) Math.exp(random.nextDouble(Math.log(minimum), Math.log(maximum + 1.0)));
+    double exponent = Math.pow(random.nextDouble(), 1.5);
+    return (int) (minimum * Math.pow((maximum + 1.0) / minimum, exponent));
   }
 
   private <T> T pickValue(T[] values) {
