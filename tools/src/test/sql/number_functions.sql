@@ -27,3 +27,5 @@ SELECT '99999999999.5'::integer;
 --> ERROR 22003: value "99999999999.5" is out of range for type integer
 SELECT * FROM generate_series(INTERVAL '1 day', INTERVAL '2 days', INTERVAL '1 day');
 --> ERROR 42883: function generate_series(interval, interval, interval) does not exist
+SELECT lcm('-9223372036854775808'::bigint, 0);
+--> 0

@@ -55,6 +55,9 @@ final class ArithmeticResolver {
     if (name.equals("+") && isAddedToDateTime(leftType) && CommonTypes.isDateTime(rightType)) {
       return resolveAgain(name, right, left, zone);
     }
+    if (name.equals("-") && leftType.kind() == Kind.UNKNOWN && rightType.kind() == Kind.DATE) {
+      return resolveDate(name, Casts.convert(left, DATE, zone), right, zone);
+    }
     if ((name.equals("+") || name.equals("-")) && leftType.kind() == Kind.DATE) {
       return resolveDate(name, left, right, zone);
     }

@@ -57,7 +57,9 @@ public final class Casts {
               .formatted(
                   columnName, Errors.getTypeName(type), Errors.getTypeName(argument.type())));
     }
-    if (type.isString() && !CastCompiler.isIdentity(argument.type(), type)) {
+    if (type.isString()
+        && type.precision() > 0
+        && !CastCompiler.isIdentity(argument.type(), type)) {
       return createCall("parse_text", type, convert(argument, TEXT, zone), zone);
     }
     return convert(argument, type, zone);

@@ -102,11 +102,11 @@ public final class ComparisonResolver {
     }
     DataType type = CommonTypes.find("IN", operands).withoutModifiers();
     // A conversion between exact types changes no value, and would only widen the comparison.
+    boolean isExact = NumericMath.isExact(type) && NumericMath.isExact(argument.type());
     return values.stream()
         .map(
             value ->
-                isUnified.test(value)
-                        && !(NumericMath.isExact(type) && NumericMath.isExact(value.type()))
+                isUnified.test(value) && !(isExact && NumericMath.isExact(value.type()))
                     ? Casts.convert(value, type, zone)
                     : value)
         .toList();

@@ -59,7 +59,12 @@ final class DateTemplatePrinter {
       case "RM" ->
           formatName(item, DateTemplate.ROMAN_MONTHS.get(getDate().getMonthValue() - 1), 4);
       case "TZ" -> formatName(item, getZoneName(), 0);
-      case "OF" -> DateTimePrinter.formatOffset(getOffsetSeconds());
+      case "OF" -> {
+        String offset = DateTimePrinter.formatOffset(getOffsetSeconds() / 60 * 60);
+        yield item.compact() && offset.charAt(1) == '0'
+            ? offset.charAt(0) + offset.substring(2)
+            : offset;
+      }
       case "TZH" -> DateTimePrinter.formatOffset(getOffsetSeconds()).substring(0, 3);
       case "TZM" -> Strings.padWithZeros(Math.abs(getOffsetSeconds()) / 60 % 60, 2);
       case "Y,YYY" ->
@@ -137,8 +142,8 @@ final class DateTemplatePrinter {
 
   private String formatFraction(int digitCount) {
     long microseconds = getField(DateField.SECOND) % MICROSECONDS_PER_SECOND;
-    return Strings.padWithZeros(
-        microseconds / NumericMath.getPowerOfTen(6 - digitCount), digitCount);
+    long fraction = microseconds / NumericMath.getPowerOfTen(6 - digitCount);
+    return Strings.padWithZeros(fraction, fraction < 0 ? digitCount - 1 : digitCount);
   }
 
   private long getField(DateField field) {

@@ -31,6 +31,8 @@ import java.util.function.UnaryOperator;
 
 /** Date, timestamp and interval operators and functions. */
 final class DateTimeFunctions {
+  private static final long YEAR_2000_SECONDS = 946_684_800;
+  private static final double POSTGRESQL_END_SECONDS = 9_224_318_016_000.0;
   private static final Overload.Trait ZONED = Overload.Trait.ZONED;
 
   private DateTimeFunctions() {}
@@ -200,7 +202,7 @@ final class DateTimeFunctions {
         .computeObject(DateTimeFunctions::makeInterval);
     registry
         .define("to_timestamp", TIMESTAMPTZ, DOUBLE)
-        .computeLong(row -> toMicroseconds(row.getDouble(0)));
+        .computeLong(row -> convertUnixTime(row.getDouble(0)));
   }
 
   /** Returns the local time of a TIMESTAMP or TIMESTAMPTZ argument of a zoned call. */
@@ -216,7 +218,13 @@ final class DateTimeFunctions {
     if (!(arguments.getFirst() instanceof Constant name) || name.isNull()) {
       return NUMERIC;
     }
-    DateField field = DateField.parse(String.valueOf(name.bytesValue()), source);
+    DateField field;
+    try {
+      field = DateField.parse(String.valueOf(name.bytesValue()), source);
+    } catch (TrivetException _) {
+      // An unknown field is an error only for a row that evaluates it.
+      return NUMERIC;
+    }
     int precision =
         switch (field) {
           case EPOCH -> 19;
@@ -330,6 +338,16 @@ final class DateTimeFunctions {
         Math.toIntExact(fields[0] * 12 + fields[1]),
         Math.toIntExact(fields[2] * 7 + fields[3]),
         DateTimes.combineTime(fields[4], fields[5], microseconds));
+  }
+
+  /** PostgreSQL rounds after it moves the origin to the year 2000. */
+  private static long convertUnixTime(double seconds) {
+    if (Double.isInfinite(seconds)
+        || (seconds * 1e6 > TypeRanges.getMaximum(TIMESTAMPTZ)
+            && seconds < POSTGRESQL_END_SECONDS)) {
+      throw Errors.createUnsupported("a timestamp that is infinite or after the year 294246");
+    }
+    return toMicroseconds(seconds - YEAR_2000_SECONDS) + YEAR_2000_SECONDS * 1_000_000;
   }
 
   private static long toMicroseconds(double seconds) {

@@ -47,6 +47,11 @@ final class DateTimeParser {
       Pattern.compile("^([a-z]{3,9} +[0-9]{1,2})( +[0-9]+:[0-9:.]+(?: +[a-z]+)?)( +[0-9]{4})$");
   private static final Pattern COMPACT_TIME =
       Pattern.compile("^([0-9]{8}|[0-9]{4}-[0-9]{2}-[0-9]{2})[t ]([0-9]{2})([0-9]{2})([0-9]{2})");
+
+  /** A month or a time of day. PostgreSQL checks its range before it misses the other fields. */
+  private static final Pattern LONE_FIELD_OUT_OF_RANGE =
+      Pattern.compile("0?0|1[3-9]|[2-9][0-9]|(2[5-9]|[3-9][0-9])(:[0-9]{1,2}){1,2}");
+
   private static final Set<String> UNSUPPORTED_VALUES =
       Set.of("infinity", "-infinity", "now", "today", "tomorrow", "yesterday");
 
@@ -65,7 +70,7 @@ final class DateTimeParser {
             .map(layout -> layout.matcher(input))
             .filter(Matcher::matches)
             .findFirst()
-            .orElseThrow(() -> Errors.createInvalidText(type, text));
+            .orElseThrow(() -> createLayoutError(type, text));
     LocalDate date = parseDate(fields, type, text);
     long time = parseTime(fields, text);
     ZoneId zone = parseZone(fields.group("zone"), sessionZone, type, text);
@@ -88,6 +93,12 @@ final class DateTimeParser {
   /** Returns the year nearest to 2020 that ends in two given digits. */
   static int expandYear(int twoDigits) {
     return twoDigits + (twoDigits < 70 ? 2000 : 1900);
+  }
+
+  private static TrivetException createLayoutError(DataType type, String text) {
+    return LONE_FIELD_OUT_OF_RANGE.matcher(text.strip()).matches()
+        ? createFieldOverflow(text)
+        : Errors.createInvalidText(type, text);
   }
 
   /** Rewrites {@code fri jan 5 10:00:00 2024} and {@code 20240105t100000} as a date and a time. */

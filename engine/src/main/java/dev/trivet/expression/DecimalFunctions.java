@@ -75,7 +75,8 @@ final class DecimalFunctions {
   }
 
   /** Returns the one-based index of the equal-width bucket that holds {@code value}. */
-  static BigDecimal findBucket(BigDecimal value, BigDecimal start, BigDecimal end, int count) {
+  private static BigDecimal findBucket(
+      BigDecimal value, BigDecimal start, BigDecimal end, int count) {
     if (count <= 0 || start.compareTo(end) == 0) {
       throw new TrivetException(
           SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET,
@@ -83,10 +84,8 @@ final class DecimalFunctions {
     }
     BigDecimal bucketCount = BigDecimal.valueOf(count);
     BigDecimal index =
-        value
-            .subtract(start)
-            .multiply(bucketCount)
-            .divide(end.subtract(start), 0, RoundingMode.FLOOR);
+        NumericMath.divide(value.subtract(start).multiply(bucketCount), end.subtract(start))
+            .setScale(0, RoundingMode.FLOOR);
     return index.min(bucketCount).add(BigDecimal.ONE).max(BigDecimal.ZERO);
   }
 

@@ -3,12 +3,15 @@ package dev.trivet.expression;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Text input and output of REAL and DOUBLE PRECISION. */
 final class FloatText {
+  private static final BigDecimal HALF = new BigDecimal("0.5");
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?([0-9]+(?:\\.[0-9]*)?|\\.[0-9]+)(?:e[+-]?[0-9]+)?");
 
@@ -52,6 +55,9 @@ final class FloatText {
     String shortest =
         type.kind() == Kind.REAL ? Float.toString((float) value) : Double.toString(value);
     BigDecimal decimal = new BigDecimal(shortest).stripTrailingZeros();
+    if (Math.abs(value) >= (type.kind() == Kind.REAL ? 0x1p24 : 0x1p53)) {
+      decimal = avoidMidpoint(type, value, decimal);
+    }
     int exponent = decimal.precision() - decimal.scale() - 1;
     if (exponent >= -4 && exponent < getDigitCount(type)) {
       return decimal.toPlainString();
@@ -59,5 +65,24 @@ final class FloatText {
     return decimal.movePointLeft(exponent).stripTrailingZeros().toPlainString()
         + (exponent < 0 ? "e-" : "e+")
         + Strings.padWithZeros(Math.abs(exponent), 2);
+  }
+
+  /** Unlike Java, PostgreSQL prints no number that is exactly halfway between two values. */
+  private static BigDecimal avoidMidpoint(DataType type, double value, BigDecimal shortest) {
+    BigDecimal exact = new BigDecimal(value);
+    BigDecimal decimal = shortest;
+    for (int precision = shortest.precision() + 1; isMidpoint(type, decimal); precision++) {
+      decimal = exact.round(new MathContext(precision, RoundingMode.HALF_EVEN));
+    }
+    return decimal.stripTrailingZeros();
+  }
+
+  /** At these magnitudes each midpoint is an integer. */
+  private static boolean isMidpoint(DataType type, BigDecimal number) {
+    BigDecimal below = number.subtract(HALF);
+    BigDecimal above = number.add(HALF);
+    return type.kind() == Kind.REAL
+        ? below.floatValue() != above.floatValue()
+        : below.doubleValue() != above.doubleValue();
   }
 }

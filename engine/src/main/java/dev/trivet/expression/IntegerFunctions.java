@@ -71,6 +71,8 @@ final class IntegerFunctions {
   }
 
   private static long computeLcm(long left, long right) {
-    return left == 0 ? 0 : Math.absExact(Math.multiplyExact(left / computeGcd(left, right), right));
+    return left == 0 || right == 0
+        ? 0
+        : Math.absExact(Math.multiplyExact(left / computeGcd(left, right), right));
   }
 }

@@ -25,7 +25,7 @@ final class IntervalText {
       Pattern.compile(
           " *(?:(?<sign>[+-]?)(?:(?<hours>[0-9]{1,12}):(?<minutes>[0-9]{1,2})"
               + "(?::(?<seconds>[0-9]{1,2}(?:\\.[0-9]{0,30})?)|(?<fraction>\\.[0-9]{0,30}))?"
-              + "|(?<years>[0-9]{1,9})-(?<months>[0-9]{1,2}))"
+              + "|(?<years>[0-9]{1,9})-(?<months>[0-9]{1,9})(?<dateSeparator>[-./])?)"
               + "|(?<amount>"
               + NUMBER
               + ") *(?<unit>[a-z]*)),?");
@@ -122,6 +122,9 @@ final class IntervalText {
     } else if (matcher.group("years") != null) {
       if (Integer.parseInt(matcher.group("months")) > 11) {
         throw new ArithmeticException("months exceed their range");
+      }
+      if (matcher.group("dateSeparator") != null) {
+        throw Errors.createInvalidText(INTERVAL, text);
       }
       addField(DateField.YEAR, sign + matcher.group("years"));
       addField(DateField.MONTH, sign + matcher.group("months"));

@@ -19,6 +19,7 @@ final class LikePattern {
   private final int[] tokens;
 
   private final boolean ignoresCase;
+  private final boolean endsWithEscape;
   private final @Nullable LiteralSequence literals;
 
   LikePattern(String pattern, String escape, boolean ignoresCase) {
@@ -40,9 +41,17 @@ final class LikePattern {
       }
       escaped = false;
     }
+    endsWithEscape = escaped;
     if (escaped) {
-      throw new TrivetException(
-          SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+      // As in PostgreSQL, it is an error only for a text whose match reaches the escape.
+      int start = pattern.length() - escape.length();
+      while (start > 0 && "%_".indexOf(pattern.charAt(start - 1)) >= 0) {
+        start--;
+      }
+      if (pattern.indexOf("%_", start) < 0) {
+        builder.add(ANY_CHARACTER);
+      }
+      builder.add(ANY_SEQUENCE);
     }
     tokens = builder.build().toArray();
     literals = ignoresCase ? null : findLiterals(tokens);
@@ -77,7 +86,13 @@ final class LikePattern {
   }
 
   boolean matches(byte[] data, int start, int end) {
-    return literals == null ? matchesTokens(data, start, end) : literals.matches(data, start, end);
+    boolean isMatch =
+        literals == null ? matchesTokens(data, start, end) : literals.matches(data, start, end);
+    if (isMatch && endsWithEscape) {
+      throw new TrivetException(
+          SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+    }
+    return isMatch;
   }
 
   /** On a mismatch, only the latest {@code %} needs to absorb one more character. */

@@ -73,9 +73,7 @@ public final class NumericMath {
     }
     if (type.kind() == Kind.NUMERIC) {
       checkMagnitude(value.precision() - (long) value.scale());
-      // Dropping zeros keeps the value exact. With other digits beyond MAX_SCALE, encoding fails.
-      BigDecimal bounded = value.scale() > MAX_SCALE ? value.stripTrailingZeros() : value;
-      ((BytesVectorBuilder) builder).append(Decimals.encodeNumeric(bounded));
+      ((BytesVectorBuilder) builder).append(Decimals.encodeNumeric(value));
       return;
     }
     BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);

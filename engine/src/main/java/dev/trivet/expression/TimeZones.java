@@ -184,7 +184,7 @@ public final class TimeZones {
 
   static int getOffsetSeconds(long instant, ZoneId zone) {
     long seconds = Math.floorDiv(instant, MICROSECONDS_PER_SECOND);
-    return zone.getRules().getOffset(Instant.ofEpochSecond(seconds)).getTotalSeconds();
+    return LegacyZones.getRules(zone).getOffset(Instant.ofEpochSecond(seconds)).getTotalSeconds();
   }
 
   static long convertToLocal(long instant, ZoneId zone) {
@@ -194,11 +194,11 @@ public final class TimeZones {
   /** Like PostgreSQL, takes the earlier offset in a gap and the later one in an overlap. */
   static long convertToInstant(long local, ZoneId zone) {
     LocalDateTime dateTime = DateTimes.toDateTime(local);
-    ZoneOffsetTransition transition = zone.getRules().getTransition(dateTime);
+    ZoneOffsetTransition transition = LegacyZones.getRules(zone).getTransition(dateTime);
     ZoneOffset offset =
         transition != null && transition.isOverlap()
             ? transition.getOffsetAfter()
-            : zone.getRules().getOffset(dateTime);
+            : LegacyZones.getRules(zone).getOffset(dateTime);
     return local - offset.getTotalSeconds() * MICROSECONDS_PER_SECOND;
   }
 }

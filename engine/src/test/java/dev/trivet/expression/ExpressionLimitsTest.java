@@ -107,6 +107,9 @@ class ExpressionLimitsTest {
     Constant tiny = Constants.parseNumber("1e-200");
     assertThatThrownBy(() -> ConstantFolder.evaluate(Functions.resolve("*", List.of(tiny, tiny))))
         .hasMessage("numeric scale 400 exceeds the limit of 255");
+    Constant exponent = Constants.parseNumber("-99999.0");
+    assertThatThrownBy(() -> ConstantFolder.evaluate(Functions.resolve("exp", List.of(exponent))))
+        .hasMessage("numeric scale 1000 exceeds the limit of 255");
   }
 
   private static Constant match(String pattern) {

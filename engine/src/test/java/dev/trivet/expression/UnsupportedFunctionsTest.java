@@ -38,6 +38,12 @@ class UnsupportedFunctionsTest {
         function, createArguments(DataType.Kind.TIMESTAMPTZ, "2024-01-01", name).reversed());
   }
 
+  @ParameterizedTest
+  @CsvSource({"Infinity", "9223372036854.775"})
+  void unixTimeIsRefused(String seconds) {
+    assertRefused("to_timestamp", List.of(new TextFormat(DataType.DOUBLE, ZONE).parse(seconds)));
+  }
+
   private static List<Expression> createArguments(DataType.Kind kind, String value, String text) {
     return List.of(
         new TextFormat(DataType.of(kind), ZONE).parse(value), Constant.ofString(TEXT, text));

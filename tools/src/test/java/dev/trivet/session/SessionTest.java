@@ -113,6 +113,13 @@ class SessionTest extends SqlClientTestBase {
   }
 
   @Test
+  void refusesComputedColumnWithIntervalQualifier() throws SQLException {
+    client.assertError("CREATE TABLE periods AS SELECT INTERVAL '1' YEAR", "0A000", "'1 day'");
+    client.execute("CREATE TABLE periods AS SELECT INTERVAL '1' YEAR * 2 AS period");
+    client.assertError("CREATE TABLE days AS SELECT period::interval day FROM periods", "0A000");
+  }
+
+  @Test
   void explainsAsOneJsonRowAndListsNodes() throws SQLException {
     client.execute("CREATE TABLE explained AS SELECT 1 AS id");
     assertThat(client.selectRows("EXPLAIN (ANALYZE, FORMAT JSON) SELECT * FROM explained"))

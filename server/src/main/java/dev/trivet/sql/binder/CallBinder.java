@@ -192,6 +192,14 @@ final class CallBinder {
           call);
     }
     List<OrderKey> order = bindOrder(call.order());
+    if (name.equals("percentile_cont")
+        && order.size() == 1
+        && order.getFirst().expression().type().isString()
+        && call.order().getFirst().expression() instanceof SqlExpression.Literal) {
+      OrderKey key = order.getFirst();
+      Expression value = context.getTyping().castExplicitly(key.expression(), DataType.DOUBLE);
+      order = List.of(new OrderKey(value, key.descending(), key.nullsFirst()));
+    }
     List<Expression> arguments = expressions.bindAll(call.arguments());
     if (call.withinGroup()) {
       arguments = Plans.concatenate(arguments, OrderKey.getExpressions(order));

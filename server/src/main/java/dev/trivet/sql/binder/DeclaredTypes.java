@@ -1,7 +1,10 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.ConstantFolder;
+import dev.trivet.expression.IntervalQualifier;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * or a cast declares a length, precision or scale. Those of other expressions are inferred bounds.
  */
 final class DeclaredTypes {
+  /** Stands for a type such as INTERVAL DAY, which no column can have. */
+  private static final DataType QUALIFIED_INTERVAL = new DataType(DataType.Kind.INTERVAL, 1, 0);
+
   private final Typing typing;
   private final boolean foldsConditionals;
   private final Map<Column, DataType> columnTypes = new HashMap<>();
@@ -36,7 +42,13 @@ final class DeclaredTypes {
    * is constant has the modifiers of that branch.
    */
   static List<DataType> deriveFoldedTypes(PlanNode plan, List<Column> columns, Typing typing) {
-    return new DeclaredTypes(typing, true).deriveColumnTypes(plan, columns);
+    List<DataType> types = new DeclaredTypes(typing, true).deriveColumnTypes(plan, columns);
+    if (types.contains(QUALIFIED_INTERVAL)) {
+      throw new TrivetException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "an interval field qualifier or precision on a column is not supported; write INTERVAL '1 day' for INTERVAL '1' DAY");
+    }
+    return types;
   }
 
   private List<DataType> deriveColumnTypes(PlanNode plan, List<Column> columns) {
@@ -85,7 +97,9 @@ final class DeclaredTypes {
     DataType type = expression.type();
     return switch (expression) {
       case Column column -> columnTypes.getOrDefault(column, type.withoutModifiers());
-      case Constant constant when typing.hasDeclaredType(constant) -> type;
+      case Constant constant when typing.hasDeclaredType(constant) -> markInterval(type);
+      case Expression.Call call when call.function().equals(IntervalQualifier.FUNCTION) ->
+          markInterval(type);
       case Expression.Cast _ -> type;
       case Expression.Case choice -> deriveCommonType(type, findBranches(choice));
       case Expression.Coalesce coalesce -> deriveCommonType(type, coalesce.arguments());
@@ -93,6 +107,12 @@ final class DeclaredTypes {
           deriveCommonType(type, call.arguments());
       default -> type.withoutModifiers();
     };
+  }
+
+  private DataType markInterval(DataType declaredType) {
+    return foldsConditionals && declaredType.equals(DataType.INTERVAL)
+        ? QUALIFIED_INTERVAL
+        : declaredType;
   }
 
   private List<Expression> findBranches(Expression.Case choice) {

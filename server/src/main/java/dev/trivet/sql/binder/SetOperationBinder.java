@@ -63,7 +63,10 @@ final class SetOperationBinder {
   }
 
   private Relation combineOperands(SetOperation operation, List<Relation> operands) {
-    List<DataType> types = findColumnTypes(operation, operands);
+    List<DataType> types = new ArrayList<>(findColumnTypes(operation, operands));
+    if (operation.operator() != SetOperator.UNION) {
+      dropUnsharedModifiers(types, operands);
+    }
     List<Relation> converted =
         operands.stream().map(operand -> castColumns(operand, types)).toList();
     if (operation.operator() == SetOperator.UNION
@@ -91,6 +94,25 @@ final class SetOperationBinder {
               : joinEqualRows(type, result, right);
     }
     return Relation.of(result, columns, names);
+  }
+
+  /** INTERSECT and EXCEPT return the first operand's columns, whose modifiers all must declare. */
+  private void dropUnsharedModifiers(List<DataType> types, List<Relation> operands) {
+    List<List<DataType>> declared =
+        operands.stream()
+            .map(
+                operand ->
+                    DeclaredTypes.deriveTypes(
+                        operand.plan(), operand.columns(), context.getTyping()))
+            .toList();
+    for (List<DataType> other : declared) {
+      for (int index = 0; index < types.size(); index++) {
+        DataType type = types.get(index);
+        if (declared.getFirst().get(index).equals(type) && !other.get(index).equals(type)) {
+          types.set(index, type.withoutModifiers());
+        }
+      }
+    }
   }
 
   private static List<DataType> findColumnTypes(SetOperation operation, List<Relation> operands) {

@@ -4,6 +4,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.ComparisonResolver;
 import dev.trivet.expression.Functions;
+import dev.trivet.expression.IntervalQualifier;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import java.time.ZoneId;
@@ -41,6 +42,10 @@ final class Typing {
     if (name.equals("nullif") && call instanceof Expression.Case choice) {
       // Unlike the NULL of a CASE, this one keeps the modifiers of the other branch.
       declaredConstants.addAll(choice.results());
+    }
+    if (name.equals(IntervalQualifier.FUNCTION)
+        || (name.equals("nullif") && declaredConstants.contains(arguments.getFirst()))) {
+      declaredConstants.add(call);
     }
     boolean isExtreme = name.equals("greatest") || name.equals("least");
     if (isExtreme && declaredConstants.containsAll(arguments)) {

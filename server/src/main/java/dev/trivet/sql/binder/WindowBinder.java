@@ -126,16 +126,27 @@ final class WindowBinder {
     }
     Expression isNegative =
         typing.resolveCall("<", offset, typing.resolveCall("-", offset, offset));
-    if (ConstantFolder.evaluate(isNegative).equals(Constant.TRUE)) {
+    if (isFloatValue(offset, "Infinity")) {
+      throw SqlException.unsupported("an infinite frame offset", position);
+    }
+    if (isFloatValue(offset, "NaN") || ConstantFolder.evaluate(isNegative).equals(Constant.TRUE)) {
       throw new SqlException(
           SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
-          "frame offset must not be negative",
+          "invalid preceding or following size in window function",
           position);
     }
     if (unit == FrameUnit.RANGE && !offset.isNull()) {
       checkIndependentOfTimeZone(order.getFirst().expression().type(), offset, position);
     }
     return new Bound(bound.kind(), offset);
+  }
+
+  private boolean isFloatValue(Constant offset, String value) {
+    return offset.type().isFloatingPoint()
+        && context
+            .getTyping()
+            .resolveCall("=", offset, Constant.ofString(DataType.UNKNOWN, value))
+            .equals(Constant.TRUE);
   }
 
   /** Workers add an offset in UTC, but a day or a month begins in the session's time zone. */

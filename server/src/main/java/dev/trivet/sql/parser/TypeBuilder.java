@@ -100,11 +100,15 @@ final class TypeBuilder {
     if (operand instanceof Literal(LiteralKind kind, String text, int textPosition)
         && kind == LiteralKind.STRING) {
       try {
-        return new TypeCast(
-            new Literal(kind, qualifier.normalizeLiteral(text), textPosition), type, position);
+        cast =
+            new TypeCast(
+                new Literal(kind, qualifier.normalizeLiteral(text), textPosition), type, position);
       } catch (TrivetException error) {
         throw new SqlException(error.getSqlState(), error.getMessage(), textPosition);
       }
+    }
+    if (!qualifier.canChangeValue()) {
+      return cast;
     }
     List<SqlExpression> arguments =
         List.of(

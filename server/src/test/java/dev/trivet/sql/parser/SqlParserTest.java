@@ -42,7 +42,7 @@ final class SqlParserTest {
           a OPERATOR(pg_catalog.~) b == a ~ b
           a != b == a <> b
           Foo."Bar" == foo."Bar"
-          INTERVAL '30' DAY == '30 days'::interval
+          INTERVAL '30' DAY == '30 days'::interval day
           trim(leading 'x' from a) == ltrim(a, 'x')
           substring(a for 2) == substring(a, 1, 2)
           """)

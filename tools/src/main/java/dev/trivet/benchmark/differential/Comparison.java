@@ -16,8 +16,6 @@ record Comparison(Kind kind, String detail, StatementResult expected, StatementR
      * Only one database evaluated an operand that fails in both, or each found another error first.
      */
     EVALUATION_ORDER,
-    /** Trivet's result is PostgreSQL's for the region to which the JDK links a legacy zone. */
-    ZONE_DATABASE,
     WRONG_VALUE,
     WRONG_TYPE,
     WRONG_TYPE_MODIFIER,

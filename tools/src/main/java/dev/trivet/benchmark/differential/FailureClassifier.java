@@ -2,47 +2,20 @@ package dev.trivet.benchmark.differential;
 
 import dev.trivet.benchmark.differential.Comparison.Kind;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** Runs further statements to tell a fault from a difference that PostgreSQL leaves open. */
 record FailureClassifier(ScriptRunner runner, Script script, Comparison comparison) {
   private static final Pattern CONDITIONAL = Pattern.compile("CASE|coalesce");
+  private static final Pattern ELEMENT_TYPE =
+      Pattern.compile("(?<=::)[a-z ]+(\\([0-9,]+\\))?(?=\\[])|real");
   private static final String DATA_ERROR_CLASS = "22";
 
-  /** IANA's links since release 2024b. Debian's build keeps the zones' own earlier histories. */
-  private static final Map<String, String> ZONE_LINKS =
-      Map.of(
-          "'CET'",
-          "'Europe/Brussels'",
-          "'EET'",
-          "'Europe/Athens'",
-          "'EST'",
-          "'America/Panama'",
-          "'EST5EDT'",
-          "'America/New_York'");
-
   Kind classify(boolean isConstantCall) throws SQLException {
-    if (isEvaluationOrder(isConstantCall)) {
-      return Kind.EVALUATION_ORDER;
-    }
-    return isZoneLink() ? Kind.ZONE_DATABASE : comparison.kind();
-  }
-
-  private boolean isZoneLink() throws SQLException {
-    String body = script.body().toString().replace("PST8PDT", "America/Los_Angeles");
-    for (Map.Entry<String, String> link : ZONE_LINKS.entrySet()) {
-      body = body.replace("SET TIME ZONE " + link.getKey(), "SET TIME ZONE " + link.getValue());
-    }
-    Script linked =
-        new Script(ZONE_LINKS.getOrDefault(script.zone(), script.zone()), Sql.ofText(body));
-    if (comparison.kind() != Kind.WRONG_VALUE || linked.toString().equals(script.toString())) {
-      return false;
-    }
-    List<Comparison> results = runner.run(linked);
-    return results.getLast().isEqual()
-        && results.stream().map(Comparison::actual).anyMatch(comparison.actual()::equals);
+    return isEvaluationOrder(isConstantCall) ? Kind.EVALUATION_ORDER : comparison.kind();
   }
 
   /**
@@ -53,28 +26,73 @@ record FailureClassifier(ScriptRunner runner, Script script, Comparison comparis
     String expected = comparison.expected().sqlState();
     String actual = comparison.actual().sqlState();
     return switch (comparison.kind()) {
-      case MISSING_ERROR -> isOperandError(expected);
+      case MISSING_ERROR ->
+          expected.startsWith(DATA_ERROR_CLASS) && isOperandError(expected, listOperands());
       case UNEXPECTED_ERROR ->
-          !CONDITIONAL.matcher(script.toString()).find() && isOperandError(actual);
+          actual.startsWith(DATA_ERROR_CLASS) && isOperandError(actual, listUnguardedOperands());
       case WRONG_SQLSTATE ->
-          expected.startsWith(DATA_ERROR_CLASS)
-              && actual.matches("(22|42)...")
-              && (!isConstantCall || isOperandError(expected));
+          isSecondError(expected, actual, isConstantCall)
+              || isSecondError(actual, expected, isConstantCall);
       default -> false;
     };
   }
 
-  /** Returns whether an operand by itself raises this data error in both databases. */
-  private boolean isOperandError(String sqlState) throws SQLException {
-    if (!sqlState.startsWith(DATA_ERROR_CLASS)) {
-      return false;
-    }
-    for (Sql expression : script.listExpressions()) {
-      Comparison result = runner.run(script.createProbe(expression)).getLast();
-      if (result.kind() == Kind.EQUAL_ERROR && result.actual().sqlState().equals(sqlState)) {
+  private boolean isSecondError(String sqlState, String otherSqlState, boolean isConstantCall)
+      throws SQLException {
+    return otherSqlState.matches("(22|42)...")
+        && ((sqlState.startsWith(DATA_ERROR_CLASS) && !isConstantCall)
+            || isOperandError(sqlState, listOperands()));
+  }
+
+  private List<Sql> listUnguardedOperands() {
+    return CONDITIONAL.matcher(script.toString()).find()
+        ? Script.findOperands(script.body()).toList()
+        : listOperands();
+  }
+
+  /** Returns whether one of {@code operands} by itself raises this error in both databases. */
+  private boolean isOperandError(String sqlState, List<Sql> operands) throws SQLException {
+    for (Sql operand : operands) {
+      Comparison result = runner.run(script.createProbe(operand)).getLast();
+      if (hasError(result, sqlState)
+          || (result.expected().isError() && failsOnSomeRow(operand, sqlState))) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Includes the casts that are not written as operands: to an array's type, and to real. */
+  private List<Sql> listOperands() {
+    List<Sql> operands = new ArrayList<>(script.listExpressions());
+    ELEMENT_TYPE
+        .matcher(script.toString())
+        .results()
+        .map(MatchResult::group)
+        .distinct()
+        .forEach(
+            type ->
+                script
+                    .listExpressions()
+                    .forEach(operand -> operands.add(Sql.of("CAST(%s AS " + type + ")", operand))));
+    return operands;
+  }
+
+  /** One row's error can hide another's. */
+  private boolean failsOnSomeRow(Sql operand, String sqlState) throws SQLException {
+    for (int id = 0;
+        id < ScriptGenerator.SAMPLE_ROW_COUNT && !script.matchSingleRow().find();
+        id++) {
+      Script probe = script.withBody(Sql.of("SELECT %s FROM samples WHERE id = " + id, operand));
+      if (hasError(runner.run(probe).getLast(), sqlState)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasError(Comparison result, String sqlState) {
+    return (result.kind() == Kind.EQUAL_ERROR || result.kind() == Kind.REFUSED)
+        && result.expected().sqlState().equals(sqlState);
   }
 }

@@ -20,6 +20,8 @@ import java.util.Objects;
  *   <li>{@code $} in a name is a class of types: the rule's own, or else a random one that the
  *       whole alternative shares. A class is a rule with a companion {@code name.leaf}.
  * </ul>
+ *
+ * <p>A rule {@code name.term} is an operand without parentheses, which tests precedence.
  */
 final class Grammar {
   private final Map<String, List<String>> rules = new HashMap<>();

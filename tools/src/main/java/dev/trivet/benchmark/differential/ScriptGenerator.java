@@ -16,7 +16,7 @@ final class ScriptGenerator {
       Pattern.compile("\\{(!?)((?:\\$|[a-z][a-z_])[a-z_.0-9]*)(#\\d)?}");
 
   private static final int MAX_DEPTH = 3;
-  private static final int SAMPLE_ROW_COUNT = 12;
+  static final int SAMPLE_ROW_COUNT = 12;
   private static final int EXTREME_ROW_COUNT = 100;
 
   private final Grammar grammar;
@@ -73,7 +73,8 @@ final class ScriptGenerator {
                   : generateConstant(column, 0.15)));
     }
     if (!grammar.isClass(rule)) {
-      return expandAlternative(rule, choices.pick(grammar.getAlternatives("class")), context);
+      Sql text = expandAlternative(rule, choices.pick(grammar.getAlternatives("class")), context);
+      return rule.endsWith(".term") ? Script.markLeaf(text) : text;
     }
     if (context.depth() == MAX_DEPTH || choices.decide(context.depth() == 0 ? 0.1 : 0.72)) {
       return Script.markLeaf(derive(rule + ".leaf", context));
