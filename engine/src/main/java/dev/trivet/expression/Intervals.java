@@ -63,8 +63,17 @@ final class Intervals {
   }
 
   static Interval justify(Interval value) {
-    int days = Math.addExact(Math.multiplyExact(value.months(), DAYS_PER_MONTH), value.days());
-    return justifyDays(justifyHours(new Interval(0, days, value.microseconds())));
+    long time = value.microseconds() % MICROSECONDS_PER_DAY;
+    long days =
+        (long) value.months() * DAYS_PER_MONTH
+            + value.days()
+            + value.microseconds() / MICROSECONDS_PER_DAY;
+    int borrowed = getBorrow(days, time);
+    days -= borrowed;
+    return new Interval(
+        Math.toIntExact(days / DAYS_PER_MONTH),
+        (int) (days % DAYS_PER_MONTH),
+        time + borrowed * MICROSECONDS_PER_DAY);
   }
 
   /** Converts toward zero. */

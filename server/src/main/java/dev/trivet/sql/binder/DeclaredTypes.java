@@ -51,6 +51,13 @@ final class DeclaredTypes {
     return types;
   }
 
+  static boolean isQualifiedInterval(PlanNode plan, Column column, Typing typing) {
+    return column.type().equals(DataType.INTERVAL)
+        && new DeclaredTypes(typing, true)
+            .deriveColumnTypes(plan, List.of(column))
+            .contains(QUALIFIED_INTERVAL);
+  }
+
   private List<DataType> deriveColumnTypes(PlanNode plan, List<Column> columns) {
     visitNode(plan);
     return columns.stream().map(this::deriveType).toList();

@@ -228,6 +228,9 @@ final class FromBinder {
   }
 
   private boolean hasType(Source source, Column column, DataType type) {
+    if (DeclaredTypes.isQualifiedInterval(source.plan(), column, context.getTyping())) {
+      return false;
+    }
     return column.type().equals(type)
         || DeclaredTypes.deriveTypes(source.plan(), List.of(column), context.getTyping())
             .contains(type);
