@@ -11,6 +11,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
@@ -84,6 +85,15 @@ public final class Futures {
   /** Runs {@code task} on a new virtual thread. */
   public static <T> CompletableFuture<T> supplyAsync(Supplier<T> task) {
     return CompletableFuture.supplyAsync(task, Thread::startVirtualThread);
+  }
+
+  /** Waits for permits. Interruption throws QUERY_CANCELED and leaves the interrupt flag set. */
+  public static void acquirePermits(Semaphore semaphore, int permitCount) {
+    try {
+      semaphore.acquire(permitCount);
+    } catch (InterruptedException e) {
+      throw restoreInterrupt(e);
+    }
   }
 
   /** Throws QUERY_CANCELED if the current thread is interrupted. */

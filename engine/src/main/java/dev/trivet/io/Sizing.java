@@ -14,4 +14,37 @@ public record Sizing(long memoryBytes, int laneCount) {
   public long getBufferPoolBytes() {
     return Math.max(MIN_BUFFER_POOL_BYTES, (long) (memoryBytes * BUFFER_POOL_FRACTION));
   }
+
+  /** Returns the memory for the unsealed rows of all loads; the rest spills. */
+  public long getStagingBytes() {
+    return memoryBytes / 5;
+  }
+
+  /** Returns the bytes of a data file within which each column is contiguous. */
+  public long getColumnBufferBytes() {
+    return memoryBytes / 16;
+  }
+
+  /** Returns the staged bytes that a seal reads at once to sort them in memory. */
+  public long getSealSortBytes() {
+    return memoryBytes / 16;
+  }
+
+  /** Returns the memory of all files that are written at once: two large ones, and small ones. */
+  public long getFileWriteMemoryBytes() {
+    return (getColumnBufferBytes() + getSealSortBytes()) * 5 / 2;
+  }
+
+  /**
+   * Returns the input bytes after which a seal or a copy starts another file. Staged rows shrink to
+   * about half, so a large worker's file fits its column buffer. The minimum keeps files few.
+   */
+  public long getDataFileBytes() {
+    return Math.max(256 << 20, 2 * getColumnBufferBytes());
+  }
+
+  /** Returns the size of a sequential disk request of a load, a copy or a scrub. */
+  public int getBackgroundRequestBytes() {
+    return Math.clamp(memoryBytes / 1024, 64 << 10, 16 << 20);
+  }
 }

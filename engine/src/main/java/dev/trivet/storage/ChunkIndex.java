@@ -13,15 +13,13 @@ record ChunkIndex(
     ColumnReference reference, int[] blockOffsets, int[] blockChecksums, PageBounds bounds) {
   static final int HEADER_BLOCK = 0;
 
-  /** Indexes the chunk that starts at {@code data[start]} and has blocks up to {@code ends}. */
-  static ChunkIndex create(
-      ColumnReference reference, byte[] data, int start, int[] ends, PageBounds bounds) {
+  /** Indexes the chunk in {@code data}, which has blocks up to {@code ends}. */
+  static ChunkIndex create(ColumnReference reference, byte[] data, int[] ends, PageBounds bounds) {
     int[] offsets = new int[ends.length + 1];
     int[] checksums = new int[ends.length];
     for (int block = 0; block < ends.length; block++) {
-      int blockStart = start + offsets[block];
-      offsets[block + 1] = ends[block] - start;
-      checksums[block] = Checksums.compute(data, blockStart, ends[block] - blockStart);
+      offsets[block + 1] = ends[block];
+      checksums[block] = Checksums.compute(data, offsets[block], ends[block] - offsets[block]);
     }
     return new ChunkIndex(reference, offsets, checksums, bounds);
   }

@@ -3,6 +3,7 @@ package dev.trivet.storage;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
+import dev.trivet.io.Sizing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,14 +17,16 @@ final class DiskSet {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSet.class);
 
   private final List<Disk> disks;
+  private final Sizing sizing;
   private final RecentFailures<Disk> failedDisks = new RecentFailures<>();
   private final AtomicInteger rotation = new AtomicInteger();
 
-  DiskSet(List<Disk> disks) {
+  DiskSet(List<Disk> disks, Sizing sizing) {
     if (disks.isEmpty()) {
       throw new IllegalArgumentException("a worker needs at least one disk");
     }
     this.disks = disks;
+    this.sizing = sizing;
   }
 
   static boolean isDiskFailure(TrivetException error) {
@@ -31,6 +34,11 @@ final class DiskSet {
       case IO_ERROR, DISK_FULL, UNDEFINED_FILE, DATA_CORRUPTED -> true;
       default -> false;
     };
+  }
+
+  /** Returns the size of a sequential request of a load, a copy or a scrub. */
+  int getRequestBytes() {
+    return sizing.getBackgroundRequestBytes();
   }
 
   List<Disk> getDisks() {

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 final class FileRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(FileRecovery.class);
   private static final Pattern PART_NAME =
-      Pattern.compile("(-?\\d{1,19})-(\\d{1,18})-(\\d{1,4})of([1-9]\\d{0,3})\\.data");
+      Pattern.compile(
+          "(-?\\d{1,19})-(\\d{1,18})-(\\d{1,4})of([1-9]\\d{0,3})(?:-([1-9]\\d{0,8}))?\\.data");
 
   private FileRecovery() {}
 
@@ -38,10 +39,14 @@ final class FileRecovery {
     if (matcher.matches()) {
       long loadId = Long.parseLong(matcher.group(1));
       int partCount = Integer.parseInt(matcher.group(4));
+      int stripeBytes =
+          matcher.group(5) == null
+              ? StripedFile.MIN_STRIPE_BYTES
+              : Integer.parseInt(matcher.group(5));
       files
           .computeIfAbsent(
               Long.parseLong(matcher.group(2)),
-              fileId -> new StripedFile(loadId, fileId, partCount, new HashMap<>()))
+              fileId -> new StripedFile(loadId, fileId, partCount, stripeBytes, new HashMap<>()))
           .parts()
           .put(Integer.parseInt(matcher.group(3)), disk);
     } else if (name.endsWith(StripedFileWriter.TEMPORARY_SUFFIX)) {

@@ -73,10 +73,10 @@ final class FileRewriter {
   }
 
   private void rewriteIfSparse(StripedFile file, List<Section> sections) {
-    long liveBytes = sections.stream().mapToLong(section -> section.index().getFileBytes()).sum();
+    long liveBytes = sections.stream().mapToLong(Section::getFileBytes).sum();
     try {
       if (liveBytes < MIN_LIVE_FRACTION * file.readSize()) {
-        copier.writeFile(
+        copier.writeFiles(
             file.loadId(),
             sections.stream()
                 .map(Section::bucket)

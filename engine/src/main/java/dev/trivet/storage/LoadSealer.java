@@ -117,7 +117,7 @@ final class LoadSealer {
 
   /** Encodes several row groups at once, writes them in order, and returns their domains. */
   private List<ObservedDomain> writeSections(
-      SealLoad request, StagedLoad load, List<RowGroupInput> inputs, SectionFile file) {
+      SealLoad request, StagedLoad load, List<RowGroupInput> inputs, SectionFileWriter file) {
     Deque<RowGroupInput> unstarted = new ArrayDeque<>(inputs);
     Deque<Encoding> pending = new ArrayDeque<>();
     ByteOutput index = new ByteOutput();
@@ -126,7 +126,9 @@ final class LoadSealer {
       for (RowGroupInput input : inputs) {
         startEncodings(request, load, unstarted, pending);
         EncodedRowGroup rowGroup = Futures.await(pending.element().result);
-        file.appendData(rowGroup.data().getData(), rowGroup.data().getSize());
+        for (int column = 0; column < rowGroup.chunks().size(); column++) {
+          file.addChunk(column, rowGroup.chunks().get(column));
+        }
         pending.remove().releaseSlot.run();
         domains = ObservedDomain.mergeColumns(domains, rowGroup.domains());
         index.writeBytes(rowGroup.indexEntry(), 0, rowGroup.indexEntry().length);

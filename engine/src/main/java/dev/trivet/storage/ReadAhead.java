@@ -176,7 +176,7 @@ final class ReadAhead implements AutoCloseable {
   private Window startLocalRead(Section first, List<SliceRead> reads, int bufferBytes) {
     List<ByteRange> ranges = new ArrayList<>();
     for (SliceRead read : reads) {
-      read.getUncached().addRanges(getLocalSection(read).offset(), ranges);
+      read.getUncached().addRanges(getLocalSection(read), ranges);
     }
     try {
       PendingRead data = first.file().startRead(ranges, account);

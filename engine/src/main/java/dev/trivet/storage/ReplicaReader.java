@@ -2,10 +2,12 @@ package dev.trivet.storage;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Reply;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,8 +22,18 @@ import java.util.stream.Collectors;
  * slice can come from any of them, also in the middle of a scan.
  */
 final class ReplicaReader {
-  /** Asks for a section's index, as the payload. The response is its checksum. */
-  record ReadIndex(long loadId, int bucket) implements Request<Integer> {}
+  /** An index can exceed the limit of a message, so it is sent in pieces of this size. */
+  private static final int INDEX_PIECE_BYTES = 1 << 20;
+
+  /** Asks for the piece of a section's index that starts at {@code offset}, as the payload. */
+  record ReadIndex(long loadId, int bucket, int offset) implements Request<IndexHeader> {}
+
+  /** The length of a whole index and, with its last piece, its checksum. */
+  record IndexHeader(int length, int checksum) {}
+
+  /** Asks for a {@link ChunkRun}, as the payload. */
+  record ReadChunks(long loadId, int bucket, int startChunk, int endChunk)
+      implements Request<Void> {}
 
   /** Asks for a {@link Slice}, as the payload. */
   record ReadSlice(long loadId, int bucket, int rowGroup, int[] columns, int[] blocks)
@@ -43,12 +55,9 @@ final class ReplicaReader {
     this.store = store;
     this.historyFile = historyFile;
     transport.registerOnEventLoop(Probe.class, _ -> true);
+    transport.registerWithPayload(ReadIndex.class, call -> serveIndex(call.request()));
     transport.registerWithPayload(
-        ReadIndex.class,
-        call -> {
-          SectionIndex index = getSection(call.request().loadId, call.request().bucket).index();
-          return new Reply<>(index.computeChecksum(), index.bytes());
-        });
+        ReadChunks.class, call -> Reply.ofPayload(serveChunks(call.request(), call.account())));
     transport.registerWithPayload(
         ReadSlice.class, call -> Reply.ofPayload(serveSlice(call.request(), call.account())));
   }
@@ -57,12 +66,7 @@ final class ReplicaReader {
     return readFromAnyNode(
         location,
         nodeId -> {
-          Reply<Integer> reply =
-              call(nodeId, new ReadIndex(location.loadId(), location.bucket()), account);
-          SectionIndex index = new SectionIndex(reply.payload());
-          if (index.computeChecksum() != reply.response()) {
-            throw new TrivetException(SqlState.DATA_CORRUPTED, "the index has a wrong checksum");
-          }
+          SectionIndex index = readIndexFrom(nodeId, location, account);
           List<String> nodeIds =
               location.nodeIds().stream()
                   .sorted(Comparator.comparing(id -> !id.equals(nodeId)))
@@ -101,6 +105,37 @@ final class ReplicaReader {
     return readSlice(location.withNodeIds(nodeIds), slice, account);
   }
 
+  /** Returns an array that starts with the verified bytes of {@code run}. */
+  byte[] readChunks(SectionLocation location, ChunkRun run, IoAccount account) {
+    ReadChunks request =
+        new ReadChunks(location.loadId(), location.bucket(), run.startChunk(), run.endChunk());
+    return readFromAnyNode(
+        location,
+        nodeId -> {
+          byte[] data = call(nodeId, request, account).payload();
+          run.verify(data);
+          return data;
+        });
+  }
+
+  private SectionIndex readIndexFrom(String nodeId, SectionLocation location, IoAccount account) {
+    ByteOutput bytes = new ByteOutput();
+    Reply<IndexHeader> reply;
+    do {
+      reply =
+          call(
+              nodeId,
+              new ReadIndex(location.loadId(), location.bucket(), bytes.getSize()),
+              account);
+      bytes.writeBytes(reply.payload(), 0, reply.payload().length);
+    } while (bytes.getSize() < reply.response().length);
+    SectionIndex index = new SectionIndex(bytes.toByteArray());
+    if (index.computeChecksum() != reply.response().checksum) {
+      throw new TrivetException(SqlState.DATA_CORRUPTED, "the index has a wrong checksum");
+    }
+    return index;
+  }
+
   private <T> T readFromAnyNode(SectionLocation location, Function<String, T> reader) {
     Map<String, String> failures = new LinkedHashMap<>();
     SqlState state = SqlState.DATA_CORRUPTED;
@@ -137,21 +172,51 @@ final class ReplicaReader {
     return PeerCalls.await(reply, () -> transport.call(nodeId, new Probe()));
   }
 
+  private Reply<IndexHeader> serveIndex(ReadIndex request) {
+    SectionIndex index = getSection(request.loadId, request.bucket).index();
+    int length = index.bytes().length;
+    int end = request.offset + Math.min(length - request.offset, INDEX_PIECE_BYTES);
+    return new Reply<>(
+        new IndexHeader(length, end == length ? index.computeChecksum() : 0),
+        Arrays.copyOfRange(index.bytes(), request.offset, end));
+  }
+
   private byte[] serveSlice(ReadSlice request, IoAccount account) {
-    Section section = getSection(request.loadId, request.bucket);
-    RowGroupIndex rowGroup = section.index().readRowGroups().get(request.rowGroup);
+    // The reader waits for this slice, so it takes turns with this worker's own read-ahead.
+    IoAccount ownQueue = new IoAccount();
+    ownQueue.setPriority(account.getPriority());
+    ownQueue.mergeInto(account);
+    return readSection(
+        request.loadId,
+        request.bucket,
+        section -> {
+          RowGroupIndex rowGroup = section.index().readRowGroups().get(request.rowGroup);
+          return store.readSlice(
+              section, new Slice(rowGroup, request.columns, request.blocks), ownQueue);
+        });
+  }
+
+  private byte[] serveChunks(ReadChunks request, IoAccount account) {
+    return readSection(
+        request.loadId,
+        request.bucket,
+        section -> {
+          ChunkRun run =
+              new ChunkRun(section.index().readRowGroups(), request.startChunk, request.endChunk);
+          return store.readChunks(section, run, account);
+        });
+  }
+
+  /** Runs {@code reader}, and again if the section has moved to a new file meanwhile. */
+  private byte[] readSection(long loadId, int bucket, Function<Section, byte[]> reader) {
+    Section section = getSection(loadId, bucket);
     try {
-      // The reader waits for this slice, so it takes turns with this worker's own read-ahead.
-      IoAccount ownQueue = new IoAccount();
-      ownQueue.setPriority(account.getPriority());
-      ownQueue.mergeInto(account);
-      return store.readSlice(
-          section, new Slice(rowGroup, request.columns, request.blocks), ownQueue);
+      return reader.apply(section);
     } catch (TrivetException e) {
-      if (getSection(request.loadId, request.bucket).equals(section)) {
+      if (getSection(loadId, bucket).equals(section)) {
         throw e;
       }
-      return serveSlice(request, account); // The section has moved to a new file meanwhile.
+      return readSection(loadId, bucket, reader);
     }
   }
 

@@ -26,7 +26,7 @@ final class RowGroupEncoder {
   static final int BYTES_PER_ROW = 48;
 
   /** A row group's chunks, its entry in the section's index, and its columns' domains. */
-  record EncodedRowGroup(ByteOutput data, byte[] indexEntry, List<ObservedDomain> domains) {}
+  record EncodedRowGroup(List<byte[]> chunks, byte[] indexEntry, List<ObservedDomain> domains) {}
 
   private final TableLayout layout;
   private final List<byte[]> batches;
@@ -52,15 +52,18 @@ final class RowGroupEncoder {
     long stepStartNanos = System.nanoTime();
     sortRows();
     List<ChunkIndex> chunks = new ArrayList<>();
+    List<byte[]> chunkBytes = new ArrayList<>();
     for (int column = 0; column < layout.columns().size(); column++) {
+      data.clear();
       chunks.add(encodeColumn(column));
+      chunkBytes.add(data.toByteArray());
       Futures.checkInterrupted();
       cpu.deferToQueries(ServiceClass.LOAD, stepStartNanos);
       stepStartNanos = System.nanoTime();
     }
     ByteOutput indexEntry = new ByteOutput();
     RowGroupIndex.write(rowCount, chunks, indexEntry);
-    return new EncodedRowGroup(data, indexEntry.toByteArray(), domains);
+    return new EncodedRowGroup(chunkBytes, indexEntry.toByteArray(), domains);
   }
 
   /** The order only serves compression and page skipping, so string keys are left out. */
@@ -78,7 +81,6 @@ final class RowGroupEncoder {
   }
 
   private ChunkIndex encodeColumn(int column) {
-    int start = data.getSize();
     Vector vector = readSorted(column, gatherer);
     domains.add(ObservedDomain.compute(getType(column), vector, rowCount));
     if (vector instanceof LongVector longs && getType(column).isOrderedLong()) {
@@ -88,11 +90,10 @@ final class RowGroupEncoder {
         vector instanceof LongVector longs
             ? chunkEncoder.encodeLongs(longs, rowCount, data)
             : chunkEncoder.encodeStrings((BytesVector) vector, rowCount, data);
-    return ChunkIndex.create(ColumnReference.NONE, data.getData(), start, ends, PageBounds.UNKNOWN);
+    return ChunkIndex.create(ColumnReference.NONE, data.getData(), ends, PageBounds.UNKNOWN);
   }
 
   private ChunkIndex encodeOrderedLongs(int column, LongVector longs) {
-    int start = data.getSize();
     PageBounds bounds = PageBounds.compute(longs, rowCount);
     long[] firstValues = ReferenceFinder.copyFirstValues(longs);
     ColumnReference reference =
@@ -100,9 +101,9 @@ final class RowGroupEncoder {
             longs, other -> ((LongVector) readSorted(other, new VectorGatherer())).values());
     int[] ends = chunkEncoder.encodeLongs(longs, rowCount, data);
     if (longs.nulls() == null && !reference.isPresent()) {
-      referenceFinder.addCandidate(column, firstValues, data.getSize() - start);
+      referenceFinder.addCandidate(column, firstValues, data.getSize());
     }
-    return ChunkIndex.create(reference, data.getData(), start, ends, bounds);
+    return ChunkIndex.create(reference, data.getData(), ends, bounds);
   }
 
   private Vector readSorted(int column, VectorGatherer target) {

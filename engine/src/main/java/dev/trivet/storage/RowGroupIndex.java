@@ -1,5 +1,7 @@
 package dev.trivet.storage;
 
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.columnar.encoding.ChunkEncoder;
@@ -12,20 +14,19 @@ final class RowGroupIndex {
   private final int rowCount;
   private final byte[] indexBytes;
   private final int[] entryPositions;
-  private final long[] chunkOffsets;
+  private final int[] chunkLengths;
   private final @Nullable ChunkIndex[] chunks;
 
-  /** Reads the row group at the position of {@code input}; its data starts at {@code offset}. */
-  RowGroupIndex(int number, byte[] indexBytes, ByteInput input, long offset) {
+  /** Reads the row group at the position of {@code input}. */
+  RowGroupIndex(int number, byte[] indexBytes, ByteInput input) {
     this.number = number;
     this.indexBytes = indexBytes;
     rowCount = input.readVarInt();
     entryPositions = new int[input.readVarInt()];
     chunks = new ChunkIndex[entryPositions.length];
-    chunkOffsets = new long[entryPositions.length + 1];
-    chunkOffsets[0] = offset;
+    chunkLengths = new int[entryPositions.length];
     for (int column = 0; column < entryPositions.length; column++) {
-      chunkOffsets[column + 1] = chunkOffsets[column] + input.readVarInt();
+      chunkLengths[column] = input.readVarInt();
       int entryLength = input.readVarInt();
       entryPositions[column] = input.getPosition();
       input.skipBytes(entryLength);
@@ -66,21 +67,27 @@ final class RowGroupIndex {
     return Math.min(ChunkEncoder.PAGE_ROW_COUNT, rowCount - page * ChunkEncoder.PAGE_ROW_COUNT);
   }
 
-  /** Returns a chunk's offset in the section; for the column count, the row group's end. */
-  long getChunkOffset(int column) {
-    return chunkOffsets[column];
-  }
-
   long getChunkLength(int column) {
-    return chunkOffsets[column + 1] - chunkOffsets[column];
+    return chunkLengths[column];
   }
 
   ChunkIndex getChunk(int column) {
     ChunkIndex chunk = chunks[column];
     if (chunk == null) {
-      chunk = ChunkIndex.read(new ByteInput(indexBytes, entryPositions[column]), getPageCount());
+      chunk = readChunk(column);
       chunks[column] = chunk;
     }
     return chunk;
+  }
+
+  /** Like {@link #getChunk}, but does not retain the result. */
+  ChunkIndex readChunk(int column) {
+    return ChunkIndex.read(new ByteInput(indexBytes, entryPositions[column]), getPageCount());
+  }
+
+  TrivetException createChecksumError(int column, int block) {
+    return new TrivetException(
+        SqlState.DATA_CORRUPTED,
+        "wrong checksum in row group %d, column %d, block %d".formatted(number, column, block));
   }
 }

@@ -8,23 +8,21 @@ import dev.trivet.io.IoAccount;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Finds damage in sections that no scan reads, so that repair happens before the other replica is
- * needed. It verifies all checksums in small reads while the disks are idle. As soon as any read
- * finds damage, it also probes every file, idle or not, because a whole disk may have failed.
+ * needed. It verifies all checksums, in a small share of the time of busy disks and a larger share
+ * of idle ones. As soon as any read finds damage, it also probes every file, idle or not, because a
+ * whole disk may have failed.
  */
 final class Scrubber {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
-  private static final double MIN_IDLE_SECONDS = 20;
-  private static final double PASS_INTERVAL_SECONDS = 900;
+  private static final Duration MIN_IDLE_TIME = Duration.ofSeconds(20);
+  private static final Duration PASS_INTERVAL = Duration.ofMinutes(15);
 
-  /** A query that arrives waits for at most one read of about this size. */
-  private static final int READ_BYTES = 64 << 10;
-
-  private static final long MIN_PAUSE_NANOS = 50_000_000;
-  private static final int PAUSE_TO_READ_RATIO = 3;
+  private static final Duration MIN_PAUSE = Duration.ofMillis(50);
+  private static final int IDLE_PAUSE_TO_READ_RATIO = 3;
+  private static final int BUSY_PAUSE_TO_READ_RATIO = 99;
 
   private final SectionStore store;
   private final List<Disk> disks;
@@ -32,7 +30,7 @@ final class Scrubber {
   private final IoAccount account = BackgroundAccounts.createForMaintenance();
   private long foreignDiskBytes;
   private long lastActivityNanos;
-  private int unpausedBytes;
+  private long unpausedReadNanos;
 
   Scrubber(SectionStore store, List<Disk> disks, Clock clock) {
     this.store = store;
@@ -44,12 +42,10 @@ final class Scrubber {
   /** Scrubs until the thread is interrupted. */
   void runUntilInterrupted() {
     try {
+      pause(MIN_IDLE_TIME);
       while (true) {
         verifyAllSections();
-        long endNanos = clock.getNanoTime();
-        while (clock.getSecondsSince(endNanos) < PASS_INTERVAL_SECONDS) {
-          pause(POLL_INTERVAL);
-        }
+        pause(PASS_INTERVAL);
       }
     } catch (TrivetException e) {
       if (!Thread.currentThread().isInterrupted()) {
@@ -59,10 +55,10 @@ final class Scrubber {
   }
 
   void verifyAllSections() {
-    awaitIdleDisks();
     for (Section section : store.listIntactSections()) {
       try {
-        section.index().readRowGroups().forEach(rowGroup -> verifyRowGroup(section, rowGroup));
+        ChunkRun.cutSection(section.index(), store.getRequestBytes())
+            .forEach(run -> verifyChunks(section, run));
       } catch (TrivetException _) {
         // The store has marked the section, unless it was deleted meanwhile.
         Futures.checkInterrupted();
@@ -85,35 +81,19 @@ final class Scrubber {
             });
   }
 
-  private void verifyRowGroup(Section section, RowGroupIndex rowGroup) {
-    for (int column = 0; column < rowGroup.getColumnCount(); column++) {
-      int[] offsets = rowGroup.getChunk(column).blockOffsets();
-      int first = 0;
-      for (int next = 1; next < offsets.length; next++) {
-        if (offsets[next] - offsets[first] >= READ_BYTES || next == offsets.length - 1) {
-          int[] blocks = IntStream.range(first, next).toArray();
-          verifySlice(section, new Slice(rowGroup, new int[] {column}, blocks));
-          first = next;
-        }
-      }
-    }
-  }
-
-  private void verifySlice(Section section, Slice slice) {
-    awaitIdleDisks();
+  /** Pauses in proportion to the read's time, which includes its wait behind queries. */
+  private void verifyChunks(Section section, ChunkRun run) {
     long startNanos = clock.getNanoTime();
-    store.readSlice(section, slice, account);
-    unpausedBytes += slice.getLength();
-    if (unpausedBytes >= READ_BYTES) {
-      unpausedBytes = 0;
-      long readNanos = clock.getNanoTime() - startNanos;
-      pause(Duration.ofNanos(Math.max(MIN_PAUSE_NANOS, PAUSE_TO_READ_RATIO * readNanos)));
-    }
-  }
-
-  private void awaitIdleDisks() {
-    while (!areDisksIdle()) {
-      pause(POLL_INTERVAL);
+    store.readChunks(section, run, account);
+    unpausedReadNanos += clock.getNanoTime() - startNanos;
+    Duration idlePause = Duration.ofNanos(unpausedReadNanos * IDLE_PAUSE_TO_READ_RATIO);
+    if (idlePause.compareTo(MIN_PAUSE) >= 0) {
+      unpausedReadNanos = 0;
+      int ratio = 0;
+      do {
+        pause(idlePause);
+        ratio += IDLE_PAUSE_TO_READ_RATIO;
+      } while (ratio < BUSY_PAUSE_TO_READ_RATIO && !areDisksIdle());
     }
   }
 
@@ -125,13 +105,15 @@ final class Scrubber {
       foreignDiskBytes = bytes;
       lastActivityNanos = clock.getNanoTime();
     }
-    return clock.getSecondsSince(lastActivityNanos) >= MIN_IDLE_SECONDS;
+    return clock.getSecondsSince(lastActivityNanos) >= MIN_IDLE_TIME.toSeconds();
   }
 
   private void pause(Duration duration) {
-    clock.sleep(duration);
-    if (store.takeNewCorruption()) {
-      probeFiles();
+    for (Duration left = duration; left.isPositive(); left = left.minus(POLL_INTERVAL)) {
+      clock.sleep(left.compareTo(POLL_INTERVAL) < 0 ? left : POLL_INTERVAL);
+      if (store.takeNewCorruption()) {
+        probeFiles();
+      }
     }
   }
 }

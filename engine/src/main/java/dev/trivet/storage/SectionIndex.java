@@ -8,8 +8,8 @@ import java.util.List;
 
 /**
  * The entries of a section's row groups, one after another. It stays in memory in this serialized
- * form, about 12 bytes a page, so that a scan reads no metadata from disk. Offsets are relative to
- * the section, so the same bytes serve every replica.
+ * form, about 12 bytes a page, so that a scan reads no metadata from disk. It has no file offsets,
+ * so the same bytes serve every replica.
  */
 record SectionIndex(byte[] bytes) {
   /** Returns a checksum that covers the data too, because the index has each block's checksum. */
@@ -20,19 +20,15 @@ record SectionIndex(byte[] bytes) {
   List<RowGroupIndex> readRowGroups() {
     List<RowGroupIndex> rowGroups = new ArrayList<>();
     ByteInput input = new ByteInput(bytes, 0);
-    long offset = 0;
     while (input.getPosition() < bytes.length) {
-      RowGroupIndex rowGroup = new RowGroupIndex(rowGroups.size(), bytes, input, offset);
-      rowGroups.add(rowGroup);
-      offset = rowGroup.getChunkOffset(rowGroup.getColumnCount());
+      rowGroups.add(new RowGroupIndex(rowGroups.size(), bytes, input));
     }
     return rowGroups;
   }
 
   /** Returns the bytes that the section and this index take in a file. */
   long getFileBytes() {
-    RowGroupIndex last = readRowGroups().getLast();
-    return last.getChunkOffset(last.getColumnCount()) + bytes.length;
+    return Arrays.stream(summarize(0).columnBytes()).sum() + bytes.length;
   }
 
   SectionSummary summarize(int bucket) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -80,10 +81,25 @@ final class SectionStore {
    */
   byte[] readSlice(Section section, Slice slice, IoAccount account) {
     List<ByteRange> ranges = new ArrayList<>();
-    slice.addRanges(section.offset(), ranges);
+    slice.addRanges(section, ranges);
+    return readRanges(section, ranges, data -> slice.verify(data, 0), account);
+  }
+
+  /** Like {@link #readSlice}, for whole chunks. */
+  byte[] readChunks(Section section, ChunkRun run, IoAccount account) {
+    return readRanges(section, run.listRanges(section), run::verify, account);
+  }
+
+  /** Returns the size of a sequential request that suits the disks. */
+  int getRequestBytes() {
+    return disks.getRequestBytes();
+  }
+
+  private byte[] readRanges(
+      Section section, List<ByteRange> ranges, Consumer<byte[]> verifier, IoAccount account) {
     try {
       byte[] data = section.file().startRead(ranges, account).get();
-      slice.verify(data, 0);
+      verifier.accept(data);
       return data;
     } catch (TrivetException e) {
       PeerCalls.checkNotCanceled(e);
@@ -112,13 +128,16 @@ final class SectionStore {
    * Writes a durable file with the sections that {@code contents} adds, at least one. It may run
    * more than once if a disk fails.
    */
-  void writeFile(long loadId, IoAccount account, Consumer<SectionFile> contents) {
+  void writeFile(long loadId, IoAccount account, Consumer<SectionFileWriter> contents) {
     List<Section> sections =
         disks.writeWithFailover(
             targets -> {
               long fileId = lastFileId.incrementAndGet();
-              try (var writer = new StripedFileWriter(loadId, fileId, disks, targets, account)) {
-                SectionFile file = new SectionFile(writer);
+              IntFunction<StripedFileWriter> createWriter =
+                  stripeBytes ->
+                      new StripedFileWriter(loadId, fileId, stripeBytes, disks, targets, account);
+              try (var file =
+                  new SectionFileWriter(createWriter, memory.getSizing().getColumnBufferBytes())) {
                 contents.accept(file);
                 return file.commit();
               }
@@ -176,7 +195,7 @@ final class SectionStore {
   private synchronized void recoverFile(StripedFile file) {
     List<Section> sections = List.of();
     try {
-      sections = SectionFile.readSections(file, new IoAccount());
+      sections = new SectionDirectory(file, new IoAccount()).readSections();
     } catch (TrivetException e) {
       if (!DiskSet.isDiskFailure(e)) {
         throw e;
@@ -213,7 +232,7 @@ final class SectionStore {
   private void updateMemory(LoadFiles load) {
     long indexBytes =
         load.sections.values().stream()
-            .mapToLong(section -> section.index().bytes().length + SECTION_OVERHEAD_BYTES)
+            .mapToLong(section -> section.getRetainedBytes() + SECTION_OVERHEAD_BYTES)
             .sum();
     memory.addBytes(indexBytes - load.indexBytes);
     load.indexBytes = indexBytes;

@@ -1,7 +1,5 @@
 package dev.trivet.storage;
 
-import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.TrivetException;
 import java.util.List;
 
 /**
@@ -23,10 +21,10 @@ record Slice(RowGroupIndex rowGroup, int[] columns, int[] blocks) {
     return length;
   }
 
-  /** Appends the slice's ranges in a file whose section starts at {@code sectionOffset}. */
-  void addRanges(long sectionOffset, List<ByteRange> ranges) {
+  /** Appends the slice's ranges in the file of {@code section}. */
+  void addRanges(Section section, List<ByteRange> ranges) {
     for (int column : columns) {
-      long chunkOffset = sectionOffset + rowGroup.getChunkOffset(column);
+      long chunkOffset = section.getChunkOffset(rowGroup.getNumber(), column);
       int[] blockOffsets = rowGroup.getChunk(column).blockOffsets();
       for (int block : blocks) {
         long start = chunkOffset + blockOffsets[block];
@@ -46,10 +44,7 @@ record Slice(RowGroupIndex rowGroup, int[] columns, int[] blocks) {
       for (int block : blocks) {
         int length = chunk.getBlockLength(block);
         if (Checksums.compute(data, offset, length) != chunk.blockChecksums()[block]) {
-          throw new TrivetException(
-              SqlState.DATA_CORRUPTED,
-              "wrong checksum in row group %d, column %d, block %d"
-                  .formatted(rowGroup.getNumber(), column, block));
+          throw rowGroup.createChecksumError(column, block);
         }
         offset += length;
       }

@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * survives a restart; the seal then fails its row count check.
  */
 final class StagingArea {
-  private static final int MEMORY_DIVISOR = 5;
+
   private static final int MAX_CLOSED_LOAD_COUNT = 1024;
 
   /** While the pool is full, this much is staged all the same, to keep spill writes large. */
@@ -102,7 +102,7 @@ final class StagingArea {
   }
 
   private boolean isOverLimit() {
-    long limitBytes = memory.getWorkerBytes() / MEMORY_DIVISOR;
+    long limitBytes = memory.getSizing().getStagingBytes();
     return stagedBytes.get() > (isPoolFull ? Math.min(MIN_SPILL_BYTES, limitBytes) : limitBytes);
   }
 

@@ -9,6 +9,7 @@ import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Disk;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Reply;
+import dev.trivet.io.Sizing;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.StorageMessages.CompactLoads;
 import dev.trivet.storage.StorageMessages.CopySections;
@@ -37,20 +38,19 @@ public final class Storage implements AutoCloseable {
   /**
    * Recovers the sections on {@code disks}, then registers the handlers.
    *
-   * @param memoryBytes the size of the worker's memory pool
    * @param resizeReservation sets storage's share of the pool, or returns false if it has no room
    * @param awaitMemory waits until it has reserved an encoder's bytes, and returns their release
    */
   public Storage(
       Transport transport,
       List<Disk> disks,
-      long memoryBytes,
+      Sizing sizing,
       LongPredicate resizeReservation,
       LongFunction<Runnable> awaitMemory,
       BufferCache cache,
       CpuScheduler cpu) {
-    DiskSet diskSet = new DiskSet(disks);
-    StorageMemory memory = new StorageMemory(memoryBytes, resizeReservation);
+    DiskSet diskSet = new DiskSet(disks, sizing);
+    StorageMemory memory = new StorageMemory(sizing, resizeReservation);
     IoAccount loadAccount = BackgroundAccounts.createForLoads();
     IoAccount maintenanceAccount = BackgroundAccounts.createForMaintenance();
     historyFile = new HistoryFile(disks);
@@ -58,9 +58,10 @@ public final class Storage implements AutoCloseable {
     staging = new StagingArea(diskSet, memory, loadAccount);
     ReplicaReader replicas = new ReplicaReader(transport, store, historyFile);
     scanResources = new ReadAhead.Resources(store, replicas, cache, new AtomicLong());
+    WriteMemory writeMemory = new WriteMemory(sizing, awaitMemory);
     LoadSealer sealer =
         new LoadSealer(
-            staging, store, new EncoderSlots(memoryBytes, awaitMemory), cpu, loadAccount);
+            staging, store, new EncoderSlots(sizing.memoryBytes(), awaitMemory), cpu, loadAccount);
     transport.registerForTokens(AppendRows.class, this::appendRows);
     transport.register(SealLoad.class, sealer::seal);
     transport.register(
@@ -73,7 +74,8 @@ public final class Storage implements AutoCloseable {
                 sealer,
                 maintenanceAccount)
             ::compact);
-    SectionCopier copier = new SectionCopier(store, replicas, maintenanceAccount);
+    SectionCopier copier =
+        new SectionCopier(store, replicas, writeMemory, sizing, maintenanceAccount);
     FileRewriter rewriter = new FileRewriter(store, copier, transport.getNodeId());
     transport.register(CopySections.class, copier::copySections);
     transport.registerAction(

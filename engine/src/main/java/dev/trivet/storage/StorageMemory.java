@@ -1,21 +1,21 @@
 package dev.trivet.storage;
 
+import dev.trivet.io.Sizing;
 import java.util.function.LongPredicate;
 
 /** Reports the memory of indexes and staged rows to the worker's pool. */
 final class StorageMemory {
-  private final long workerBytes;
+  private final Sizing sizing;
   private final LongPredicate resizeReservation;
   private long usedBytes;
 
-  StorageMemory(long workerBytes, LongPredicate resizeReservation) {
-    this.workerBytes = workerBytes;
+  StorageMemory(Sizing sizing, LongPredicate resizeReservation) {
+    this.sizing = sizing;
     this.resizeReservation = resizeReservation;
   }
 
-  /** Returns the size of the worker's whole pool. */
-  long getWorkerBytes() {
-    return workerBytes;
+  Sizing getSizing() {
+    return sizing;
   }
 
   /** Records a change in use, which may be negative. Returns false if the pool has no room. */

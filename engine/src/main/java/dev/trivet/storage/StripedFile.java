@@ -18,9 +18,12 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param parts the disk of each part that exists; a short file has fewer than {@code partCount}
  */
-record StripedFile(long loadId, long fileId, int partCount, Map<Integer, Disk> parts) {
+record StripedFile(
+    long loadId, long fileId, int partCount, int stripeBytes, Map<Integer, Disk> parts) {
   static final String DIRECTORY = "loads";
-  static final int STRIPE_BYTES = 16 << 10;
+
+  /** The stripe size of a file whose name states none. */
+  static final int MIN_STRIPE_BYTES = 16 << 10;
 
   /** Reading across a gap up to this size is cheaper than a seek. */
   private static final int MAX_GAP_BYTES = 1536;
@@ -59,7 +62,9 @@ record StripedFile(long loadId, long fileId, int partCount, Map<Integer, Disk> p
   }
 
   String getPartName(int part) {
-    return DIRECTORY + "/" + loadId + "-" + fileId + "-" + part + "of" + partCount + ".data";
+    String stripe = stripeBytes == MIN_STRIPE_BYTES ? "" : "-" + stripeBytes;
+    return DIRECTORY + "/" + loadId + "-" + fileId + "-" + part + "of" + partCount + stripe
+        + ".data";
   }
 
   long readSize() {
@@ -72,7 +77,7 @@ record StripedFile(long loadId, long fileId, int partCount, Map<Integer, Disk> p
   void probeParts(IoAccount account) {
     List<ByteRange> ranges =
         parts.keySet().stream()
-            .map(part -> new ByteRange((long) part * STRIPE_BYTES, (long) part * STRIPE_BYTES + 1))
+            .map(part -> new ByteRange((long) part * stripeBytes, (long) part * stripeBytes + 1))
             .toList();
     var _ = startRead(ranges, account).get();
   }
@@ -100,10 +105,10 @@ record StripedFile(long loadId, long fileId, int partCount, Map<Integer, Disk> p
     for (ByteRange range : ranges) {
       long offset = range.start();
       while (offset < range.end()) {
-        long stripe = offset / STRIPE_BYTES;
-        int length = (int) (Math.min((stripe + 1) * STRIPE_BYTES, range.end()) - offset);
+        long stripe = offset / stripeBytes;
+        int length = (int) (Math.min((stripe + 1) * stripeBytes, range.end()) - offset);
         if (stripe % partCount == part) {
-          long partOffset = stripe / partCount * STRIPE_BYTES + offset % STRIPE_BYTES;
+          long partOffset = stripe / partCount * stripeBytes + offset % stripeBytes;
           pieces.add(new Piece(partOffset, length, resultOffset));
         }
         offset += length;

@@ -1,5 +1,6 @@
 package dev.trivet.storage;
 
+import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.io.Disk;
 import dev.trivet.io.DiskFile;
 import dev.trivet.io.Futures;
@@ -9,31 +10,62 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Writes a {@link StripedFile}. Its parts have temporary names until all of them are durable. */
 final class StripedFileWriter implements AutoCloseable {
   static final String TEMPORARY_SUFFIX = ".tmp";
 
-  /** Limits the disk time that is queued ahead of queries. */
-  private static final int MAX_QUEUED_STRIPE_COUNT = 16;
+  /** A scan's longest requests then cover every disk about equally, at one seek each. */
+  private static final int MAX_STRIPE_BYTES = 4 << 20;
+
+  /** With this many stripes, a few columns of a buffer still cover every disk about equally. */
+  private static final int MIN_STRIPES_PER_BUFFER = 64;
+
+  private static final int QUEUED_WRITES_PER_DISK = 2;
+
+  private record QueuedWrite(Disk disk, ByteOutput buffer, CompletableFuture<Void> completion) {}
 
   private final DiskSet diskSet;
   private final List<Disk> disks;
   private final IoAccount account;
-  private final Map<Integer, Disk> parts = new HashMap<>();
-  private final List<DiskFile> partFiles = new ArrayList<>();
-  private final List<CompletableFuture<Void>> queuedWrites = new ArrayList<>();
+  private final int requestBytes;
   private final StripedFile file;
-  private final byte[] stripe = new byte[StripedFile.STRIPE_BYTES];
+  private final Map<Integer, DiskFile> partFiles = new HashMap<>();
+  private final ByteOutput[] partBuffers;
+  private final List<QueuedWrite> queuedWrites = new ArrayList<>();
   private long size;
   private boolean isCommitted;
 
   StripedFileWriter(
-      long loadId, long fileId, DiskSet diskSet, List<Disk> disks, IoAccount account) {
+      long loadId,
+      long fileId,
+      int stripeBytes,
+      DiskSet diskSet,
+      List<Disk> disks,
+      IoAccount account) {
     this.diskSet = diskSet;
     this.disks = disks;
     this.account = account;
-    file = new StripedFile(loadId, fileId, disks.size(), parts);
+    requestBytes = diskSet.getRequestBytes();
+    file = new StripedFile(loadId, fileId, disks.size(), stripeBytes, new HashMap<>());
+    partBuffers = disks.stream().map(_ -> new ByteOutput()).toArray(ByteOutput[]::new);
+  }
+
+  /**
+   * Returns the stripe size for columns that are contiguous within {@code bufferBytes}. Longer
+   * stripes keep a range on one disk, which saves seeks; shorter ones balance the disks.
+   */
+  static int chooseStripeBytes(long bufferBytes) {
+    return Math.clamp(
+        Long.highestOneBit(bufferBytes / MIN_STRIPES_PER_BUFFER),
+        StripedFile.MIN_STRIPE_BYTES,
+        MAX_STRIPE_BYTES);
+  }
+
+  /** Returns the file, which can be read after {@link #commit}. */
+  StripedFile getFile() {
+    return file;
   }
 
   long getSize() {
@@ -41,62 +73,76 @@ final class StripedFileWriter implements AutoCloseable {
   }
 
   void append(byte[] data, int length) {
-    int offset = 0;
-    while (offset < length) {
-      int stripeOffset = (int) (size % stripe.length);
-      int count = Math.min(length - offset, stripe.length - stripeOffset);
-      System.arraycopy(data, offset, stripe, stripeOffset, count);
+    int stripeBytes = file.stripeBytes();
+    for (int offset = 0; offset < length; ) {
+      int part = (int) (size / stripeBytes % disks.size());
+      ByteOutput buffer = partBuffers[part];
+      int freeBytes =
+          Math.min(stripeBytes - (int) (size % stripeBytes), requestBytes - buffer.getSize());
+      int count = Math.min(length - offset, freeBytes);
+      buffer.writeBytes(data, offset, count);
       offset += count;
       size += count;
-      if (stripeOffset + count == stripe.length) {
-        writeStripe(stripe.length);
+      if (buffer.getSize() == requestBytes) {
+        flushPart(part);
       }
     }
   }
 
   /** Makes the contents and the final names durable. */
-  StripedFile commit() {
-    if (size % stripe.length != 0) {
-      writeStripe((int) (size % stripe.length));
-    }
-    Futures.awaitAll(queuedWrites);
-    parts.forEach((part, disk) -> diskSet.runWrite(disk, partFiles.get(part)::sync));
-    parts.forEach(
-        (part, disk) ->
-            diskSet.runWrite(
-                disk,
-                () -> {
-                  disk.rename(getTemporaryName(part), file.getPartName(part));
-                  disk.syncDirectory(StripedFile.DIRECTORY);
-                }));
+  void commit() {
+    IntStream.range(0, disks.size())
+        .filter(part -> partBuffers[part].getSize() > 0)
+        .forEach(this::flushPart);
+    queuedWrites.forEach(this::awaitWrite);
+    file.parts().forEach((part, disk) -> diskSet.runWrite(disk, openPart(part)::sync));
+    file.parts()
+        .forEach(
+            (part, disk) ->
+                diskSet.runWrite(
+                    disk,
+                    () -> {
+                      disk.rename(getTemporaryName(part), file.getPartName(part));
+                      disk.syncDirectory(StripedFile.DIRECTORY);
+                    }));
     isCommitted = true;
-    return file;
   }
 
   /** Deletes the parts unless they were committed. */
   @Override
   public void close() {
-    partFiles.forEach(partFile -> DiskSet.runCleanup(partFile::close));
+    partFiles.values().forEach(partFile -> DiskSet.runCleanup(partFile::close));
     if (!isCommitted) {
-      parts.forEach((part, disk) -> DiskSet.runCleanup(() -> disk.delete(getTemporaryName(part))));
+      file.parts()
+          .forEach((part, disk) -> DiskSet.runCleanup(() -> disk.delete(getTemporaryName(part))));
       file.delete();
     }
   }
 
-  private void writeStripe(int length) {
-    int part = (int) ((size - 1) / stripe.length % disks.size());
+  private void flushPart(int part) {
     Disk disk = disks.get(part);
-    if (queuedWrites.size() == MAX_QUEUED_STRIPE_COUNT) {
-      Futures.await(queuedWrites.removeFirst());
-    }
+    ByteOutput buffer = partBuffers[part];
     diskSet.runWrite(
         disk,
         () -> {
-          if (parts.putIfAbsent(part, disk) == null) {
-            partFiles.add(disk.create(getTemporaryName(part)));
-          }
-          queuedWrites.add(partFiles.get(part).appendAsync(stripe, 0, length, account));
+          var completion =
+              openPart(part).appendAsync(buffer.getData(), 0, buffer.getSize(), account);
+          queuedWrites.add(new QueuedWrite(disk, buffer, completion));
         });
+    boolean isQueueFull = queuedWrites.size() > QUEUED_WRITES_PER_DISK * disks.size();
+    partBuffers[part] = isQueueFull ? awaitWrite(queuedWrites.removeFirst()) : new ByteOutput();
+  }
+
+  /** Returns the buffer of {@code write}, cleared. */
+  private ByteOutput awaitWrite(QueuedWrite write) {
+    diskSet.runWrite(write.disk, () -> Futures.await(write.completion));
+    write.buffer.clear();
+    return write.buffer;
+  }
+
+  private DiskFile openPart(int part) {
+    file.parts().putIfAbsent(part, disks.get(part));
+    return partFiles.computeIfAbsent(part, _ -> disks.get(part).create(getTemporaryName(part)));
   }
 
   private String getTemporaryName(int part) {

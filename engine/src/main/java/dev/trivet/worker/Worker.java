@@ -40,7 +40,7 @@ public final class Worker implements AutoCloseable {
             new Storage(
                 transport,
                 node.getDisks(),
-                config.memoryBytes(),
+                config.getSizing(),
                 memoryPool.createReservation()::tryResize,
                 bytes -> memoryPool.awaitReservation(bytes)::close,
                 cache,

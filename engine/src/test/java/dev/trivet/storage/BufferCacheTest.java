@@ -62,7 +62,7 @@ class BufferCacheTest {
     byte[] data = new byte[CHUNK_BYTES];
     ChunkIndex index =
         ChunkIndex.create(
-            ColumnReference.NONE, data, 0, new int[] {10, CHUNK_BYTES}, PageBounds.UNKNOWN);
+            ColumnReference.NONE, data, new int[] {10, CHUNK_BYTES}, PageBounds.UNKNOWN);
     if (cache.findBlocks(createKey(loadId), BLOCKS) == null) {
       cache.addBlocks(createKey(loadId), index, BLOCKS, data, 0);
     }

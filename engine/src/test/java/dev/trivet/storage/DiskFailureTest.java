@@ -162,15 +162,15 @@ class DiskFailureTest {
     Path path = cluster.listFiles("a").getFirst();
     byte[] bytes = Files.readAllBytes(path);
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    int trailer = bytes.length - SectionFile.TRAILER_BYTES;
+    int trailer = bytes.length - SectionDirectory.TRAILER_BYTES;
     int directory = trailer - buffer.getInt(trailer);
-    int checksumPosition = bytes.length - SectionFile.UNCHECKED_BYTES;
-    buffer.putInt(trailer + Integer.BYTES, SectionFile.FORMAT_VERSION + 1);
+    int checksumPosition = bytes.length - SectionDirectory.UNCHECKED_BYTES;
+    buffer.putInt(trailer + Integer.BYTES, SectionDirectory.FORMAT_VERSION + 1);
     buffer.putInt(
         checksumPosition, Checksums.compute(bytes, directory, checksumPosition - directory));
     Files.write(path, bytes);
     assertThatThrownBy(() -> cluster.restartNode("a"))
-        .hasMessageContainingAll(path.getFileName().toString(), "has format version 2");
+        .hasMessageContainingAll(path.getFileName().toString(), "has format version 3");
   }
 
   /** Damages one replica anywhere, with a bias toward the directory and the trailer. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.ManualClock;
+import dev.trivet.io.Sizing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +28,8 @@ class ScrubberTest {
       cluster.loadRows(EventTable.LAYOUT, EventTable.createRows(0, 20_000));
       files = cluster.listFiles("a");
       List<Disk> disks = cluster.getNode("a").disks();
-      store = new SectionStore(new DiskSet(disks), new StorageMemory(1 << 20, _ -> true));
+      Sizing sizing = new Sizing(1 << 20, 1);
+      store = new SectionStore(new DiskSet(disks, sizing), new StorageMemory(sizing, _ -> true));
       scrubber = new Scrubber(store, disks, clock);
     }
   }

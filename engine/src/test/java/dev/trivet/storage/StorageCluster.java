@@ -8,6 +8,7 @@ import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Request;
+import dev.trivet.io.Sizing;
 import dev.trivet.io.Transport;
 import dev.trivet.io.TransportConfig;
 import dev.trivet.storage.StorageMessages.Inventory;
@@ -100,7 +101,7 @@ final class StorageCluster implements AutoCloseable {
           new Storage(
               transport,
               disks,
-              MEMORY_BYTES,
+              new Sizing(MEMORY_BYTES, 1),
               bytes -> {
                 reservedBytes.set(bytes);
                 return bytes <= MEMORY_BYTES;
