@@ -12,16 +12,13 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the blocks of a {@link BlockEncoder}, from a local store or from another node. */
 public final class BlockDecoder implements BatchReader {
   private final List<DataType> types;
-  private final int blockCount;
-  private final int maxReadAhead;
-  private final IntFunction<CompletableFuture<byte[]>> source;
-  private final Queue<CompletableFuture<byte[]>> requested = new ArrayDeque<>();
-  private int nextBlock;
+  private final BlockQueue blocks;
   private int blockLength;
   private ByteInput input = new ByteInput(new byte[0], 0);
 
@@ -34,11 +31,13 @@ public final class BlockDecoder implements BatchReader {
       int blockCount,
       int maxReadAhead,
       IntFunction<CompletableFuture<byte[]>> source) {
+    this(types, new BlockQueue(blockCount, maxReadAhead, source));
+    blocks.requestBlocks(1);
+  }
+
+  private BlockDecoder(List<DataType> types, BlockQueue blocks) {
     this.types = types;
-    this.blockCount = blockCount;
-    this.maxReadAhead = maxReadAhead;
-    this.source = source;
-    requestBlocks(1);
+    this.blocks = blocks;
   }
 
   /** Returns a reader of all blocks of {@code store}. */
@@ -48,25 +47,52 @@ public final class BlockDecoder implements BatchReader {
         types, store.getBlockCount(), maxReadAhead, index -> store.readAsync(index, account));
   }
 
+  /** Returns readers for different threads, which together decode the blocks not yet begun. */
+  public List<BatchReader> splitReader(int readerCount) {
+    return Stream.<BatchReader>generate(() -> new BlockDecoder(types, blocks))
+        .limit(readerCount)
+        .toList();
+  }
+
   @Override
   public @Nullable Batch read() {
     if (input.getPosition() == blockLength) {
-      if (blockLength > 0) {
-        requestBlocks(maxReadAhead + 1);
-      }
-      if (requested.isEmpty()) {
+      CompletableFuture<byte[]> next = blocks.takeBlock();
+      if (next == null) {
         return null;
       }
-      byte[] block = Futures.await(requested.remove());
+      byte[] block = Futures.await(next);
       input = new ByteInput(block, 0);
       blockLength = block.length;
     }
     return BatchCodec.decode(types, input);
   }
 
-  private void requestBlocks(int count) {
-    while (requested.size() < count && nextBlock < blockCount) {
-      requested.add(source.apply(nextBlock++));
+  private static final class BlockQueue {
+    private final int blockCount;
+    private final int maxReadAhead;
+    private final IntFunction<CompletableFuture<byte[]>> source;
+    private final Queue<CompletableFuture<byte[]>> requested = new ArrayDeque<>();
+    private int nextBlock;
+
+    BlockQueue(int blockCount, int maxReadAhead, IntFunction<CompletableFuture<byte[]>> source) {
+      this.blockCount = blockCount;
+      this.maxReadAhead = maxReadAhead;
+      this.source = source;
+    }
+
+    synchronized @Nullable CompletableFuture<byte[]> takeBlock() {
+      boolean isFirstBlock = requested.size() == nextBlock;
+      if (!isFirstBlock) {
+        requestBlocks(maxReadAhead + 1);
+      }
+      return requested.poll();
+    }
+
+    synchronized void requestBlocks(int count) {
+      while (requested.size() < count && nextBlock < blockCount) {
+        requested.add(source.apply(nextBlock++));
+      }
     }
   }
 }

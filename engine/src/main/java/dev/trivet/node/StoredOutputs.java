@@ -1,6 +1,5 @@
 package dev.trivet.node;
 
-import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.DataType;
 import dev.trivet.execution.BlockDecoder;
 import dev.trivet.io.IoAccount;
@@ -19,7 +18,7 @@ public record StoredOutputs(Transport transport, long queryId, IoAccount account
    *
    * @param firstBlock the output's first block, if the caller already has it
    */
-  public BatchReader openReader(
+  public BlockDecoder openReader(
       StoredOutput output,
       int task,
       List<DataType> types,
