@@ -1,8 +1,8 @@
 package dev.trivet.exchange;
 
+import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Transport;
 import dev.trivet.plan.TaskLayout;
@@ -13,8 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,33 +22,6 @@ import org.jspecify.annotations.Nullable;
  * failure state. Workers are numbered in the order of their first tasks.
  */
 final class Attempt {
-  /** Parks one thread until a condition holds or the attempt fails. */
-  final class Signal {
-    private volatile @Nullable Thread waiter;
-
-    void await(BooleanSupplier condition) {
-      checkFailure();
-      if (condition.getAsBoolean()) {
-        return;
-      }
-      waiter = Thread.currentThread();
-      try {
-        while (!condition.getAsBoolean()) {
-          checkFailure();
-          Futures.checkInterrupted();
-          LockSupport.park(this);
-        }
-      } finally {
-        waiter = null;
-      }
-    }
-
-    /** Call after any change that can make the awaited condition true. */
-    void wake() {
-      LockSupport.unpark(waiter);
-    }
-  }
-
   private final Transport transport;
   private final long id;
   private final TaskLayout layout;
@@ -100,8 +72,17 @@ final class Attempt {
     return budget;
   }
 
-  int getBatchRowCount() {
-    return options.batchRowCount();
+  List<BatchReader> openReaders(RowLayout rowLayout, Inbox inbox) {
+    return BlockReader.openReaders(rowLayout, options.batchRowCount(), inbox, getLaneCount());
+  }
+
+  int getLaneCount() {
+    return options.laneCount();
+  }
+
+  /** Returns the result of {@code factory} for each lane. */
+  <T> List<T> createLanes(IntFunction<T> factory) {
+    return IntStream.range(0, getLaneCount()).mapToObj(factory).toList();
   }
 
   ExchangeOptions getOptions() {
@@ -140,7 +121,7 @@ final class Attempt {
   }
 
   Signal createSignal() {
-    Signal signal = new Signal();
+    Signal signal = new Signal(this::checkFailure);
     signals.add(signal);
     return signal;
   }
@@ -169,14 +150,14 @@ final class Attempt {
         () -> {
           onSent.run();
           if (linkQueueLength.decrementAndGet() == 0) {
-            completionSignal.wake();
+            completionSignal.wakeAll();
           }
         });
   }
 
   void fail(TrivetException error) {
     failure.compareAndSet(null, error);
-    signals.forEach(Signal::wake);
+    signals.forEach(Signal::wakeAll);
   }
 
   void checkFailure() {

@@ -9,6 +9,9 @@ import dev.trivet.columnar.RowUnpacker;
 import dev.trivet.columnar.Vector;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the {@link Blocks blocks} of an inbox into full batches, however small the blocks. */
@@ -20,6 +23,7 @@ final class BlockReader implements BatchReader {
   private final int rowBytes;
   private final int batchRowCount;
   private final Inbox inbox;
+  private final AtomicInteger openReaderCount;
   private final RowUnpacker unpacker;
   private final long[][] words;
   private final BytesVectorBuilder[] strings;
@@ -33,8 +37,21 @@ final class BlockReader implements BatchReader {
   private int blockRowCount;
   private int blockRow;
   private int batchStringBytes;
+  private boolean closed;
 
-  BlockReader(RowLayout layout, int batchRowCount, Inbox inbox) {
+  /** Returns readers that share the blocks of {@code inbox}. Closing all discards the rest. */
+  static List<BatchReader> openReaders(
+      RowLayout layout, int batchRowCount, Inbox inbox, int count) {
+    AtomicInteger openCount = new AtomicInteger(count);
+    return Stream.<BatchReader>generate(
+            () -> new BlockReader(layout, batchRowCount, inbox, openCount))
+        .limit(count)
+        .toList();
+  }
+
+  private BlockReader(
+      RowLayout layout, int batchRowCount, Inbox inbox, AtomicInteger openReaderCount) {
+    this.openReaderCount = openReaderCount;
     this.layout = layout;
     this.batchRowCount = batchRowCount;
     this.inbox = inbox;
@@ -64,7 +81,10 @@ final class BlockReader implements BatchReader {
 
   @Override
   public void close() {
-    inbox.discard();
+    if (!closed && openReaderCount.decrementAndGet() == 0) {
+      inbox.discard();
+    }
+    closed = true;
   }
 
   private boolean openNextBlock() {

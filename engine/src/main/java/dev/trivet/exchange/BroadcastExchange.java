@@ -38,13 +38,16 @@ final class BroadcastExchange implements Exchange, Relay.Distributor {
             ? RelayGraph.createTree(workerCount, attempt.getLocalWorker())
             : RelayGraph.createAllGather(workerCount, attempt.getLocalWorker());
     share = attempt.getBudget().createShare(STREAMS_PER_EDGE * (graph.outputs().size() + 1));
-    inbox = new Inbox(attempt, 1, share::release);
+    inbox = new Inbox(attempt.createSignal(), 1, share::release);
     relay = new Relay(attempt, messenger, exchangeId, graph, WINDOW, this);
   }
 
   @Override
-  public BatchSink openSender(int task) {
-    Relay.TaskInput input = relay.getTaskInput(task);
+  public List<BatchSink> openSenders(int task) {
+    return attempt.createLanes(lane -> openSender(relay.getLaneInput(task, lane)));
+  }
+
+  private BatchSink openSender(Relay.LaneInput input) {
     BlockWriter writer =
         new BlockWriter(
             layout,
@@ -59,8 +62,8 @@ final class BroadcastExchange implements Exchange, Relay.Distributor {
   }
 
   @Override
-  public BatchReader openReceiver(int task) {
-    return new BlockReader(layout, attempt.getBatchRowCount(), inbox);
+  public List<BatchReader> openReceivers(int task) {
+    return attempt.openReaders(layout, inbox);
   }
 
   @Override

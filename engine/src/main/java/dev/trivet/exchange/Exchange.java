@@ -2,13 +2,14 @@ package dev.trivet.exchange;
 
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
+import java.util.List;
 import java.util.Map;
 
 /** One worker's part of one exchange. */
 sealed interface Exchange permits PartitionedExchange, BroadcastExchange {
-  BatchSink openSender(int task);
+  List<BatchSink> openSenders(int task);
 
-  BatchReader openReceiver(int task);
+  List<BatchReader> openReceivers(int task);
 
   /** Returns the exchange's channels, by identifiers that are unique in the fragment. */
   Map<Integer, Channel> getChannels();

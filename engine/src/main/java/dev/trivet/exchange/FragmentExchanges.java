@@ -38,17 +38,28 @@ public final class FragmentExchanges implements AutoCloseable {
     exchanges.values().forEach(exchange -> channels.putAll(exchange.getChannels()));
   }
 
-  /** Opens the input of an exchange. Every task must open one and finish it, even if empty. */
-  public BatchSink openSender(int exchangeId, int task) {
-    return getExchange(exchangeId).openSender(task);
+  /**
+   * Opens a task's input of an exchange, one for each lane. All must be finished, even if empty.
+   */
+  public List<BatchSink> openSenders(int exchangeId, int task) {
+    return getExchange(exchangeId).openSenders(task);
   }
 
   /**
-   * Opens a task's output of an exchange; for a broadcast, the worker's single output. Closing it
-   * early discards the remaining rows, so that senders do not wait.
+   * Opens a task's output of an exchange, one for each lane; for a broadcast, the worker's single
+   * output. Any of them may get any row. Closing all early discards the remaining rows, so that
+   * senders do not wait.
    */
+  public List<BatchReader> openReceivers(int exchangeId, int task) {
+    return getExchange(exchangeId).openReceivers(task);
+  }
+
+  public BatchSink openSender(int exchangeId, int task) {
+    return openSenders(exchangeId, task).getFirst();
+  }
+
   public BatchReader openReceiver(int exchangeId, int task) {
-    return getExchange(exchangeId).openReceiver(task);
+    return openReceivers(exchangeId, task).getFirst();
   }
 
   /**

@@ -4,22 +4,22 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** The payloads that wait for one receiver. Their senders' credits bound it. */
+/** The payloads that wait for the lanes of one receiver. Their senders' credits bound it. */
 final class Inbox {
   private record Entry(byte[] payload, Runnable onRelease) {}
 
-  private final Attempt.Signal signal;
+  private final Signal signal;
   private final Runnable onEnd;
   private final Queue<Entry> entries = new ArrayDeque<>();
   private long addedCount;
   private long totalCount;
   private int openSourceCount;
-  private boolean discarding;
+  private volatile boolean discarding;
 
   /** Creates an inbox. {@code onEnd} runs at least once after its last payload is released. */
-  Inbox(Attempt attempt, int sourceCount, Runnable onEnd) {
+  Inbox(Signal signal, int sourceCount, Runnable onEnd) {
     openSourceCount = sourceCount;
-    signal = attempt.createSignal();
+    this.signal = signal;
     this.onEnd = onEnd;
   }
 
@@ -34,7 +34,7 @@ final class Inbox {
       }
     }
     if (queued) {
-      signal.wake();
+      signal.wakeFirst();
     } else {
       onRelease.run();
       reportEnd();
@@ -47,15 +47,29 @@ final class Inbox {
       totalCount += count;
       openSourceCount--;
     }
-    signal.wake();
+    signal.wakeAll();
     reportEnd();
   }
 
   /** Returns the next payload, or null at the end. */
   byte @Nullable [] take() {
-    signal.await(this::isReadable);
-    Entry entry = releaseNextEntry();
-    return entry == null ? null : entry.payload;
+    while (true) {
+      signal.await(this::isReadable);
+      Entry entry = releaseNextEntry();
+      if (isReadable()) {
+        signal.wakeFirst();
+      }
+      if (entry != null) {
+        return entry.payload;
+      }
+      if (discarding || hasEnded()) {
+        return null;
+      }
+    }
+  }
+
+  boolean isDiscarding() {
+    return discarding;
   }
 
   /** Releases all present and future payloads unread. */

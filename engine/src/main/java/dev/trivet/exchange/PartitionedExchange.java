@@ -7,9 +7,9 @@ import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.plan.Routing;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,49 +19,31 @@ import org.jspecify.annotations.Nullable;
  * streams, the others take a {@link GridRoute}.
  */
 final class PartitionedExchange implements Exchange, Channel {
-  /** The sending ends of one local task's streams. */
-  private final class Outbox implements BlockWriter.Output {
+  /** The sending ends of one local task's streams, which its lanes share. */
+  private final class Outbox {
     private final int task;
-    private final Relay.@Nullable TaskInput gridInput;
-    private final Attempt.Signal signal = attempt.createSignal();
+    private final Signal signal = attempt.createSignal();
     private final int[] sentCounts = new int[targetCount];
-    private final AtomicIntegerArray creditCounts = new AtomicIntegerArray(targetCount);
+    private final int[] creditCounts = new int[targetCount];
+    private final boolean[] awaitedTargets = new boolean[targetCount];
     private final AtomicInteger linkQueueLength = new AtomicInteger();
+    private final AtomicInteger openLaneCount = new AtomicInteger(attempt.getLaneCount());
 
     /** Long enough to keep the link busy while this task waits for a core. */
-    private final int maxLinkQueueLength = Math.max(8, targetCount / 3);
-
-    private volatile int awaitedTarget;
+    private final int maxLinkQueueLength = Math.max(8 * attempt.getLaneCount(), targetCount / 3);
 
     Outbox(int task) {
       this.task = task;
-      gridInput = gridRelay == null ? null : gridRelay.getTaskInput(task);
     }
 
-    @Override
-    public void emitBlock(int target, byte[] block, boolean isLast) {
-      byte[] encoded = attempt.isLocalTask(target) ? block : attempt.encodeBlock(block, layout);
-      if (gridInput != null && encoded.length < minDirectBlockBytes) {
-        gridInput.addBlock(encoded);
-      } else {
-        sendBlock(target, encoded, isLast);
+    void finishLane() {
+      if (openLaneCount.decrementAndGet() == 0) {
+        reduction.addCounts(sentCounts);
       }
     }
 
-    void finish() {
-      reduction.addCounts(sentCounts);
-      if (gridInput != null) {
-        gridInput.finish();
-      }
-    }
-
-    private void sendBlock(int target, byte[] block, boolean isLast) {
-      awaitedTarget = target;
-      signal.await(
-          () ->
-              sentCounts[target] - creditCounts.get(target) < share.getWindow()
-                  && linkQueueLength.get() < maxLinkQueueLength);
-      sentCounts[target]++;
+    void sendBlock(int target, byte[] block, boolean isLast) {
+      signal.await(() -> linkQueueLength.get() < maxLinkQueueLength && tryTakeCredit(target));
       if (attempt.isLocalTask(target)) {
         getInbox(target).add(block, () -> addCredit(target));
         return;
@@ -70,22 +52,32 @@ final class PartitionedExchange implements Exchange, Channel {
       messenger.sendRows(
           attempt.getTaskWorker(target),
           new Messenger.Stream(spec.id(), task, target),
-          isLast ? sentCounts[target] : 0,
+          isLast && openLaneCount.get() == 1 ? sentCounts[target] : 0,
           block,
           this::onSent);
     }
 
-    void addCredit(int target) {
-      creditCounts.incrementAndGet(target);
-      if (target == awaitedTarget) {
-        signal.wake();
+    private synchronized boolean tryTakeCredit(int target) {
+      if (sentCounts[target] - creditCounts[target] >= share.getWindow()) {
+        awaitedTargets[target] = true;
+        return false;
+      }
+      sentCounts[target]++;
+      return true;
+    }
+
+    synchronized void addCredit(int target) {
+      creditCounts[target]++;
+      if (awaitedTargets[target]) {
+        awaitedTargets[target] = false;
+        signal.wakeAll();
       }
     }
 
     private void onSent() {
       // Waking at half the limit lets the task send several blocks for each wakeup.
       if (linkQueueLength.decrementAndGet() == maxLinkQueueLength / 2) {
-        signal.wake();
+        signal.wakeAll();
       }
     }
   }
@@ -125,7 +117,8 @@ final class PartitionedExchange implements Exchange, Channel {
             && GridRoute.isWorthwhile(attempt, targetCount);
     for (int task : localTasks) {
       if (task < targetCount) {
-        inboxes.put(task, new Inbox(attempt, usesGrid ? 2 : 1, this::checkCompletion));
+        inboxes.put(
+            task, new Inbox(attempt.createSignal(), usesGrid ? 2 : 1, this::checkCompletion));
       }
     }
     gridRelay =
@@ -136,25 +129,44 @@ final class PartitionedExchange implements Exchange, Channel {
   }
 
   @Override
-  public BatchSink openSender(int task) {
+  public List<BatchSink> openSenders(int task) {
+    return attempt.createLanes(lane -> openSender(task, lane));
+  }
+
+  private BatchSink openSender(int task, int lane) {
     Outbox outbox = getOutbox(task);
+    Relay.LaneInput gridInput = gridRelay == null ? null : gridRelay.getLaneInput(task, lane);
     Sender.Partitioning partitioning =
         spec.routing() instanceof Routing.Hash hash
             ? new Sender.Partitioning(
                 new Router(spec, hash, attempt.getLayout(), task), targetCount, task)
             : null;
+    BlockWriter.Output output =
+        (target, block, isLast) -> {
+          byte[] encoded = attempt.isLocalTask(target) ? block : attempt.encodeBlock(block, layout);
+          if (gridInput != null && encoded.length < minDirectBlockBytes) {
+            gridInput.addBlock(encoded);
+          } else {
+            outbox.sendBlock(target, encoded, isLast);
+          }
+        };
     return new Sender(
         layout,
         partitioning,
-        new BlockWriter(layout, targetCount, task, share::acquireBlockBytes, outbox),
-        outbox::finish);
+        new BlockWriter(layout, targetCount, task, share::acquireBlockBytes, output),
+        () -> {
+          outbox.finishLane();
+          if (gridInput != null) {
+            gridInput.finish();
+          }
+        });
   }
 
   @Override
-  public BatchReader openReceiver(int task) {
+  public List<BatchReader> openReceivers(int task) {
     return task < targetCount
-        ? new BlockReader(layout, attempt.getBatchRowCount(), getInbox(task))
-        : () -> null;
+        ? attempt.openReaders(layout, getInbox(task))
+        : attempt.createLanes(_ -> () -> null);
   }
 
   @Override
@@ -208,7 +220,7 @@ final class PartitionedExchange implements Exchange, Channel {
   private void checkCompletion() {
     if (hasReceivedAll()) {
       share.release();
-      attempt.getCompletionSignal().wake();
+      attempt.getCompletionSignal().wakeAll();
     }
   }
 

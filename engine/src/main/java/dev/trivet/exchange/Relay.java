@@ -41,14 +41,14 @@ final class Relay implements Channel {
     void endDistribution();
   }
 
-  /** The blocks of one local task. Only that task's thread calls it. */
-  final class TaskInput {
+  /** The blocks of one local lane. Only that lane's thread calls it. */
+  final class LaneInput {
     private final Input input = new Input();
-    private final Attempt.Signal signal = attempt.createSignal();
+    private final Signal signal = attempt.createSignal();
     private List<byte[]> blocks = new ArrayList<>();
     private long byteCount;
 
-    /** Blocks while the relay has not accepted this task's previous message. */
+    /** Blocks while the relay has not accepted this lane's previous message. */
     void addBlock(byte[] block) {
       blocks.add(block);
       byteCount += block.length;
@@ -61,12 +61,12 @@ final class Relay implements Channel {
       if (!blocks.isEmpty()) {
         submitBlocks();
       }
-      endTaskInput(input);
+      endLaneInput(input);
     }
 
     private void submitBlocks() {
       signal.await(() -> isDrained(input));
-      addArrival(input, new Arrival(blocks, signal::wake), 0);
+      addArrival(input, new Arrival(blocks, signal::wakeAll), 0);
       blocks = new ArrayList<>();
       byteCount = 0;
     }
@@ -74,7 +74,7 @@ final class Relay implements Channel {
 
   private record Arrival(List<byte[]> payloads, Runnable onAccept) {}
 
-  /** The payloads from one other worker or one local task. */
+  /** The payloads from one other worker or one local lane. */
   private static final class Input {
     final Queue<Arrival> arrivals = new ArrayDeque<>(2);
     final List<Output> outputs = new ArrayList<>();
@@ -111,7 +111,7 @@ final class Relay implements Channel {
   private final int channelId;
   private final int window;
   private final Distributor distributor;
-  private final Map<Integer, TaskInput> taskInputs = new HashMap<>();
+  private final Map<Integer, List<LaneInput>> laneInputs = new HashMap<>();
   private final Map<Integer, Input> workerInputs = new HashMap<>();
   private final Map<Integer, Output> outputs = new HashMap<>();
 
@@ -138,21 +138,21 @@ final class Relay implements Channel {
     this.window = window;
     this.distributor = distributor;
     for (int task : attempt.getLocalTasks()) {
-      taskInputs.put(task, new TaskInput());
+      laneInputs.put(task, attempt.createLanes(_ -> new LaneInput()));
     }
     graph.inputWorkers().forEach(worker -> workerInputs.put(worker, new Input()));
     for (RelayGraph.Edge edge : graph.outputs()) {
       Output output = new Output(edge);
-      taskInputs.values().forEach(task -> output.addInput(task.input));
+      laneInputs.values().forEach(lanes -> lanes.forEach(lane -> output.addInput(lane.input)));
       edge.inputWorkers().forEach(worker -> output.addInput(getPart(workerInputs, worker)));
       outputs.put(edge.worker(), output);
     }
-    openInputCount.set(taskInputs.size() + workerInputs.size());
+    openInputCount.set(laneInputs.size() * attempt.getLaneCount() + workerInputs.size());
     openOutputCount.set(outputs.size());
   }
 
-  TaskInput getTaskInput(int task) {
-    return getPart(taskInputs, task);
+  LaneInput getLaneInput(int task, int lane) {
+    return getPart(laneInputs, task).get(lane);
   }
 
   /** For the distributor: appends whole blocks to the edge that leads to {@code worker}. */
@@ -206,7 +206,7 @@ final class Relay implements Channel {
     acceptArrivals();
   }
 
-  private synchronized void endTaskInput(Input input) {
+  private synchronized void endLaneInput(Input input) {
     input.totalCount = input.acceptedCount + input.arrivals.size();
     checkEnd(input);
   }
@@ -259,7 +259,7 @@ final class Relay implements Channel {
     }
     if (openInputCount.decrementAndGet() == 0) {
       distributor.endDistribution();
-      attempt.getCompletionSignal().wake();
+      attempt.getCompletionSignal().wakeAll();
     }
   }
 
@@ -277,7 +277,7 @@ final class Relay implements Channel {
     if (isLast) {
       output.ended = true;
       openOutputCount.decrementAndGet();
-      attempt.getCompletionSignal().wake();
+      attempt.getCompletionSignal().wakeAll();
     }
   }
 

@@ -1,10 +1,12 @@
 package dev.trivet.exchange;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.Field;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.plan.Routing;
 import dev.trivet.plan.TaskLayout;
 import java.util.Arrays;
+import java.util.List;
 
 /** Chooses the target task of each row of one sender. */
 final class Router {
@@ -25,15 +27,17 @@ final class Router {
     this.routing = routing;
     this.localTask = localTask;
     keyIndexes = spec.keyIndexes();
-    hasher =
-        new KeyHasher(
-            Arrays.stream(keyIndexes).mapToObj(index -> spec.fields().get(index).type()).toList(),
-            keyIndexes);
+    hasher = createHasher(spec.fields(), keyIndexes);
     bucketTasks = getBucketTasks(routing, layout);
     hotHashes = routing.hotKeyHashes().stream().mapToLong(Long::longValue).sorted().toArray();
     for (long hash : hotHashes) {
       hotFilter[getFilterIndex(hash)] |= 1L << hash;
     }
+  }
+
+  static KeyHasher createHasher(List<Field> fields, int[] keyIndexes) {
+    return new KeyHasher(
+        Arrays.stream(keyIndexes).mapToObj(index -> fields.get(index).type()).toList(), keyIndexes);
   }
 
   /** Returns the number of tasks, from task 0 on, that can receive rows. */

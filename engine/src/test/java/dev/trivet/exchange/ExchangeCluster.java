@@ -12,7 +12,9 @@ import dev.trivet.plan.TaskLayout;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -51,6 +53,11 @@ final class ExchangeCluster implements AutoCloseable {
     minDirectBlockBytes = byteCount;
   }
 
+  /** Workers differ, so that every test covers one lane and several. */
+  static int getLaneCount(int worker) {
+    return worker % 3 == 2 ? 3 : 1;
+  }
+
   void enableCompression() {
     compressesBlocks = true;
   }
@@ -74,7 +81,8 @@ final class ExchangeCluster implements AutoCloseable {
             attemptId,
             layout,
             specs,
-            new ExchangeOptions(BATCH_ROW_COUNT, minDirectBlockBytes, compressesBlocks),
+            new ExchangeOptions(
+                BATCH_ROW_COUNT, minDirectBlockBytes, compressesBlocks, getLaneCount(worker)),
             new IoAccount());
   }
 
@@ -112,23 +120,30 @@ final class ExchangeCluster implements AutoCloseable {
   private List<String> runTask(
       FragmentExchanges exchanges, int task, List<ExchangeSpec> specs, List<Batch> input) {
     List<CompletableFuture<List<String>>> stages = new ArrayList<>();
-    BatchReader source = TestRows.createReader(input);
+    int laneCount = getLaneCount(task / tasksPerWorker);
+    Queue<Batch> batches = new ConcurrentLinkedQueue<>(input);
+    List<BatchReader> sources = Collections.nCopies(laneCount, batches::poll);
     for (ExchangeSpec spec : specs) {
-      BatchReader stageSource = source;
-      stages.add(
-          Futures.supplyAsync(
-              () -> {
-                BatchSink sender = exchanges.openSender(spec.id(), task);
-                stageSource.transferTo(sender);
-                sender.finish();
-                return List.of();
-              }));
+      List<BatchSink> senders = exchanges.openSenders(spec.id(), task);
+      for (int lane = 0; lane < laneCount; lane++) {
+        BatchReader source = sources.get(lane);
+        BatchSink sender = senders.get(lane);
+        stages.add(
+            Futures.supplyAsync(
+                () -> {
+                  source.transferTo(sender);
+                  sender.finish();
+                  return List.of();
+                }));
+      }
       boolean receives =
           !(spec.routing() instanceof Routing.Broadcast) || task % tasksPerWorker == 0;
-      source = receives ? exchanges.openReceiver(spec.id(), task) : () -> null;
+      sources =
+          receives
+              ? exchanges.openReceivers(spec.id(), task)
+              : Collections.nCopies(laneCount, () -> null);
     }
-    BatchReader output = source;
-    stages.add(Futures.supplyAsync(() -> TestRows.formatRows(output)));
-    return Futures.awaitAll(stages).getLast();
+    sources.forEach(output -> stages.add(Futures.supplyAsync(() -> TestRows.formatRows(output))));
+    return Futures.awaitAll(stages).stream().flatMap(List::stream).toList();
   }
 }

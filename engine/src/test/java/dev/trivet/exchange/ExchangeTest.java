@@ -192,11 +192,11 @@ class ExchangeTest {
         List.of(createSpec(1, new Routing.Gather(), 3), createSpec(2, ALL_GATHER, 3));
     try (FragmentExchanges first = cluster.openAttempt(0, specs);
         FragmentExchanges second = cluster.openAttempt(1, specs)) {
-      first.openSender(1, 0).finish();
-      first.openSender(2, 0).finish();
-      second.openReceiver(2, 1).close();
+      first.openSenders(1, 0).getFirst().finish();
+      first.openSenders(2, 0).getFirst().finish();
+      second.openReceivers(2, 1).getFirst().close();
       var sent = Futures.supplyAsync(() -> sendRows(second, 1, 1) + sendRows(second, 2, 1));
-      try (BatchReader receiver = first.openReceiver(1, 0)) {
+      try (BatchReader receiver = first.openReceivers(1, 0).getFirst()) {
         assertThat(receiver.read().rowCount()).isEqualTo(ExchangeCluster.BATCH_ROW_COUNT);
       }
       first.finish();
@@ -214,9 +214,9 @@ class ExchangeTest {
     try (var _ = cluster.getTransport(1).watchMessages((_, _) -> {});
         FragmentExchanges first = cluster.openAttempt(0, specs);
         FragmentExchanges second = cluster.openAttempt(1, specs)) {
-      first.openSender(1, 0).finish();
+      first.openSenders(1, 0).getFirst().finish();
       assertConnectionFailure(() -> sendRows(second, 1, 1));
-      assertConnectionFailure(() -> first.openReceiver(1, 0).read());
+      assertConnectionFailure(() -> first.openReceivers(1, 0).getFirst().read());
     }
   }
 
@@ -227,7 +227,7 @@ class ExchangeTest {
   }
 
   private static int sendRows(FragmentExchanges exchanges, int exchangeId, int task) {
-    BatchSink sender = exchanges.openSender(exchangeId, task);
+    BatchSink sender = exchanges.openSenders(exchangeId, task).getFirst();
     TestRows.generateBatches(1, 5000, 3).forEach(sender::accept);
     sender.finish();
     return 5000;
