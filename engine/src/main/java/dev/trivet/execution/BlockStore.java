@@ -31,9 +31,11 @@ public final class BlockStore implements AutoCloseable {
   private record FileBlock(TemporarySpace.File file, long position, int length, int checksum)
       implements Block {
     CompletableFuture<byte[]> readAsync(IoAccount account) {
-      byte[] data = new byte[length];
-      // The call fills the array at once; its future only awaits the disk time.
-      CompletableFuture<byte[]> read = file.contents().readAsync(position, data, length, account);
+      return Futures.mapCancelably(
+          file.contents().readAsync(position, length, account), this::verifyBytes);
+    }
+
+    private byte[] verifyBytes(byte[] data) {
       if (Checksums.compute(data, 0, length) != checksum) {
         // Not DATA_CORRUPTED: no table is affected, and a query restarts after a disk's IO_ERROR.
         throw new TrivetException(
@@ -42,7 +44,7 @@ public final class BlockStore implements AutoCloseable {
                 .formatted(
                     length, position, file.disk().getRoot().resolve(file.contents().getName())));
       }
-      return read;
+      return data;
     }
   }
 
@@ -88,7 +90,7 @@ public final class BlockStore implements AutoCloseable {
     return fileBytes;
   }
 
-  /** Throws IO_ERROR if the disk does not return the bytes that were appended. */
+  /** Fails with IO_ERROR if the disk does not return the bytes that were appended. */
   public synchronized CompletableFuture<byte[]> readAsync(int index, IoAccount account) {
     checkOpen();
     return switch (blocks.get(index)) {

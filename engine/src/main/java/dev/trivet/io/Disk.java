@@ -1,7 +1,5 @@
 package dev.trivet.io;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.io.File;
@@ -16,7 +14,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -32,7 +29,6 @@ import java.util.stream.Stream;
  * <p>A file survives power loss after {@link DiskFile#sync} and {@link #syncDirectory}.
  */
 public final class Disk {
-  private static final String IDENTITY_FILE_NAME = "identity";
   private static final int SYNC_THREAD_COUNT = 2;
   private static final Duration STALL_POLL_INTERVAL = Duration.ofMillis(10);
   private static final String NO_SPACE_MESSAGE = "No space left on device";
@@ -43,10 +39,11 @@ public final class Disk {
 
   private final Path root;
   private final Clock clock;
-  private final TokenBucket bucket;
-  private final ExecutorService syncExecutor = createSyncExecutor();
+  private final DiskThrottle throttle;
+  private final DiskMeter meter = new DiskMeter(DiskMeter::readFetchedBytes);
+  private final DiskQueue queue;
+  private final ExecutorService syncExecutor = createExecutor("disk-sync", SYNC_THREAD_COUNT);
   private final UnsyncedWrites unsyncedWrites = new UnsyncedWrites();
-  private final String identity;
   private volatile DiskFault fault = DiskFault.NONE;
 
   /** Opens or creates an unthrottled disk. */
@@ -58,7 +55,9 @@ public final class Disk {
   public Disk(Path root, Clock clock, long bytesPerSecond, long seekBytes) {
     this.root = root.toAbsolutePath().normalize();
     this.clock = clock;
-    bucket = new TokenBucket(TokenBucket.Resource.DISK, clock, TokenBucket.UNLIMITED, seekBytes);
+    throttle = new DiskThrottle(seekBytes, clock.getNanoTime());
+    throttle.setRate(bytesPerSecond);
+    queue = new DiskQueue(clock, throttle, meter, createExecutor("disk-io", 1));
     runOperation("create", "", () -> Files.createDirectories(this.root));
     // This also hides the files that libraries create, and those of earlier releases.
     runOperation(
@@ -66,39 +65,59 @@ public final class Disk {
         "",
         () ->
             Files.setPosixFilePermissions(this.root, PosixFilePermissions.fromString("rwx------")));
-    if (!exists(IDENTITY_FILE_NAME)) {
-      replaceFile(
-          IDENTITY_FILE_NAME, UUID.randomUUID().toString().getBytes(UTF_8), new IoAccount());
-    }
-    identity = new String(readFile(IDENTITY_FILE_NAME, new IoAccount()), UTF_8);
-    bucket.setRate(bytesPerSecond);
-  }
-
-  /** Returns a random identifier that lasts until the directory is emptied. */
-  public String getIdentity() {
-    return identity;
   }
 
   public Path getRoot() {
     return root;
   }
 
-  public TokenBucket getBucket() {
-    return bucket;
+  public DiskThrottle getThrottle() {
+    return throttle;
+  }
+
+  /** Returns the totals since the start. */
+  public Usage getUsage() {
+    return meter.getUsage();
+  }
+
+  /** Returns the device's rates: calibrated, and then tracked from the transfers that reach it. */
+  public DiskRates getRates() {
+    return meter.getRates();
+  }
+
+  /** Replaces the rates, until later transfers show others. */
+  public void setRates(DiskRates rates) {
+    meter.setRates(rates);
+  }
+
+  /** Returns how many times faster than the device the page cache has made recent reads. */
+  public double getPageCacheSpeedup() {
+    return meter.getPageCacheSpeedup();
   }
 
   /** Creates an empty file, and its directory if needed, in place of any file of that name. */
   public DiskFile create(String name) {
+    return createFile(name, false);
+  }
+
+  /** Like {@link #create}, for aligned requests that each reach the device as they are. */
+  DiskFile createUncached(String name) {
+    return createFile(name, true);
+  }
+
+  private DiskFile createFile(String name, boolean isUncached) {
     checkSpace(name);
     createParentDirectory(name);
     delete(name);
     return runOperation(
-        "create", name, () -> new DiskFile(this, name, unsyncedWrites.onCreate(resolve(name))));
+        "create",
+        name,
+        () -> new DiskFile(this, name, unsyncedWrites.onCreate(resolve(name)), isUncached));
   }
 
   /** Opens an existing file for reading. */
   public DiskFile open(String name) {
-    return runOperation("open", name, () -> new DiskFile(this, name, null));
+    return runOperation("open", name, () -> new DiskFile(this, name, null, false));
   }
 
   public boolean exists(String name) {
@@ -230,11 +249,15 @@ public final class Disk {
     }
   }
 
+  DiskQueue getQueue() {
+    return queue;
+  }
+
   UnsyncedWrites getUnsyncedWrites() {
     return unsyncedWrites;
   }
 
-  void checkSpace(String name) {
+  private void checkSpace(String name) {
     if (fault == DiskFault.FULL) {
       throw translateError("write", name, new IOException(NO_SPACE_MESSAGE + " (injected)"));
     }
@@ -315,15 +338,15 @@ public final class Disk {
     return Objects.toString(Path.of(name).getParent(), "");
   }
 
-  private static ExecutorService createSyncExecutor() {
+  private static ExecutorService createExecutor(String threadName, int threadCount) {
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
-            SYNC_THREAD_COUNT,
-            SYNC_THREAD_COUNT,
+            threadCount,
+            threadCount,
             5,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("disk-sync").daemon().factory());
+            Thread.ofPlatform().name(threadName).daemon().factory());
     executor.allowCoreThreadTimeOut(true);
     return executor;
   }

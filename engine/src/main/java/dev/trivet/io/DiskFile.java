@@ -11,40 +11,54 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An open file of a {@link Disk}. Any threads may read and append at once, and interrupting one of
  * them does not close it.
  *
- * <p>An asynchronous method moves the bytes and queues its disk time before it returns. Its future
- * completes once the disk has served that time; issue the next request first to keep the disk busy.
- * Canceling a read's future removes it from the queue.
+ * <p>An asynchronous method queues a request for the disk's thread; issue the next request before
+ * waiting, to keep the disk busy. The request owns its array until its future has completed
+ * normally, and for good if the future is canceled. Reads and syncs follow the queued appends, and
+ * fail if one of those has.
  */
 public final class DiskFile implements AutoCloseable {
-  /** Bounds the direct buffer that the JDK keeps per thread for transfers of heap arrays. */
-  private static final int MAX_TRANSFER_BYTES = 256 << 10;
+  /** Positions and lengths in an uncached file are multiples of this. */
+  static final int ALIGNMENT_BYTES = 4096;
 
   private final Disk disk;
   private final String name;
+  private final boolean isUncached;
   private final AsynchronousFileChannel channel;
   private final UnsyncedWrites.@Nullable FileState writeState;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  /** The owner and the unfinished requests; the last of them closes the channel. */
+  private final AtomicInteger userCount = new AtomicInteger(1);
+
+  private volatile CompletableFuture<Void> appends = CompletableFuture.completedFuture(null);
   private volatile long size;
 
   /** Creates a file if {@code writeState} is given, and otherwise opens one for reading. */
-  DiskFile(Disk disk, String name, UnsyncedWrites.@Nullable FileState writeState)
+  DiskFile(
+      Disk disk, String name, UnsyncedWrites.@Nullable FileState writeState, boolean isUncached)
       throws IOException {
-    this.writeState = writeState;
-    Set<OpenOption> options = writeState == null ? Set.of(READ) : Set.of(CREATE, READ, WRITE);
     this.disk = disk;
     this.name = name;
-    // With a same-thread executor this is pread and pwrite, without FileChannel's close on
-    // interrupt.
+    this.writeState = writeState;
+    this.isUncached = isUncached;
+    // A throttled disk stands for a device of its own, which charges for cached bytes too.
     channel =
-        AsynchronousFileChannel.open(disk.resolve(name), options, ImmediateEventExecutor.INSTANCE);
+        openChannel(
+            disk.resolve(name), writeState != null, isUncached && !disk.getThrottle().isActive());
     size = channel.size();
   }
 
@@ -65,16 +79,20 @@ public final class DiskFile implements AutoCloseable {
     Futures.await(appendAsync(data, offset, length, account));
   }
 
-  /** Appends at {@link #getSize}. The caller may reuse {@code data} as soon as this returns. */
+  /** Appends at {@link #getSize}. */
   public synchronized CompletableFuture<Void> appendAsync(
       byte[] data, int offset, int length, IoAccount account) {
-    disk.checkSpace(name);
-    long position = size;
-    transfer(ByteBuffer.wrap(data, offset, length).slice(), position, true, account);
-    size = position + length;
-    CompletableFuture<Void> served = new CompletableFuture<>();
-    charge(position, length, account, () -> served.complete(null));
-    return served;
+    disk.checkWritable(name);
+    DiskRequest request =
+        createRequest(
+            true,
+            List.of(new FileSpan(size, 0, length)),
+            Arrays.copyOfRange(data, offset, offset + length),
+            account);
+    appends = CompletableFuture.allOf(appends, request.completion);
+    size = getSize() + length;
+    disk.getQueue().submit(request);
+    return request.completion;
   }
 
   public byte[] read(long position, int length, IoAccount account) {
@@ -90,23 +108,32 @@ public final class DiskFile implements AutoCloseable {
   /** Like {@link #readAsync(long, int, IoAccount)}, into the start of {@code destination}. */
   public CompletableFuture<byte[]> readAsync(
       long position, byte[] destination, int length, IoAccount account) {
-    checkRange(position, length);
-    transfer(ByteBuffer.wrap(destination, 0, length).slice(), position, false, account);
-    CompletableFuture<byte[]> served = new CompletableFuture<>();
-    Runnable onCompletion = () -> served.complete(destination);
-    charge(position, length, account, onCompletion);
+    CompletableFuture<Void> read =
+        readAsync(List.of(new FileSpan(position, 0, length)), destination, account);
+    return Futures.mapCancelably(read, _ -> destination);
+  }
+
+  /**
+   * Reads at least one span, in the given order. The disk reads through the gaps that take less
+   * time than a seek, also between consecutive requests.
+   */
+  public CompletableFuture<Void> readAsync(
+      List<FileSpan> spans, byte[] destination, IoAccount account) {
+    spans.forEach(span -> checkRange(span.position(), span.length()));
+    DiskRequest request = createRequest(false, spans, destination, account);
     var _ =
-        served.exceptionally(
-            _ -> {
-              disk.getBucket().cancel(account, onCompletion);
-              return destination;
+        appends.whenComplete(
+            (_, error) -> {
+              Futures.failIfPresent(request.completion, error);
+              disk.getQueue().submit(request);
             });
-    return served;
+    return request.completion;
   }
 
   /** Makes the contents durable. A new name also needs {@link Disk#syncDirectory}. */
   public void sync() {
     long syncedSize = size;
+    Futures.await(appends);
     disk.runSync(
         name,
         () -> {
@@ -118,13 +145,79 @@ public final class DiskFile implements AutoCloseable {
         });
   }
 
+  /** Closes the file once its queued requests have ended. */
   @Override
   public void close() {
-    if (writeState != null) {
-      disk.getUnsyncedWrites().onClose(writeState, size);
+    if (!isClosed.getAndSet(true)) {
+      if (writeState != null) {
+        disk.getUnsyncedWrites().onClose(writeState, size);
+      }
+      removeUser();
     }
+  }
+
+  boolean isUncached() {
+    return isUncached;
+  }
+
+  /** Reads or writes all of {@code buffer}, on the disk's thread. */
+  void transfer(ByteBuffer buffer, long position, boolean isWrite) {
+    while (buffer.hasRemaining()) {
+      long filePosition = position + buffer.position();
+      disk.runOperation(
+          isWrite ? "write" : "read",
+          name,
+          () ->
+              getByteCount(
+                  isWrite
+                      ? channel.write(buffer, filePosition)
+                      : channel.read(buffer, filePosition)));
+    }
+  }
+
+  /** With a same-thread executor this is pread and pwrite, and no interrupt closes the channel. */
+  private static AsynchronousFileChannel openChannel(Path path, boolean isNew, boolean isDirect)
+      throws IOException {
+    if (isDirect) {
+      try {
+        return AsynchronousFileChannel.open(
+            path, Set.of(CREATE, READ, WRITE, findDirectOption()), ImmediateEventExecutor.INSTANCE);
+      } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
+        // Some file systems refuse O_DIRECT. Any other failure repeats below.
+      }
+    }
+    Set<OpenOption> options = isNew ? Set.of(CREATE, READ, WRITE) : Set.of(READ);
+    return AsynchronousFileChannel.open(path, options, ImmediateEventExecutor.INSTANCE);
+  }
+
+  /** Returns O_DIRECT, which is in the optional module jdk.unsupported. */
+  private static OpenOption findDirectOption() throws ReflectiveOperationException {
+    return (OpenOption)
+        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+  }
+
+  private DiskRequest createRequest(
+      boolean isWrite, List<FileSpan> spans, byte[] data, IoAccount account) {
+    Futures.checkInterrupted();
+    DiskRequest request =
+        new DiskRequest(this, isWrite, spans, data, account, disk.getClock().getNanoTime());
+    userCount.incrementAndGet();
+    var _ =
+        request.completion.whenComplete(
+            (_, _) -> {
+              if (request.completion.isCancelled()) {
+                disk.getQueue().remove(request);
+              }
+              removeUser();
+            });
+    return request;
+  }
+
+  private void removeUser() {
     try {
-      channel.close();
+      if (userCount.decrementAndGet() == 0) {
+        channel.close();
+      }
     } catch (IOException e) {
       throw disk.translateError("close", name, e);
     }
@@ -137,30 +230,6 @@ public final class DiskFile implements AutoCloseable {
           "cannot read %d bytes at offset %d of %s, which has %d bytes"
               .formatted(length, position, disk.resolve(name), size));
     }
-  }
-
-  private void charge(long position, int length, IoAccount account, Runnable onCompletion) {
-    disk.getBucket()
-        .submit(account, length, new TokenBucket.Position(name, position), onCompletion);
-  }
-
-  private void transfer(ByteBuffer buffer, long position, boolean isWrite, IoAccount account) {
-    Futures.checkInterrupted();
-    long startNanos = disk.getClock().getNanoTime();
-    while (buffer.position() < buffer.capacity()) {
-      buffer.limit(Math.min(buffer.capacity(), buffer.position() + MAX_TRANSFER_BYTES));
-      long filePosition = position + buffer.position();
-      disk.runOperation(
-          isWrite ? "write" : "read",
-          name,
-          () ->
-              getByteCount(
-                  isWrite
-                      ? channel.write(buffer, filePosition)
-                      : channel.read(buffer, filePosition)));
-    }
-    disk.getBucket()
-        .addRealTime(account, buffer.capacity(), disk.getClock().getSecondsSince(startNanos));
   }
 
   private static int getByteCount(Future<Integer> transfer) throws IOException {

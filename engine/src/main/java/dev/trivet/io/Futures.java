@@ -14,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,14 @@ public final class Futures {
     return futures.entrySet().stream()
         .filter(entry -> entry.getValue().state() == Future.State.SUCCESS)
         .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().resultNow()));
+  }
+
+  /** Like {@link CompletableFuture#thenApply}, but canceling the result cancels {@code source}. */
+  public static <T, R> CompletableFuture<R> mapCancelably(
+      CompletableFuture<T> source, Function<? super T, R> mapper) {
+    CompletableFuture<R> result = source.thenApply(mapper);
+    var _ = result.whenComplete((_, _) -> source.cancel(false));
+    return result;
   }
 
   /** Runs {@code task} on a new virtual thread. */

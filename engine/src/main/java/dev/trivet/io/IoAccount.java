@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class IoAccount {
   private final long id;
   private final Map<TokenBucket, Usage> usages = new ConcurrentHashMap<>(4);
+  private final Map<DiskQueue, Usage> diskUsages = new ConcurrentHashMap<>(4);
   private volatile Priority priority = Priority.URGENT;
   private @Nullable IoAccount mergeTarget;
 
@@ -40,7 +41,7 @@ public final class IoAccount {
 
   /** Returns the bytes read plus the bytes written, without seek charges. */
   public long getDiskBytes() {
-    return getBytes(TokenBucket.Resource.DISK);
+    return diskUsages.values().stream().mapToLong(Usage::bytes).sum();
   }
 
   public long getSentBytes() {
@@ -53,7 +54,7 @@ public final class IoAccount {
 
   /** Returns how long the busiest disk worked for this account. */
   public double getDiskBusySeconds() {
-    return getBusySeconds(TokenBucket.Resource.DISK);
+    return diskUsages.values().stream().mapToDouble(Usage::busySeconds).max().orElse(0);
   }
 
   /** Returns how long a throttled link was sending for this account. */
@@ -71,6 +72,16 @@ public final class IoAccount {
     mergeTarget = target;
     usages.forEach(target::addUsage);
     usages.clear();
+    diskUsages.forEach(target::addDiskUsage);
+    diskUsages.clear();
+  }
+
+  synchronized void addDiskUsage(DiskQueue disk, Usage usage) {
+    if (mergeTarget == null) {
+      diskUsages.merge(disk, usage, Usage::add);
+    } else {
+      mergeTarget.addDiskUsage(disk, usage);
+    }
   }
 
   synchronized void addUsage(TokenBucket bucket, Usage usage) {

@@ -75,13 +75,13 @@ public final class IoControl {
 
   public void setThrottled(boolean throttled) {
     transport.getLink().setThrottled(throttled);
-    disks.forEach(disk -> disk.getBucket().setEnabled(throttled));
+    disks.forEach(disk -> disk.getThrottle().setEnabled(throttled));
   }
 
   public Counters getCounters() {
     Link link = transport.getLink();
     return new Counters(
-        disks.stream().map(disk -> disk.getBucket().getUsage()).toList(),
+        disks.stream().map(disk -> disk.getUsage()).toList(),
         link.getSendBucket().getUsage(),
         link.getReceiveBucket().getUsage(),
         link.getControlBytes(),
@@ -93,7 +93,7 @@ public final class IoControl {
   private void setRates(SetRates request) {
     Long diskBytesPerSecond = request.diskBytesPerSecond;
     if (diskBytesPerSecond != null) {
-      disks.forEach(disk -> disk.getBucket().setRate(diskBytesPerSecond));
+      disks.forEach(disk -> disk.getThrottle().setRate(diskBytesPerSecond));
     }
     if (request.linkBytesPerSecond != null) {
       transport.getLink().setRate(request.linkBytesPerSecond);

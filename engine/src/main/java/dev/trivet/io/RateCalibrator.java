@@ -11,11 +11,10 @@ import java.util.stream.IntStream;
 /**
  * Measures a node's rates with about a second of real work.
  *
- * <p>A disk's or link's rate is the bytes that it moved over the time that it was busy, as {@code
- * iostat} would report it. Elapsed time would understate it whenever the host is short of CPU.
+ * <p>A link's rate is the bytes that it moved over the time that it was busy. Elapsed time would
+ * understate it whenever the host is short of CPU.
  */
 public final class RateCalibrator {
-  private static final String FILE_NAME = "calibration.tmp";
   private static final int MIN_REQUEST_BYTES = 64 << 10;
   private static final int MAX_REQUEST_BYTES = 1 << 20;
   private static final int MAX_REQUEST_COUNT = 6;
@@ -46,24 +45,18 @@ public final class RateCalibrator {
    */
   public synchronized NodeRates measureRates(String peerNodeId) {
     double coreCount = measureCoreCount();
-    CompletableFuture<List<Double>> diskRates = Futures.supplyAsync(this::measureDiskRates);
+    CompletableFuture<List<DiskRates>> diskRates = Futures.supplyAsync(this::calibrateDisks);
     double linkRate = measureLinkRate(peerNodeId);
-    return new NodeRates(Futures.await(diskRates), linkRate, coreCount);
+    Futures.await(diskRates);
+    return NodeRates.ofDisks(disks, linkRate, coreCount);
   }
 
-  public List<Double> measureDiskRates() {
+  /** Measures all disks at once, and replaces the rates that they track. */
+  public List<DiskRates> calibrateDisks() {
     return Futures.awaitAll(
-        disks.stream().map(disk -> Futures.supplyAsync(() -> measureDiskRate(disk))).toList());
-  }
-
-  private double measureDiskRate(Disk disk) {
-    IoAccount account = new IoAccount();
-    try (DiskFile file = disk.create(FILE_NAME)) {
-      repeatTransfers(bytes -> file.append(new byte[bytes], account));
-      return account.getDiskBytes() / Math.max(account.getDiskBusySeconds(), 1e-6);
-    } finally {
-      disk.delete(FILE_NAME);
-    }
+        disks.stream()
+            .map(disk -> Futures.supplyAsync(new DiskCalibrator(disk)::calibrateDisk))
+            .toList());
   }
 
   public double measureLinkRate(String peerNodeId) {

@@ -42,6 +42,20 @@ final class RequestQueue<T> {
         account, (_, queue) -> queue.removeIf(condition) && queue.isEmpty() ? null : queue);
   }
 
+  /** Removes the first request of {@code account} out of turn, if it meets {@code condition}. */
+  @Nullable T pollFirstIf(IoAccount account, Predicate<T> condition) {
+    ArrayDeque<T> queue = queues.get(account);
+    if (queue == null || !condition.test(queue.element())) {
+      return null;
+    }
+    // Its successors have waited longer, so the account moves behind them.
+    queues.remove(account);
+    if (queue.size() > 1) {
+      queues.put(account, queue);
+    }
+    return queue.remove();
+  }
+
   @Nullable T pollNext() {
     IoAccount next = null;
     for (IoAccount account : queues.keySet()) {

@@ -15,6 +15,16 @@ public record Sizing(long memoryBytes, int laneCount) {
     return Math.max(MIN_BUFFER_POOL_BYTES, (long) (memoryBytes * BUFFER_POOL_FRACTION));
   }
 
+  /** Returns the part of the buffer pool that all scans share for reading ahead. */
+  public long getReadAheadBytes() {
+    return getBufferPoolBytes() / 2 - MIN_BUFFER_POOL_BYTES / 4;
+  }
+
+  /** Returns the size of a scan's buffers, the unit in which it releases what it has read. */
+  public int getScanBufferBytes() {
+    return Math.clamp(getReadAheadBytes() / 64, 250_000, 2_000_000);
+  }
+
   /** Returns the memory for the unsealed rows of all loads; the rest spills. */
   public long getStagingBytes() {
     return memoryBytes / 5;

@@ -1,5 +1,6 @@
 package dev.trivet.io;
 
+import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +29,15 @@ record SystemClock(ScheduledExecutorService timer) implements Clock {
   @Override
   public void schedule(long delayNanos, Runnable task) {
     var _ = timer.schedule(() -> runAndLogFailure(task), delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void sleep(Duration duration) {
+    try {
+      Thread.sleep(duration);
+    } catch (InterruptedException e) {
+      throw Futures.restoreInterrupt(e);
+    }
   }
 
   private static void runAndLogFailure(Runnable task) {

@@ -3,9 +3,7 @@ package dev.trivet.node;
 import dev.trivet.io.CpuMeter;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.RateCalibrator;
-import dev.trivet.io.Usage;
 import dev.trivet.node.NodeMessages.ProbeRates;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's rates: calibrated, then tracked from real work, and probed on request. */
@@ -40,9 +38,7 @@ public final class RateService {
       tracker =
           new RateTracker(
               calibrator.measureRates(peerNodeId),
-              node.getDisks().stream()
-                  .<Supplier<Usage>>map(disk -> disk.getBucket()::getBulkUsage)
-                  .toList(),
+              node.getDisks(),
               node.getTransport().getLink()::getUsage,
               cpuMeter::read);
     }
@@ -58,7 +54,7 @@ public final class RateService {
       current.setCoreCount(calibrator.measureCoreCount());
     }
     if (request.disks()) {
-      current.setDiskRates(calibrator.measureDiskRates());
+      calibrator.calibrateDisks();
     }
     if (request.linkPeerId() != null) {
       current.setLinkRate(calibrator.measureLinkRate(request.linkPeerId()));

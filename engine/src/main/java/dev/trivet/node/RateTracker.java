@@ -1,12 +1,12 @@
 package dev.trivet.node;
 
 import dev.trivet.io.CpuMeter;
+import dev.trivet.io.Disk;
 import dev.trivet.io.NodeRates;
+import dev.trivet.io.RecentMedian;
 import dev.trivet.io.Usage;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * Keeps calibrated rates current from the work that follows. Every meter covers all of the node's
@@ -24,33 +24,22 @@ final class RateTracker {
   /** Lanes that are runnable for less of an interval could have obtained more CPU than they did. */
   private static final double MIN_SATURATION = 0.75;
 
-  private final List<TransferRate> disks;
+  private final List<Disk> disks;
   private final TransferRate link;
   private final CpuRate cpu;
 
   RateTracker(
       NodeRates calibrated,
-      List<Supplier<Usage>> diskMeters,
+      List<Disk> disks,
       Supplier<Usage> linkMeter,
       Supplier<CpuMeter.Reading> cpuMeter) {
-    disks =
-        IntStream.range(0, diskMeters.size())
-            .mapToObj(
-                i -> new TransferRate(diskMeters.get(i), calibrated.diskBytesPerSecond().get(i)))
-            .toList();
+    this.disks = disks;
     link = new TransferRate(linkMeter, calibrated.linkBytesPerSecond());
     cpu = new CpuRate(cpuMeter, calibrated.coreCount());
   }
 
   synchronized NodeRates updateRates() {
-    return new NodeRates(
-        disks.stream().map(TransferRate::updateRate).toList(), link.updateRate(), cpu.updateRate());
-  }
-
-  synchronized void setDiskRates(List<Double> bytesPerSecond) {
-    for (int index = 0; index < disks.size(); index++) {
-      disks.get(index).reset(bytesPerSecond.get(index));
-    }
+    return NodeRates.ofDisks(disks, link.updateRate(), cpu.updateRate());
   }
 
   synchronized void setLinkRate(double bytesPerSecond) {
@@ -59,27 +48,6 @@ final class RateTracker {
 
   synchronized void setCoreCount(double coreCount) {
     cpu.reset(coreCount);
-  }
-
-  /** The median of the last three samples: it ignores one outlier, and follows a step in two. */
-  private static final class RecentMedian {
-    private final double[] samples = new double[3];
-    private int nextIndex;
-
-    void reset(double value) {
-      Arrays.fill(samples, value);
-    }
-
-    void addSample(double value) {
-      samples[nextIndex] = value;
-      nextIndex = (nextIndex + 1) % samples.length;
-    }
-
-    double getValue() {
-      double[] sorted = samples.clone();
-      Arrays.sort(sorted);
-      return sorted[sorted.length / 2];
-    }
   }
 
   /** Bytes over busy time. */

@@ -2,8 +2,6 @@ package dev.trivet.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.columnar.encoding.ByteInput;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +26,7 @@ public final class BufferCache {
   private static final int REPLACEMENT_MARGIN = 2;
 
   private static final int CHUNK_OVERHEAD_BYTES = 128;
-  private static final int BLOCK_OVERHEAD_BYTES = 32;
+  private static final int BLOCK_OVERHEAD_BYTES = Integer.BYTES;
 
   /** Sections never change and load identifiers are never reused, so no entry becomes invalid. */
   record ChunkKey(long loadId, int bucket, int rowGroup, int column) {}
@@ -36,7 +34,7 @@ public final class BufferCache {
   private static final class Chunk {
     final long sequenceNumber;
     int useCount;
-    byte @Nullable [] @Nullable [] blocks;
+    @Nullable ChunkBlocks blocks;
     long bytes;
 
     Chunk(long sequenceNumber) {
@@ -70,51 +68,27 @@ public final class BufferCache {
     }
   }
 
-  /** Returns a cursor at each of {@code blocks}, by block number, or null if any is absent. */
-  synchronized ByteInput @Nullable [] findBlocks(ChunkKey key, int[] blocks) {
+  /** Counts a use of the chunk, and returns its blocks if they include all of {@code blocks}. */
+  synchronized @Nullable ChunkBlocks findBlocks(ChunkKey key, int[] blocks) {
     Chunk chunk = chunks.computeIfAbsent(key, _ -> new Chunk(createdCount++));
-    if (blocks[0] == 0) { // A scan reads a chunk's header once.
-      countUse(chunk);
-    }
-    byte[][] cached = chunk.blocks;
-    if (cached == null) {
-      return null;
-    }
-    ByteInput[] inputs = new ByteInput[cached.length];
-    for (int block : blocks) {
-      if (cached[block] == null) {
-        return null;
-      }
-      inputs[block] = new ByteInput(cached[block], 0);
-    }
-    return inputs;
+    countUse(chunk);
+    return chunk.blocks != null && chunk.blocks.containsAll(blocks) ? chunk.blocks : null;
   }
 
-  /**
-   * Offers {@code blocks}, which are consecutive from {@code data[start]}, after {@link
-   * #findBlocks} has missed them.
-   */
-  synchronized void addBlocks(
-      ChunkKey key, ChunkIndex index, int[] blocks, byte[] data, int start) {
+  /** Offers {@code blocks} after {@link #findBlocks} has missed them. It keeps only a copy. */
+  synchronized void addBlocks(ChunkKey key, ChunkIndex index, ChunkBlocks blocks) {
     Chunk chunk = chunks.get(key);
     if (chunk == null) {
       return;
     }
-    byte[][] cached =
-        chunk.blocks == null ? new byte[index.blockChecksums().length][] : chunk.blocks;
-    long addedBytes = chunk.bytes == 0 ? CHUNK_OVERHEAD_BYTES : 0;
-    for (int block : blocks) {
-      addedBytes += cached[block] == null ? index.getBlockLength(block) + BLOCK_OVERHEAD_BYTES : 0;
-    }
-    if (reserveBytes(addedBytes, chunk.useCount - REPLACEMENT_MARGIN)) {
-      int offset = start;
-      for (int block : blocks) {
-        int end = offset + index.getBlockLength(block);
-        cached[block] = Arrays.copyOfRange(data, offset, end + ByteInput.PADDING_BYTES);
-        offset = end;
-      }
-      chunk.blocks = cached;
-      chunk.bytes += addedBytes;
+    ChunkBlocks cached = chunk.blocks == null ? blocks : chunk.blocks;
+    long bytes =
+        CHUNK_OVERHEAD_BYTES
+            + (long) BLOCK_OVERHEAD_BYTES * blocks.starts().length
+            + blocks.getUnionLength(cached, index);
+    if (reserveBytes(bytes - chunk.bytes, chunk.useCount - REPLACEMENT_MARGIN)) {
+      chunk.blocks = blocks.copyUnion(cached, index);
+      chunk.bytes = bytes;
       residentChunks.add(chunk);
     }
   }

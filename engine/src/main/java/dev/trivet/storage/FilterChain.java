@@ -5,6 +5,7 @@ import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.encoding.ChunkEncoder;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -54,9 +55,9 @@ final class FilterChain {
   private int[] selection = ALL_ROWS;
   private int pageCount;
 
-  FilterChain(ScanRequest request) {
+  FilterChain(ScanRequest request, List<ScanFilter> filters) {
     stages =
-        request.filters().stream()
+        filters.stream()
             .map(filter -> new Stage(filter, request.getTableColumns(filter.getColumnIndexes())))
             .toArray(Stage[]::new);
     survivors = new int[stages.length == 0 ? 0 : ChunkEncoder.PAGE_ROW_COUNT];

@@ -7,18 +7,20 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.PageRows;
+import dev.trivet.storage.MorselQueue.Morsel;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Steps through the pages of slices, and decodes a column of the current page on first use. */
+/** Steps through the pages of morsels, and decodes a column of the current page on first use. */
 final class PageCursor {
   private final List<DataType> types;
   private final @Nullable ColumnReader[] readers;
   private final @Nullable Vector[] decodedColumns;
   private @Nullable RowGroupIndex rowGroup;
-  private int[] blocks = new int[0];
-  private int nextBlockIndex;
+  private int[] pages = new int[0];
+  private int nextIndex;
+  private int endIndex;
   private int page;
 
   PageCursor(List<DataType> types) {
@@ -27,20 +29,23 @@ final class PageCursor {
     decodedColumns = new Vector[types.size()];
   }
 
-  void startSlice(SliceRead read) {
-    Slice slice = read.getUncached();
-    rowGroup = slice.rowGroup();
-    blocks = slice.blocks();
-    nextBlockIndex = blocks[0] == ChunkIndex.HEADER_BLOCK ? 1 : 0;
-    read.getColumnBlocks().forEach((column, inputs) -> getReader(column).startSlice(inputs));
+  /** Waits for the bytes of {@code morsel}. */
+  void startMorsel(Morsel morsel) {
+    for (SliceRead read : morsel.rowGroup().slices) {
+      getReader(read.slice.column()).startChunk(read.awaitBlocks());
+    }
+    rowGroup = morsel.rowGroup().index;
+    pages = morsel.rowGroup().pages;
+    nextIndex = morsel.startIndex();
+    endIndex = morsel.endIndex();
   }
 
-  /** Moves to the slice's next page; returns false if it has none. */
+  /** Moves to the morsel's next page; returns false if it has none. */
   boolean advance() {
-    if (nextBlockIndex == blocks.length) {
+    if (nextIndex == endIndex) {
       return false;
     }
-    page = blocks[nextBlockIndex++] - 1;
+    page = pages[nextIndex++];
     Arrays.fill(decodedColumns, null);
     return true;
   }

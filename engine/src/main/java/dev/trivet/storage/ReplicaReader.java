@@ -35,9 +35,11 @@ final class ReplicaReader {
   record ReadChunks(long loadId, int bucket, int startChunk, int endChunk)
       implements Request<Void> {}
 
-  /** Asks for a {@link Slice}, as the payload. */
-  record ReadSlice(long loadId, int bucket, int rowGroup, int[] columns, int[] blocks)
-      implements Request<Void> {}
+  /** Names a {@link Slice} of a section. */
+  record SliceAddress(int rowGroup, int column, int[] blocks) {}
+
+  /** Asks for the bytes of slices, one after another, as the payload. */
+  record ReadSlices(long loadId, int bucket, List<SliceAddress> slices) implements Request<Void> {}
 
   /** Tests that a worker is not frozen. */
   record Probe() implements Request<Boolean> {}
@@ -59,7 +61,7 @@ final class ReplicaReader {
     transport.registerWithPayload(
         ReadChunks.class, call -> Reply.ofPayload(serveChunks(call.request(), call.account())));
     transport.registerWithPayload(
-        ReadSlice.class, call -> Reply.ofPayload(serveSlice(call.request(), call.account())));
+        ReadSlices.class, call -> Reply.ofPayload(serveSlices(call.request(), call.account())));
   }
 
   RemoteSection readIndex(SectionLocation location, IoAccount account) {
@@ -75,34 +77,29 @@ final class ReplicaReader {
         });
   }
 
-  /** Returns the verified bytes of a slice, followed by a decoder's padding. */
-  byte[] readSlice(SectionLocation location, Slice slice, IoAccount account) {
-    ReadSlice request =
-        new ReadSlice(
-            location.loadId(),
-            location.bucket(),
-            slice.rowGroup().getNumber(),
-            slice.columns(),
-            slice.blocks());
-    return readFromAnyNode(
-        location,
-        nodeId -> {
-          byte[] data = call(nodeId, request, account).payload();
-          if (data.length < slice.getLength()) {
-            throw new TrivetException(SqlState.DATA_CORRUPTED, "the replicas differ in length");
-          }
-          slice.verify(data, 0);
-          return data;
-        });
-  }
-
-  /** Like {@link #readSlice}, but uses this worker's own copy only if no other can supply it. */
-  byte[] readSliceElsewhere(SectionLocation location, Slice slice, IoAccount account) {
+  /**
+   * Returns the verified bytes of slices of one section, followed by a decoder's padding. It uses
+   * this worker's own copy only if no other can supply them.
+   */
+  byte[] readSlices(SectionLocation location, List<Slice> slices, IoAccount account) {
+    List<SliceAddress> addresses =
+        slices.stream()
+            .map(
+                slice ->
+                    new SliceAddress(slice.rowGroup().getNumber(), slice.column(), slice.blocks()))
+            .toList();
+    ReadSlices request = new ReadSlices(location.loadId(), location.bucket(), addresses);
     List<String> nodeIds =
         location.nodeIds().stream()
             .sorted(Comparator.comparing(transport.getNodeId()::equals))
             .toList();
-    return readSlice(location.withNodeIds(nodeIds), slice, account);
+    return readFromAnyNode(
+        location.withNodeIds(nodeIds),
+        nodeId -> {
+          byte[] data = call(nodeId, request, account).payload();
+          Slice.verifyAll(slices, data);
+          return data;
+        });
   }
 
   /** Returns an array that starts with the verified bytes of {@code run}. */
@@ -181,8 +178,8 @@ final class ReplicaReader {
         Arrays.copyOfRange(index.bytes(), request.offset, end));
   }
 
-  private byte[] serveSlice(ReadSlice request, IoAccount account) {
-    // The reader waits for this slice, so it takes turns with this worker's own read-ahead.
+  private byte[] serveSlices(ReadSlices request, IoAccount account) {
+    // The reader waits for these bytes, so they take turns with this worker's own read-ahead.
     IoAccount ownQueue = new IoAccount();
     ownQueue.setPriority(account.getPriority());
     ownQueue.mergeInto(account);
@@ -190,9 +187,13 @@ final class ReplicaReader {
         request.loadId,
         request.bucket,
         section -> {
-          RowGroupIndex rowGroup = section.index().readRowGroups().get(request.rowGroup);
-          return store.readSlice(
-              section, new Slice(rowGroup, request.columns, request.blocks), ownQueue);
+          List<RowGroupIndex> rowGroups = section.index().readRowGroups();
+          List<Slice> slices =
+              request.slices.stream()
+                  .map(
+                      slice -> new Slice(rowGroups.get(slice.rowGroup), slice.column, slice.blocks))
+                  .toList();
+          return store.readSlices(section, slices, ownQueue);
         });
   }
 

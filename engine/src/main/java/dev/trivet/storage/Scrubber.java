@@ -99,8 +99,7 @@ final class Scrubber {
 
   private boolean areDisksIdle() {
     long bytes =
-        disks.stream().mapToLong(disk -> disk.getBucket().getUsage().bytes()).sum()
-            - account.getDiskBytes();
+        disks.stream().mapToLong(disk -> disk.getUsage().bytes()).sum() - account.getDiskBytes();
     if (bytes != foreignDiskBytes) {
       foreignDiskBytes = bytes;
       lastActivityNanos = clock.getNanoTime();

@@ -76,16 +76,14 @@ final class SectionStore {
         && !load.corruptBuckets.contains(bucket);
   }
 
-  /**
-   * Returns the verified bytes of a slice, followed by padding, or marks the section and throws.
-   */
-  byte[] readSlice(Section section, Slice slice, IoAccount account) {
+  /** Returns the verified bytes of slices, followed by padding, or marks the section and throws. */
+  byte[] readSlices(Section section, List<Slice> slices, IoAccount account) {
     List<ByteRange> ranges = new ArrayList<>();
-    slice.addRanges(section, ranges);
-    return readRanges(section, ranges, data -> slice.verify(data, 0), account);
+    slices.forEach(slice -> slice.addRanges(section, ranges));
+    return readRanges(section, ranges, data -> Slice.verifyAll(slices, data), account);
   }
 
-  /** Like {@link #readSlice}, for whole chunks. */
+  /** Like {@link #readSlices}, for whole chunks. */
   byte[] readChunks(Section section, ChunkRun run, IoAccount account) {
     return readRanges(section, run.listRanges(section), run::verify, account);
   }

@@ -1,70 +1,72 @@
 package dev.trivet.storage;
 
-import dev.trivet.columnar.encoding.ByteInput;
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.storage.BufferCache.ChunkKey;
 import dev.trivet.storage.ScanSections.ScanSection;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A slice that a scan needs: the columns that the cache had, and the rest once they are read. */
+/** A slice that a scan needs: found in the cache, or else a part of a {@link BufferRead}. */
 final class SliceRead {
-  private final ScanSection section;
-  private final Slice uncached;
+  final ScanSection section;
+  final Slice slice;
+  final int length;
+
+  /** The scan's slice that a disk reaches next without a seek. */
+  @Nullable SliceRead successor;
+
+  /** Whether the slice is needed, not cached and not yet requested. */
+  boolean isPending;
+
   private final @Nullable BufferCache cache;
-  private final Map<Integer, ByteInput[]> columnBlocks = new HashMap<>();
+  private @Nullable ChunkBlocks blocks;
+  private @Nullable BufferRead source;
+  private int sourceOffset;
 
   SliceRead(ScanSection section, Slice slice, @Nullable BufferCache cache) {
     this.section = section;
+    this.slice = slice;
     this.cache = cache;
-    for (int column : slice.columns()) {
-      ByteInput[] blocks =
-          cache == null ? null : cache.findBlocks(createKey(slice, column), slice.blocks());
-      if (blocks != null) {
-        columnBlocks.put(column, blocks);
-      }
-    }
-    int[] missingColumns =
-        Arrays.stream(slice.columns())
-            .filter(column -> !columnBlocks.containsKey(column))
-            .toArray();
-    uncached = new Slice(slice.rowGroup(), missingColumns, slice.blocks());
+    length = slice.getLength();
+    blocks = cache == null ? null : cache.findBlocks(createKey(), slice.blocks());
+    isPending = blocks == null;
   }
 
-  ScanSection getSection() {
-    return section;
+  /** Marks this slice as requested. Unlinking keeps it from retaining later slices' buffers. */
+  @Nullable SliceRead takeSuccessor() {
+    SliceRead next = successor;
+    successor = null;
+    isPending = false;
+    return next;
   }
 
-  /** Returns the part to read; it has all blocks, but possibly no columns. */
-  Slice getUncached() {
-    return uncached;
+  int getSourceOffset() {
+    return sourceOffset;
   }
 
-  /** Returns for each column a cursor at each of the slice's blocks, by block number. */
-  Map<Integer, ByteInput[]> getColumnBlocks() {
-    return columnBlocks;
+  void setSource(BufferRead read, int offset) {
+    source = read;
+    sourceOffset = offset;
   }
 
-  /** Adds the verified bytes of {@link #getUncached}, which start at {@code data[start]}. */
-  void complete(byte[] data, int start) {
-    int offset = start;
-    for (int column : uncached.columns()) {
-      ChunkIndex chunk = uncached.rowGroup().getChunk(column);
+  @Nullable BufferRead getSource() {
+    return source;
+  }
+
+  /** Waits for the blocks. The first lane that asks verifies them. */
+  synchronized ChunkBlocks awaitBlocks() {
+    if (blocks == null) {
+      blocks = requireNonNull(source).awaitBlocks(this);
       if (cache != null) {
-        cache.addBlocks(createKey(uncached, column), chunk, uncached.blocks(), data, offset);
+        cache.addBlocks(createKey(), slice.getChunk(), blocks);
       }
-      ByteInput[] blocks = new ByteInput[chunk.blockChecksums().length];
-      for (int block : uncached.blocks()) {
-        blocks[block] = new ByteInput(data, offset);
-        offset += chunk.getBlockLength(block);
-      }
-      columnBlocks.put(column, blocks);
     }
+    return blocks;
   }
 
-  private ChunkKey createKey(Slice slice, int column) {
+  private ChunkKey createKey() {
     SectionLocation location = section.location();
-    return new ChunkKey(location.loadId(), location.bucket(), slice.rowGroup().getNumber(), column);
+    return new ChunkKey(
+        location.loadId(), location.bucket(), slice.rowGroup().getNumber(), slice.column());
   }
 }

@@ -23,16 +23,17 @@ import dev.trivet.storage.StorageMessages.ReleaseForeignFiles;
 import dev.trivet.storage.StorageMessages.SealLoad;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A worker's table data: it serves scans and the requests of {@link StorageMessages}. */
 public final class Storage implements AutoCloseable {
   private final HistoryFile historyFile;
   private final SectionStore store;
   private final StagingArea staging;
-  private final ReadAhead.Resources scanResources;
+  private final ScanResources scanResources;
   private final List<Thread> backgroundThreads;
 
   /**
@@ -57,7 +58,7 @@ public final class Storage implements AutoCloseable {
     store = new SectionStore(diskSet, memory);
     staging = new StagingArea(diskSet, memory, loadAccount);
     ReplicaReader replicas = new ReplicaReader(transport, store, historyFile);
-    scanResources = new ReadAhead.Resources(store, replicas, cache, new AtomicLong());
+    scanResources = new ScanResources(store, disks, replicas, cache, new ScanBuffers(sizing));
     WriteMemory writeMemory = new WriteMemory(sizing, awaitMemory);
     LoadSealer sealer =
         new LoadSealer(
@@ -66,14 +67,7 @@ public final class Storage implements AutoCloseable {
     transport.register(SealLoad.class, sealer::seal);
     transport.register(
         CompactLoads.class,
-        new LoadCompactor(
-                request ->
-                    new TableScan(
-                        request, scanResources, new ScanCounters(), new CompletableFuture<>()),
-                staging,
-                sealer,
-                maintenanceAccount)
-            ::compact);
+        new LoadCompactor(this::openSingleScan, staging, sealer, maintenanceAccount)::compact);
     SectionCopier copier =
         new SectionCopier(store, replicas, writeMemory, sizing, maintenanceAccount);
     FileRewriter rewriter = new FileRewriter(store, copier, transport.getNodeId());
@@ -98,21 +92,39 @@ public final class Storage implements AutoCloseable {
             Thread.startVirtualThread(rewriter::runUntilInterrupted));
   }
 
-  /**
-   * Starts reading at once, without blocking. A section that this worker lacks or finds corrupt is
-   * read from another replica; if none has it, the reader throws. The caller closes the reader.
-   */
+  /** Like the other {@code openScan}, for one lane. It emits each section in stored order. */
   public BatchReader openScan(ScanRequest request) {
-    return openScan(request, new ScanCounters(), new CompletableFuture<>());
+    return openSingleScan(request);
+  }
+
+  /** Like the other {@code openScan}, for one lane. */
+  public BatchReader openScan(
+      ScanRequest request, ScanCounters counters, CompletableFuture<Void> diskLag) {
+    return openScan(request, 1, request::filters, counters, diskLag).getFirst();
   }
 
   /**
-   * Opens a scan that adds its progress to {@code counters}, and that reads from other replicas
-   * once {@code diskLag} is complete.
+   * Starts reading at once, without blocking, and returns a reader for each lane. Together they
+   * emit each row once. A section that this worker lacks or finds corrupt is read from another
+   * replica; if none has it, a reader throws. The caller closes every reader, while no thread reads
+   * it.
+   *
+   * @param laneFilters returns a new list that equals {@code request.filters()}, for one reader
+   * @param counters receives the scan's progress
+   * @param diskLag once it is complete, the scan reads from other replicas
    */
-  public BatchReader openScan(
-      ScanRequest request, ScanCounters counters, CompletableFuture<Void> diskLag) {
-    return new TableScan(request, scanResources, counters, diskLag);
+  public List<BatchReader> openScan(
+      ScanRequest request,
+      int laneCount,
+      Supplier<List<ScanFilter>> laneFilters,
+      ScanCounters counters,
+      CompletableFuture<Void> diskLag) {
+    List<List<ScanFilter>> filterLists =
+        Stream.generate(laneCount == 1 ? request::filters : laneFilters).limit(laneCount).toList();
+    MorselQueue morsels = new MorselQueue(request, laneCount, scanResources, counters, diskLag);
+    return filterLists.stream()
+        .<BatchReader>map(filters -> new TableScan(request, filters, morsels, counters))
+        .toList();
   }
 
   public HistoryFile getHistoryFile() {
@@ -124,6 +136,12 @@ public final class Storage implements AutoCloseable {
   public void close() {
     backgroundThreads.forEach(Thread::interrupt);
     staging.listLoadIds().forEach(staging::closeLoad);
+  }
+
+  private TableScan openSingleScan(ScanRequest request) {
+    ScanCounters counters = new ScanCounters();
+    var morsels = new MorselQueue(request, 1, scanResources, counters, new CompletableFuture<>());
+    return new TableScan(request, request.filters(), morsels, counters);
   }
 
   private Reply<Void> appendRows(Call<AppendRows> call) {

@@ -1,10 +1,8 @@
 package dev.trivet.storage;
 
-import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.io.Disk;
-import dev.trivet.io.DiskFile;
+import dev.trivet.io.FileSpan;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import java.util.ArrayList;
@@ -25,39 +23,12 @@ record StripedFile(
   /** The stripe size of a file whose name states none. */
   static final int MIN_STRIPE_BYTES = 16 << 10;
 
-  /** Reading across a gap up to this size is cheaper than a seek. */
-  private static final int MAX_GAP_BYTES = 1536;
-
-  /** Bytes of one part, and their position in the result of a read. */
-  private record Piece(long partOffset, int length, int resultOffset) {}
-
-  /** One disk request, and the pieces that it covers. */
-  private record DiskRead(CompletableFuture<byte[]> bytes, List<Piece> pieces) {}
-
-  /** Queued disk requests. Unless they were canceled, {@link #get} waits for their bytes. */
-  static final class PendingRead {
-    private final List<DiskRead> reads;
-    private final int length;
-
-    /** One wait for all requests costs one wakeup. */
-    final CompletableFuture<Void> completion;
-
-    private PendingRead(List<DiskRead> reads, int length) {
-      this.reads = reads;
-      this.length = length;
-      completion =
-          CompletableFuture.allOf(
-              reads.stream().map(DiskRead::bytes).toArray(CompletableFuture[]::new));
-    }
-
+  /** Queued disk requests, and the array that they fill. */
+  record PendingRead(CompletableFuture<Void> completion, byte[] data) {
     /** Returns the concatenated ranges, followed by a decoder's padding. */
     byte[] get() {
       Futures.await(completion);
-      return assemble(reads, length);
-    }
-
-    void cancel() {
-      reads.forEach(read -> read.bytes.cancel(false));
+      return data;
     }
   }
 
@@ -88,19 +59,18 @@ record StripedFile(
 
   /** Queues the disk requests for {@code ranges}. */
   PendingRead startRead(List<ByteRange> ranges, IoAccount account) {
-    List<DiskRead> reads = new ArrayList<>();
-    for (int part = 0; part < partCount; part++) {
-      List<Piece> pieces = findPieces(ranges, part);
-      if (!pieces.isEmpty()) {
-        startPartReads(part, pieces, account, reads);
-      }
-    }
     int length = ranges.stream().mapToInt(ByteRange::getLength).sum();
-    return new PendingRead(reads, length);
+    byte[] data = new byte[length + ByteInput.PADDING_BYTES];
+    try (StripedFileReader reader = new StripedFileReader()) {
+      return new PendingRead(reader.readAsync(this, ranges, data, account), data);
+    }
   }
 
-  private List<Piece> findPieces(List<ByteRange> ranges, int part) {
-    List<Piece> pieces = new ArrayList<>();
+  /**
+   * Returns the bytes of {@code ranges} that are in {@code part}, at their concatenated offsets.
+   */
+  List<FileSpan> findSpans(List<ByteRange> ranges, int part) {
+    List<FileSpan> spans = new ArrayList<>();
     int resultOffset = 0;
     for (ByteRange range : ranges) {
       long offset = range.start();
@@ -109,48 +79,12 @@ record StripedFile(
         int length = (int) (Math.min((stripe + 1) * stripeBytes, range.end()) - offset);
         if (stripe % partCount == part) {
           long partOffset = stripe / partCount * stripeBytes + offset % stripeBytes;
-          pieces.add(new Piece(partOffset, length, resultOffset));
+          spans.add(new FileSpan(partOffset, resultOffset, length));
         }
         offset += length;
         resultOffset += length;
       }
     }
-    return pieces;
-  }
-
-  /** Opens the part for each read, so that a worker holds no descriptors for its many files. */
-  private void startPartReads(
-      int part, List<Piece> pieces, IoAccount account, List<DiskRead> reads) {
-    Disk disk = parts.get(part);
-    if (disk == null) {
-      throw new TrivetException(SqlState.DATA_CORRUPTED, getPartName(part) + " is on no disk");
-    }
-    try (DiskFile file = disk.open(getPartName(part))) {
-      int first = 0;
-      for (int next = 1; next <= pieces.size(); next++) {
-        long end = pieces.get(next - 1).partOffset + pieces.get(next - 1).length;
-        long gap = next == pieces.size() ? -1 : pieces.get(next).partOffset - end;
-        if (gap < 0 || gap > MAX_GAP_BYTES) {
-          long start = pieces.get(first).partOffset;
-          CompletableFuture<byte[]> bytes = file.readAsync(start, (int) (end - start), account);
-          reads.add(new DiskRead(bytes, pieces.subList(first, next)));
-          first = next;
-        }
-      }
-    }
-  }
-
-  private static byte[] assemble(List<DiskRead> reads, int length) {
-
-    byte[] result = new byte[length + ByteInput.PADDING_BYTES];
-    for (DiskRead read : reads) {
-      byte[] bytes = read.bytes.join();
-      long start = read.pieces.getFirst().partOffset;
-      for (Piece piece : read.pieces) {
-        System.arraycopy(
-            bytes, (int) (piece.partOffset - start), result, piece.resultOffset, piece.length);
-      }
-    }
-    return result;
+    return spans;
   }
 }

@@ -3,44 +3,40 @@ package dev.trivet.storage;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.io.TimeSlice;
-import java.util.concurrent.CompletableFuture;
+import dev.trivet.storage.MorselQueue.Morsel;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Emits the rows of a {@link ScanRequest}. A page whose rows all pass is emitted without a copy;
- * the survivors of other pages are collected until they half fill a batch.
+ * Emits one lane's rows of a {@link ScanRequest}. A page whose rows all pass is emitted without a
+ * copy; the survivors of other pages are collected until they half fill a batch.
  */
 final class TableScan implements BatchReader {
   private final int batchRowCount;
   private final int[] outputColumns;
   private final FilterChain filters;
-  private final ReadAhead readAhead;
+  private final MorselQueue morsels;
   private final PageCursor cursor;
   private final ScanOutput output;
   private final ScanCounters counters;
   private int selectedCount;
   private int emittedCount;
   private int bucket;
+  private @Nullable Morsel morsel;
+  private boolean isClosed;
 
-  /** Starts the first reads. */
   TableScan(
       ScanRequest request,
-      ReadAhead.Resources resources,
-      ScanCounters counters,
-      CompletableFuture<Void> diskLag) {
+      List<ScanFilter> laneFilters,
+      MorselQueue morsels,
+      ScanCounters counters) {
+    this.morsels = morsels;
     this.counters = counters;
     batchRowCount = request.batchRowCount();
     outputColumns = request.getTableColumns(request.outputIndexes());
-    filters = new FilterChain(request);
+    filters = new FilterChain(request, laneFilters);
     cursor = new PageCursor(request.table().types());
     output = new ScanOutput(outputColumns.length);
-    ScanSections sections = new ScanSections(request, resources.store(), resources.replicas());
-    readAhead =
-        new ReadAhead(
-            resources,
-            new SlicePlanner(request, sections, filters, resources.cache(), counters),
-            request.account(),
-            diskLag);
   }
 
   @Override
@@ -61,7 +57,11 @@ final class TableScan implements BatchReader {
 
   @Override
   public void close() {
-    readAhead.close();
+    if (!isClosed) {
+      isClosed = true;
+      finishMorsel();
+      morsels.closeReader();
+    }
   }
 
   /** Returns the stored bucket of the last batch, whose rows all come from one section. */
@@ -73,27 +73,35 @@ final class TableScan implements BatchReader {
     return batchRowCount - output.getRowCount();
   }
 
-  /** Moves on to a page with rows to emit. Collected rows end with their slice's dictionaries. */
+  /** Moves on to a page with rows to emit. Collected rows end with their morsel's dictionaries. */
   private boolean hasSelectedRows() {
     while (emittedCount == selectedCount) {
       if (cursor.advance()) {
         counters.readRowCount().addAndGet(cursor.getRowCount());
         selectedCount = filters.select(cursor);
         emittedCount = 0;
-      } else if (output.getRowCount() > 0 || !startNextSlice()) {
+      } else if (output.getRowCount() > 0 || !startNextMorsel()) {
         return false;
       }
     }
     return true;
   }
 
-  private boolean startNextSlice() {
+  private boolean startNextMorsel() {
+    finishMorsel();
     TimeSlice.checkpoint();
-    SliceRead slice = readAhead.takeSlice();
-    if (slice != null) {
-      cursor.startSlice(slice);
-      bucket = slice.getSection().location().bucket();
+    morsel = morsels.takeMorsel();
+    if (morsel != null) {
+      bucket = morsel.rowGroup().bucket;
+      cursor.startMorsel(morsel);
     }
-    return slice != null;
+    return morsel != null;
+  }
+
+  private void finishMorsel() {
+    if (morsel != null) {
+      morsels.finishMorsel(morsel);
+      morsel = null;
+    }
   }
 }

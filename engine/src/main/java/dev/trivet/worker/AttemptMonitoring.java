@@ -6,7 +6,6 @@ import dev.trivet.execution.pipeline.ProgressCounters;
 import dev.trivet.execution.pipeline.TopThreshold;
 import dev.trivet.io.Disk;
 import dev.trivet.io.IoAccount;
-import dev.trivet.io.Usage;
 import dev.trivet.node.QueryMessages.WorkerProgress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +20,6 @@ final class AttemptMonitoring {
   private final @Nullable TopThreshold threshold;
   private final IoAccount account;
   private final List<Disk> disks;
-  private final Usage[] previousUsages;
-  private double diskBytesPerSecond;
 
   AttemptMonitoring(
       ProgressCounters counters,
@@ -33,27 +30,16 @@ final class AttemptMonitoring {
     this.counters = counters;
     this.account = account;
     this.disks = disks;
-    previousUsages =
-        disks.stream().map(disk -> disk.getBucket().getBulkUsage()).toArray(Usage[]::new);
   }
 
   synchronized WorkerProgress pollProgress(int scoreCount) {
-    double slowestRate = Double.POSITIVE_INFINITY;
-    for (int index = 0; index < previousUsages.length; index++) {
-      Usage total = disks.get(index).getBucket().getBulkUsage();
-      Usage recent = total.subtract(previousUsages[index]);
-      previousUsages[index] = total;
-      if (recent.bytes() > 0 && recent.busySeconds() > 0) {
-        slowestRate = Math.min(slowestRate, recent.bytes() / recent.busySeconds());
-      }
-    }
-    if (Double.isFinite(slowestRate)) {
-      diskBytesPerSecond = slowestRate * disks.size();
-    }
+    // Files are striped, so every scan waits for the slowest disk.
+    double slowestRate =
+        disks.stream().mapToDouble(disk -> disk.getRates().bytesPerSecond()).min().orElse(0);
     return new WorkerProgress(
         counters.getProgress(),
         account.getDiskBusySeconds(),
-        diskBytesPerSecond,
+        slowestRate * disks.size(),
         threshold == null ? new long[0] : threshold.getBestScores(scoreCount));
   }
 

@@ -55,6 +55,7 @@ class BlockStoreTest {
     try (BlockStore store = new BlockStore(space, pool.createReservation(), 0)) {
       store.append(new byte[] {1, 2}, account);
       store.append(new byte[] {3, 4}, account);
+      store.flush();
       Path file = Files.write(directory.resolve("temporary/1"), HexFormat.of().parseHex(fileHex));
       assertThat(Futures.await(store.readAsync(0, account))).containsExactly(1, 2);
       assertThatThrownBy(() -> Futures.await(store.readAsync(1, account)))

@@ -3,53 +3,15 @@ package dev.trivet.io;
 import static dev.trivet.io.TransportTest.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.trivet.columnar.SqlState;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DiskTest {
-  private static final long RATE = 1_600_000;
-  private static final int SEEK_BYTES = 1600;
-
-  private final ManualClock clock = new ManualClock();
   private final IoAccount account = new IoAccount();
   @TempDir private Path directory;
-
-  @Test
-  void readsAndWritesShareTheConfiguredRate() {
-    byte[] block = new byte[80_000];
-    List<CompletableFuture<?>> requests = new ArrayList<>();
-    try (DiskFile file = new Disk(directory, clock, RATE, 0).create("data")) {
-      for (int i = 0; i < 60; i++) {
-        requests.add(file.appendAsync(block, 0, block.length, account));
-        requests.add(file.readAsync(0, block.length, account));
-      }
-    }
-    clock.advance(Duration.ofSeconds(4));
-    long servedBytes = requests.stream().filter(CompletableFuture::isDone).count() * block.length;
-    assertThat(servedBytes).isCloseTo(4 * RATE, withinPercentage(5));
-  }
-
-  @Test
-  void onlyARequestThatDoesNotContinueThePreviousOneIsChargedASeek() {
-    Disk disk = new Disk(directory, clock, RATE, SEEK_BYTES);
-    try (DiskFile file = disk.create("data")) {
-      file.append(new byte[400], new IoAccount());
-      for (int position : new int[] {0, 100, 300, 200}) {
-        file.read(position, 100, account);
-      }
-    }
-    assertThat(account.getDiskBytes()).isEqualTo(400);
-    assertThat(account.getDiskBusySeconds())
-        .isCloseTo((400.0 + 3 * SEEK_BYTES) / RATE, withinPercentage(0.01));
-  }
 
   @Test
   void anInterruptedReadLeavesTheFileOpen() {
@@ -61,14 +23,6 @@ class DiskTest {
       assertThat(file.read(1, 2, account)).containsExactly(2, 3);
       assertFailsWith(SqlState.DATA_CORRUPTED, () -> file.read(2, 2, account));
     }
-  }
-
-  @Test
-  void identityLastsUntilTheDirectoryIsEmptied() {
-    Disk disk = new Disk(directory.resolve("disk"));
-    assertThat(new Disk(disk.getRoot()).getIdentity()).isEqualTo(disk.getIdentity());
-    disk.deleteDirectory("");
-    assertThat(new Disk(disk.getRoot()).getIdentity()).isNotEqualTo(disk.getIdentity());
   }
 
   @Test

@@ -9,26 +9,26 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RateTrackerTest {
-  private static final NodeRates CALIBRATED = new NodeRates(List.of(1000.0), 9000, 2);
+  private static final NodeRates CALIBRATED = new NodeRates(List.of(), 1000, 2);
 
-  private Usage diskUsage = new Usage(5000, 5);
+  private Usage linkUsage = new Usage(5000, 5);
   private Reading cpuUsage = new Reading(0, 0, 0);
   private final RateTracker tracker =
-      new RateTracker(CALIBRATED, List.of(() -> diskUsage), () -> Usage.NONE, () -> cpuUsage);
+      new RateTracker(CALIBRATED, List.of(), () -> linkUsage, () -> cpuUsage);
 
   @Test
-  void diskRateIgnoresShortSamplesAndOneOutlier() {
-    assertThat(useDisk(1, 0.0625)).isEqualTo(1000);
-    assertThat(useDisk(1, 0.0625)).isEqualTo(1000);
-    assertThat(useDisk(1000, 1)).isEqualTo(1000);
+  void linkRateIgnoresShortSamplesAndOneOutlier() {
+    assertThat(useLink(1, 0.0625)).isEqualTo(1000);
+    assertThat(useLink(1, 0.0625)).isEqualTo(1000);
+    assertThat(useLink(1000, 1)).isEqualTo(1000);
   }
 
   @Test
-  void diskRateFollowsASlowdownAndTheRecoveryInTwoSamples() {
-    useDisk(250, 1);
-    assertThat(useDisk(250, 1)).isEqualTo(250);
-    useDisk(250, 0.25);
-    assertThat(useDisk(250, 0.25)).isEqualTo(1000);
+  void linkRateFollowsASlowdownAndTheRecoveryInTwoSamples() {
+    useLink(250, 1);
+    assertThat(useLink(250, 1)).isEqualTo(250);
+    useLink(250, 0.25);
+    assertThat(useLink(250, 0.25)).isEqualTo(1000);
   }
 
   @Test
@@ -48,9 +48,9 @@ class RateTrackerTest {
     assertThat(useCpu(4, 1)).isEqualTo(4);
   }
 
-  private double useDisk(long bytes, double busySeconds) {
-    diskUsage = diskUsage.add(new Usage(bytes, busySeconds));
-    return tracker.updateRates().getTotalDiskBytesPerSecond();
+  private double useLink(long bytes, double busySeconds) {
+    linkUsage = linkUsage.add(new Usage(bytes, busySeconds));
+    return tracker.updateRates().linkBytesPerSecond();
   }
 
   /** Lets one second pass. */

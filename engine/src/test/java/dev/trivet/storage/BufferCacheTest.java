@@ -64,7 +64,7 @@ class BufferCacheTest {
         ChunkIndex.create(
             ColumnReference.NONE, data, new int[] {10, CHUNK_BYTES}, PageBounds.UNKNOWN);
     if (cache.findBlocks(createKey(loadId), BLOCKS) == null) {
-      cache.addBlocks(createKey(loadId), index, BLOCKS, data, 0);
+      cache.addBlocks(createKey(loadId), index, new ChunkBlocks(data, new int[] {0, 10}));
     }
   }
 

@@ -133,7 +133,7 @@ class DiskFailureTest {
     loadRows(1000);
     File original = cluster.listFiles("a").getFirst().toFile();
     List<Disk> disks = cluster.getNode("a").disks();
-    disks.forEach(disk -> disk.getBucket().setRate(original.length()));
+    disks.forEach(disk -> disk.getThrottle().setRate(original.length()));
     cluster.call("a", new DeleteSections(load.loadId(), BucketSet.of(IntStream.of(0))));
     // The rewrite has read its sections before it writes a byte, and then waits for the disk.
     while (original.exists() && disks.stream().noneMatch(DiskFailureTest::hasUncommittedBytes)) {

@@ -18,6 +18,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.io.Disk;
+import dev.trivet.io.Futures;
 import dev.trivet.io.TokenBucket;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ScanTest {
@@ -118,6 +120,44 @@ class ScanTest {
             countRows(selectRows(row -> days.testRow(row) && variants.testRow(row), outputs)));
   }
 
+  @ParameterizedTest
+  @CsvSource({"a, 3", "a, 16", "c, 5"})
+  void lanesTogetherEmitEachRowOnceWhileOneNeverReads(String nodeId, int laneCount) {
+    RangeFilter days = new RangeFilter(DAY, 5, 89);
+    int[] outputs = {ID, COLOR, VARIANT};
+    ScanRequest scan = createScan(table, outputs, List.of(days), 2048, false);
+    List<BatchReader> readers =
+        cluster
+            .getNode(nodeId)
+            .storage()
+            .openScan(
+                scan,
+                laneCount,
+                () -> List.of(new RangeFilter(DAY, days.low, days.high)),
+                new ScanCounters(),
+                new CompletableFuture<>());
+    List<CompletableFuture<List<List<Object>>>> lanes =
+        readers.stream()
+            .skip(1)
+            .map(reader -> Futures.supplyAsync(() -> StorageCluster.readRows(reader, scan)))
+            .toList();
+    assertThat(countRows(Futures.awaitAll(lanes).stream().flatMap(List::stream).toList()))
+        .isEqualTo(countRows(selectRows(days::testRow, outputs)));
+    readers.forEach(BatchReader::close);
+  }
+
+  @Test
+  void moreLanesThanRowGroupsAllGetRows() {
+    List<BatchReader> readers =
+        cluster
+            .getNode("a")
+            .storage()
+            .openScan(
+                createFullScan(table), 7, List::of, new ScanCounters(), new CompletableFuture<>());
+    assertThat(readers).allMatch(reader -> reader.read() != null);
+    readers.forEach(BatchReader::close);
+  }
+
   @Test
   void readsWhatLaggingDisksHaveQueuedFromTheOtherReplica() {
     StorageCluster.Node node = cluster.getNode("a");
@@ -125,14 +165,15 @@ class ScanTest {
     ScanCounters counters = new ScanCounters();
     CompletableFuture<Void> diskLag = new CompletableFuture<>();
     // At this rate, the local reads would take minutes.
-    node.disks().forEach(disk -> disk.getBucket().setRate(16 << 10));
+    node.disks().forEach(disk -> disk.getThrottle().setRate(16 << 10));
     try {
-      BatchReader reader = node.storage().openScan(request, counters, diskLag);
+      BatchReader reader =
+          node.storage().openScan(request, 1, List::of, counters, diskLag).getFirst();
       diskLag.complete(null);
       assertThat(StorageCluster.countRows(StorageCluster.readRows(reader, request)))
           .isEqualTo(StorageCluster.countRows(allRows));
     } finally {
-      node.disks().forEach(disk -> disk.getBucket().setRate(TokenBucket.UNLIMITED));
+      node.disks().forEach(disk -> disk.getThrottle().setRate(TokenBucket.UNLIMITED));
     }
     assertThat(request.account().getReceivedBytes())
         .isGreaterThan(request.account().getDiskBytes());
@@ -214,8 +255,8 @@ class ScanTest {
         List.of(first, createFullScan(table), createFullScan(table), createFullScan(table)).stream()
             .map(storage::openScan)
             .toList();
-    assertThat(first.account().getDiskBytes()).isPositive();
     assertThat(cluster.scanRows("a", createFullScan(table))).hasSize(ROW_COUNT);
+    assertThat(first.account().getDiskBytes()).isPositive();
     idleReaders.forEach(BatchReader::close);
   }
 
@@ -225,7 +266,7 @@ class ScanTest {
   }
 
   private static long getServedBytes(Disk disk) {
-    return disk.getBucket().getUsage().bytes();
+    return disk.getUsage().bytes();
   }
 
   private static List<List<Object>> selectRows(Predicate<List<Object>> predicate, int[] columns) {

@@ -6,8 +6,9 @@ import java.util.List;
  * The workers that may run a query, with what each can give it.
  *
  * @param cpuTimeFactor the CPU time of their cores for work whose nominal time is one second
+ * @param seekBytes the bytes that a disk could read in the time of a seek, as a mean
  */
-public record ClusterResources(List<Worker> workers, double cpuTimeFactor) {
+public record ClusterResources(List<Worker> workers, double cpuTimeFactor, double seekBytes) {
   /**
    * One usable worker. Every rate is measured and positive.
    *
@@ -35,8 +36,13 @@ public record ClusterResources(List<Worker> workers, double cpuTimeFactor) {
     workers = List.copyOf(workers);
   }
 
+  /** Describes workers whose disks have no seek time. */
+  public ClusterResources(List<Worker> workers, double cpuTimeFactor) {
+    this(workers, cpuTimeFactor, 0);
+  }
+
   public ClusterResources withWorkers(List<Worker> newWorkers) {
-    return new ClusterResources(newWorkers, cpuTimeFactor);
+    return new ClusterResources(newWorkers, cpuTimeFactor, seekBytes);
   }
 
   /** Returns these workers with every disk rate and every link rate multiplied by a factor. */

@@ -138,6 +138,7 @@ record SystemTables(StatementContext context) implements CatalogSource {
         .setValue("disk_count", worker.diskCount())
         .setValue("memory_bytes", worker.memoryBytes())
         .setValue("disk_bytes_per_second", worker.rates().getTotalDiskBytesPerSecond())
+        .setValue("disk_seek_seconds", worker.rates().diskSeekSeconds())
         .setValue("link_bytes_per_second", worker.rates().linkBytesPerSecond());
   }
 

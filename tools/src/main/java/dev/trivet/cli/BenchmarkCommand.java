@@ -3,6 +3,8 @@ package dev.trivet.cli;
 import dev.trivet.benchmark.Dataset;
 import dev.trivet.benchmark.DirectoryWorkload;
 import dev.trivet.benchmark.FileCache;
+import dev.trivet.benchmark.QueryBenchmark;
+import dev.trivet.benchmark.ScanBenchmark;
 import dev.trivet.benchmark.SiltmarkWorkload;
 import dev.trivet.benchmark.SpillWorkload;
 import dev.trivet.benchmark.TransferBenchmark;
@@ -221,6 +223,23 @@ final class BenchmarkCommand {
         dataset,
         (url, _) -> {
           benchmark.run(url);
+          return true;
+        });
+    return 0;
+  }
+
+  @Command(
+      name = "scan",
+      description =
+          "Scan the largest table, and print each worker's share of its disks' sequential rate.",
+      footer = EXAMPLE + "scan --profile real-node-2 --scale-factor 125")
+  int runScan(@Mixin BenchmarkOptions options, @Mixin SiltmarkOptions siltmark)
+      throws IOException, SQLException {
+    QueryBenchmark base = options.createQueryBenchmark(siltmark.createWorkload());
+    options.runOnCluster(
+        base.dataset(),
+        (url, _) -> {
+          new ScanBenchmark(base.options(), options.getOutput()).printShares(url);
           return true;
         });
     return 0;

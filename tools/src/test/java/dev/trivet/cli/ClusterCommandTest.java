@@ -118,7 +118,7 @@ class ClusterCommandTest {
   void dataAndCatalogFilesArePrivate() throws IOException {
     for (JsonNode node : readStatus().required("nodes")) {
       Path disk = Path.of(node.required("data_directories").get(0).asString());
-      for (Path path : List.of(disk.getParent(), disk, disk.resolve("identity"))) {
+      for (Path path : List.of(disk.getParent(), disk, disk.resolve("node.toml"))) {
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
             .as(path.toString())
             .endsWith("------");

@@ -320,9 +320,7 @@ final class HeartbeatMonitor implements Membership {
         worker.laneCount(),
         worker.diskCount(),
         worker.memoryBytes(),
-        new NodeRates(
-            rates.diskBytesPerSecond(),
-            rates.linkBytesPerSecond(),
+        rates.withCoreCount(
             laneShare == null ? rates.coreCount() : laneShare * worker.laneCount()));
   }
 }

@@ -119,7 +119,9 @@ public final class QueryRunner {
     return optimize(
         request,
         new ClusterResources(
-            workers.stream().map(w -> describe(w, grantBytes)).toList(), cpuSpeed.getTimeFactor()));
+            workers.stream().map(w -> describe(w, grantBytes)).toList(),
+            cpuSpeed.getTimeFactor(),
+            workers.stream().mapToDouble(w -> w.rates().getSeekBytes()).average().orElse(0)));
   }
 
   static List<WorkerStatus> checkAnyWorker(List<WorkerStatus> workers) {
@@ -160,7 +162,9 @@ public final class QueryRunner {
         worker.getNodeId(),
         worker.laneCount(),
         // Files are striped evenly, so the slowest disk sets the pace of all.
-        worker.diskCount() * Collections.min(worker.rates().diskBytesPerSecond()),
+        worker.diskCount()
+            * Collections.min(worker.rates().diskBytesPerSecond())
+            * worker.rates().pageCacheSpeedup(),
         worker.rates().linkBytesPerSecond(),
         worker.rates().coreCount(),
         Math.min(grantBytes, worker.memoryBytes()));
