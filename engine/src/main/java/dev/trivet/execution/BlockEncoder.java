@@ -10,6 +10,7 @@ import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.columnar.encoding.ByteOutput;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** Encodes batches into blocks that a {@link BlockDecoder} decodes: a run of encoded batches. */
 public final class BlockEncoder implements BatchSink {
@@ -24,15 +25,21 @@ public final class BlockEncoder implements BatchSink {
   private static final int MAX_BATCH_VALUE_COUNT = 1 << 15;
 
   private final List<DataType> types;
-  private final Consumer<byte[]> consumer;
+  private final ObjIntConsumer<byte[]> consumer;
   private final BatchBuilder smallBatches;
   private ByteOutput block = new ByteOutput();
   private final long firstBlockRowCount;
   private long rowCount;
+  private int blockRowCount;
   private long readerBytes;
 
   /** Creates a writer that ends its first block after {@code firstBlockRowCount} rows, if any. */
   public BlockEncoder(List<DataType> types, int firstBlockRowCount, Consumer<byte[]> consumer) {
+    this(types, firstBlockRowCount, (block, _) -> consumer.accept(block));
+  }
+
+  /** {@code consumer} also receives each block's row count. */
+  BlockEncoder(List<DataType> types, int firstBlockRowCount, ObjIntConsumer<byte[]> consumer) {
     this.types = types;
     this.firstBlockRowCount = firstBlockRowCount;
     this.consumer = consumer;
@@ -106,6 +113,7 @@ public final class BlockEncoder implements BatchSink {
 
   private void encodeSlice(Batch batch) {
     BatchCodec.encode(types, batch, block);
+    blockRowCount += batch.rowCount();
     long valueBytes = (long) batch.rowCount() * types.size() * Long.BYTES;
     readerBytes = Math.max(readerBytes, 2L * block.getSize() + valueBytes);
     if (block.getSize() >= BLOCK_BYTES) {
@@ -115,7 +123,8 @@ public final class BlockEncoder implements BatchSink {
 
   private void endBlock() {
     if (block.getSize() > 0) {
-      consumer.accept(block.toByteArray());
+      consumer.accept(block.toByteArray(), blockRowCount);
+      blockRowCount = 0;
       block = new ByteOutput();
     }
   }

@@ -1,7 +1,5 @@
 package dev.trivet.execution;
 
-import dev.trivet.columnar.Batch;
-import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.DataType;
 import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Futures;
@@ -47,7 +45,9 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
 
   @Override
   public SpillFile createSpillFile(List<DataType> types) {
-    return new StoredSpillFile(types);
+    BlockStore store = new BlockStore(space, createReservation(), 0);
+    openStores.add(store);
+    return new StoredSpillFile(types, store, account, spilledBytes, () -> openStores.remove(store));
   }
 
   @Override
@@ -66,45 +66,5 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
     threads.close();
     openStores.forEach(BlockStore::close);
     grant.releaseAll();
-  }
-
-  private final class StoredSpillFile implements SpillFile {
-    private final List<DataType> types;
-    private final BlockStore store = new BlockStore(space, createReservation(), 0);
-    private final BlockEncoder writer;
-
-    StoredSpillFile(List<DataType> types) {
-      this.types = types;
-      writer = new BlockEncoder(types, 0, block -> store.append(block, account));
-      openStores.add(store);
-    }
-
-    @Override
-    public void accept(Batch batch) {
-      writer.accept(batch);
-    }
-
-    @Override
-    public void finish() {
-      // The disk serves this file's reads after its queued writes, so there is no need to wait.
-      writer.finish();
-      spilledBytes.addAndGet(store.getFileBytes());
-    }
-
-    @Override
-    public long getRowCount() {
-      return writer.getRowCount();
-    }
-
-    @Override
-    public BatchReader openReader() {
-      return BlockDecoder.open(types, store, 1, account);
-    }
-
-    @Override
-    public void close() {
-      store.close();
-      openStores.remove(store);
-    }
   }
 }

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
-import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.encoding.BatchCodec;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** An operator context with a given memory grant, whose spill files stay in memory. */
 public final class TestOperatorContext implements OperatorContext {
@@ -43,7 +46,7 @@ public final class TestOperatorContext implements OperatorContext {
   }
 
   @Override
-  public SpillFile createSpillFile(List<DataType> types) {
+  public synchronized SpillFile createSpillFile(List<DataType> types) {
     spillFileCount++;
     openSpillFileCount++;
     return new InMemorySpillFile(types);
@@ -63,7 +66,7 @@ public final class TestOperatorContext implements OperatorContext {
     }
 
     @Override
-    public void accept(Batch batch) {
+    public synchronized void accept(Batch batch) {
       BatchBuilder copy = new BatchBuilder(types);
       copy.append(batch);
       batches.add(copy.build());
@@ -80,15 +83,48 @@ public final class TestOperatorContext implements OperatorContext {
     }
 
     @Override
-    public BatchReader openReader() {
+    public long getBytes() {
+      return batches.stream().mapToLong(batch -> BatchCodec.encode(types, batch).length).sum();
+    }
+
+    @Override
+    public BatchSink openWriter() {
+      return this;
+    }
+
+    @Override
+    public List<Reader> openReaders(int readerCount) {
       assertThat(finished && !closed).as("file is finished and not closed").isTrue();
       Iterator<Batch> iterator = batches.iterator();
-      return () -> iterator.hasNext() ? iterator.next() : null;
+      AtomicLong nextRow = new AtomicLong();
+      return Stream.generate(() -> openReader(iterator, nextRow)).limit(readerCount).toList();
+    }
+
+    private Reader openReader(Iterator<Batch> iterator, AtomicLong nextRow) {
+      return new Reader() {
+        private long firstRow;
+
+        @Override
+        public Batch read() {
+          synchronized (InMemorySpillFile.this) {
+            Batch batch = iterator.hasNext() ? iterator.next() : null;
+            firstRow = nextRow.getAndAdd(batch == null ? 0 : batch.rowCount());
+            return batch;
+          }
+        }
+
+        @Override
+        public long getFirstRow() {
+          return firstRow;
+        }
+      };
     }
 
     @Override
     public void close() {
-      openSpillFileCount -= closed ? 0 : 1;
+      synchronized (TestOperatorContext.this) {
+        openSpillFileCount -= closed ? 0 : 1;
+      }
       closed = true;
     }
   }

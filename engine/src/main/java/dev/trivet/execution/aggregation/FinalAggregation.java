@@ -7,6 +7,7 @@ import dev.trivet.columnar.Field;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.SpillFile;
+import dev.trivet.execution.SpillPartitions;
 import dev.trivet.plan.PlanNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ final class FinalAggregation implements BatchSink {
   /** The groups at which partitioning starts, in batches, so that small test batches reach it. */
   private static final int PARTITIONING_BATCH_COUNT = 64;
 
+  private static final int MIN_SPILL_PARTITION_COUNT = 4;
+  private static final int MAX_SPILL_PARTITION_COUNT = 32;
+
   private final PlanNode.Aggregate node;
   private final List<Field> fields;
   private final OperatorContext context;
@@ -32,6 +36,7 @@ final class FinalAggregation implements BatchSink {
   private final int level;
   private @Nullable GroupStates states;
   private @Nullable SpillPartitions partitions;
+  private SpillPartitions.@Nullable Writer spillWriter;
   private final MemoryReservation bufferMemory;
   private @Nullable PartitionBuffers buffers;
 
@@ -101,13 +106,16 @@ final class FinalAggregation implements BatchSink {
     }
     GroupStates groups = getStates();
     if (partitions == null && !tryReserve(groups, batch.rowCount())) {
-      partitions =
-          new SpillPartitions(Field.getTypes(fields), level, groups.getReservedBytes(), context);
+      // The write buffers take about an eighth of the table's memory.
+      long affordableCount = groups.getReservedBytes() / 8 / SpillFile.BUFFER_BYTES;
+      int count = Math.clamp(affordableCount, MIN_SPILL_PARTITION_COUNT, MAX_SPILL_PARTITION_COUNT);
+      partitions = new SpillPartitions(context, Field.getTypes(fields), count, level);
+      spillWriter = partitions.openWriter();
     }
-    if (partitions == null) {
+    if (spillWriter == null) {
       groups.add(batch);
     } else {
-      groups.addOrSpill(batch, partitions);
+      groups.addOrSpill(batch, spillWriter);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.trivet.columnar.Field;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
+import dev.trivet.execution.SpillPartitions;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
 import java.util.Arrays;
@@ -92,10 +93,15 @@ final class GroupStates implements AutoCloseable {
     accumulate(batch, table.findOrAdd(batch.selectColumns(keyIndexes)));
   }
 
-  /** Aggregates the rows of existing groups, and writes the others to {@code partitions}. */
-  void addOrSpill(Batch batch, SpillPartitions partitions) {
+  /** Aggregates the rows of existing groups, and writes the others to {@code writer}. */
+  void addOrSpill(Batch batch, SpillPartitions.Writer writer) {
     int[] groups = table.find(batch.selectColumns(keyIndexes));
-    partitions.write(batch, groups, table.getTags());
+    int[] partitions = writer.assignPartitions(table.getTags(), batch.rowCount());
+    for (int row = 0; row < batch.rowCount(); row++) {
+      partitions[row] =
+          groups[row] == GroupIndex.ABSENT ? partitions[row] : SpillPartitions.RESIDENT;
+    }
+    writer.spillRows(batch, 0);
     int[] rows = new int[batch.rowCount()];
     int count = 0;
     for (int row = 0; row < batch.rowCount(); row++) {

@@ -5,19 +5,20 @@ import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.ByteStringVector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Packed build rows that wait to become a {@link JoinTable}, in chunks so that none is copied. */
 final class BuildRows {
   private static final int CHUNK_ROW_COUNT = 2048;
 
   /** Keeps a table's arrays within Java's array size limit. */
-  private static final long MAX_TABLE_BYTES = 2_000_000_000L;
+  static final long MAX_TABLE_BYTES = 2_000_000_000L;
 
   private final JoinSpec spec;
   private List<Batch> chunks = new ArrayList<>();
   private BatchBuilder openChunk;
-  private long rowCount;
-  private long rowBytes;
+  private volatile long rowCount;
+  private volatile long rowBytes;
 
   BuildRows(JoinSpec spec) {
     this.spec = spec;
@@ -57,8 +58,11 @@ final class BuildRows {
     return getTableBytes() + rowBytes;
   }
 
-  boolean exceedsTableLimit() {
-    return getTableBytes() > MAX_TABLE_BYTES;
+  /** Passes all rows to {@code consumer}, and releases them meanwhile. */
+  void drainRows(Consumer<Batch> consumer) {
+    for (List<Batch> taken = takeChunks(); !taken.isEmpty(); ) {
+      consumer.accept(taken.removeLast());
+    }
   }
 
   /** Removes and returns all rows. */

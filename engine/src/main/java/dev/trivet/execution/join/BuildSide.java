@@ -1,6 +1,7 @@
 package dev.trivet.execution.join;
 
 import dev.trivet.execution.MemoryReservation;
+import dev.trivet.execution.SpillPartitions;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ public final class BuildSide {
   final int depth;
   final int residentCount;
   final long rowCount;
-  final @Nullable SpillPartitions spilled;
+  final SpillPartitions spilled;
 
   private final MemoryReservation memory;
   private final AtomicInteger tableUserCount = new AtomicInteger(1);
@@ -19,7 +20,7 @@ public final class BuildSide {
   BuildSide(
       JoinTable table,
       MemoryReservation memory,
-      @Nullable SpillPartitions spilled,
+      SpillPartitions spilled,
       int residentCount,
       int depth,
       long rowCount) {
@@ -31,7 +32,7 @@ public final class BuildSide {
     this.rowCount = rowCount;
   }
 
-  /** Adds users. Each one is a {@link JoinOperator} that will finish, or a call of release. */
+  /** Adds users. Each one is a {@link ProbeGroup} that will finish, or a call of release. */
   public void retain(int userCount) {
     tableUserCount.addAndGet(userCount);
     fileUserCount.addAndGet(userCount);
@@ -41,6 +42,10 @@ public final class BuildSide {
   public void release() {
     releaseTable();
     releaseFiles();
+  }
+
+  boolean hasSpilled() {
+    return residentCount < HybridBuild.PARTITION_COUNT;
   }
 
   JoinTable getTable() {
@@ -59,7 +64,7 @@ public final class BuildSide {
   }
 
   void releaseFiles() {
-    if (fileUserCount.decrementAndGet() == 0 && spilled != null) {
+    if (fileUserCount.decrementAndGet() == 0) {
       spilled.close();
     }
   }

@@ -4,118 +4,174 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.RowUnpacker;
+import dev.trivet.execution.LaneTeam;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.SpillFile;
-import java.util.BitSet;
+import dev.trivet.execution.SpillPartitions;
+import dev.trivet.plan.JoinType;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Joins the build and probe files of one spilled partition. */
+/** Joins spilled partitions one after another, each on all lanes. The team's leader runs it. */
 final class SpilledJoin {
-  /** A partition this small is loaded without asking, so that any grant makes progress. */
-  private static final int MIN_PIECE_ROW_COUNT = 1024;
+  /** This much of a partition is loaded without asking, so that any grant makes progress. */
+  private static final int MIN_PIECE_BYTES = 8 << 10;
 
   private final JoinSpec spec;
   private final OperatorContext context;
-  private final BatchSink downstream;
-  private final RowUnpacker unpacker;
-  private final KeyCoder coder;
+  private final LaneTeam team;
+  private final List<BatchSink> downstreams;
 
-  SpilledJoin(JoinSpec spec, OperatorContext context, BatchSink downstream) {
+  SpilledJoin(JoinSpec spec, OperatorContext context, LaneTeam team, List<BatchSink> downstreams) {
     this.spec = spec;
     this.context = context;
-    this.downstream = downstream;
-    unpacker = new RowUnpacker(spec.probeLayout);
-    coder = new KeyCoder(spec, spec.probeKeyIndexes);
+    this.team = team;
+    this.downstreams = downstreams;
   }
 
-  /** Joins a partition of {@code parent}. A null file has no rows. */
-  void joinPartition(
-      BuildSide parent, @Nullable SpillFile buildFile, @Nullable SpillFile probeFile) {
-    if ((buildFile == null && !spec.join.type().keepsUnmatchedLeft())
-        || (probeFile == null && !spec.join.type().keepsUnmatchedRight())
-        || !downstream.needsInput()) {
-      return;
+  /** Returns whether every lane's downstream sink needs more rows. */
+  boolean needsOutput() {
+    return downstreams.stream().allMatch(BatchSink::needsInput);
+  }
+
+  void joinPartitions(BuildSide parent, SpillPartitions probeFiles) {
+    for (int index = parent.residentCount; index < HybridBuild.PARTITION_COUNT; index++) {
+      SpillFile buildFile = parent.spilled.getFile(index);
+      SpillFile probeFile = probeFiles.getFile(index);
+      if ((buildFile != null || spec.join.type().keepsUnmatchedLeft())
+          && (probeFile != null || spec.join.type().keepsUnmatchedRight())
+          && needsOutput()) {
+        joinPartition(parent, buildFile, probeFile);
+      }
     }
-    long buildRowCount = buildFile == null ? 0 : buildFile.getRowCount();
+  }
+
+  /** A null file has no rows. */
+  private void joinPartition(
+      BuildSide parent, @Nullable SpillFile buildFile, @Nullable SpillFile probeFile) {
     try (MemoryReservation readBuffers = context.createReservation()) {
-      readBuffers.resize(2L * SpillFile.BUFFER_BYTES);
+      readBuffers.resize(2L * SpillFile.BUFFER_BYTES * team.getLaneCount());
       // A partition that kept most of its parent's rows has a hot key, which no hash can split.
-      if (buildRowCount > MIN_PIECE_ROW_COUNT && buildRowCount < parent.rowCount * 3 / 4) {
-        JoinBuilder builder =
-            new JoinBuilder(spec, context, parent.depth + 1, build -> probeAll(build, probeFile));
-        forEachBatch(buildFile, builder::acceptPacked);
-        builder.finish();
+      if (buildFile != null
+          && estimateRowBytes(buildFile) > MIN_PIECE_BYTES
+          && buildFile.getRowCount() < parent.rowCount * 3 / 4) {
+        joinRecursively(buildFile, probeFile, parent.depth + 1);
       } else {
         joinPieces(buildFile, probeFile);
       }
     }
   }
 
-  private void probeAll(BuildSide build, @Nullable SpillFile probeFile) {
-    JoinOperator operator = new JoinOperator(spec, build, context, downstream);
-    forEachBatch(probeFile, packed -> operator.accept(unpacker.unpack(packed)));
-    operator.complete();
+  private long estimateRowBytes(SpillFile buildFile) {
+    long wordBytes = buildFile.getRowCount() * spec.buildLayout.getWordCount() * Long.BYTES;
+    return Math.max(wordBytes, buildFile.getBytes());
+  }
+
+  private void joinRecursively(SpillFile buildFile, @Nullable SpillFile probeFile, int depth) {
+    HybridBuild build = new HybridBuild(spec, context, team, depth);
+    List<SpillFile.Reader> buildReaders = openReaders(buildFile);
+    team.runOnAllLanes(lane -> readAll(buildReaders, lane, packed -> build.addRows(lane, packed)));
+    // Opened first, so that the disks read ahead while the table is built.
+    List<SpillFile.Reader> probeReaders = openReaders(probeFile);
+    ProbeGroup group = new ProbeGroup(spec, build.buildSide(), context, team);
+    team.runOnAllLanes(
+        lane -> {
+          BatchSink prober = group.openProber(lane, downstreams.get(lane));
+          RowUnpacker unpacker = new RowUnpacker(spec.probeLayout);
+          readAll(probeReaders, lane, packed -> prober.accept(unpacker.unpack(packed)));
+        });
+    group.emitRemainingRows();
   }
 
   /** A block nested loop: reads the probe file once for each piece that fits in memory. */
   private void joinPieces(@Nullable SpillFile buildFile, @Nullable SpillFile probeFile) {
-    long probeRowCount = probeFile == null ? 0 : probeFile.getRowCount();
-    BitSet probeMatches = new BitSet();
-    BuildRows piece = new BuildRows(spec);
-    try (MemoryReservation matchMemory = context.createReservation();
-        MemoryReservation memory = context.createReservation()) {
-      matchMemory.resize(probeRowCount / Byte.SIZE);
-      forEachBatch(
-          buildFile,
-          packed -> {
-            piece.add(packed);
-            if (piece.exceedsTableLimit() || !memory.tryResize(piece.getPeakBytes())) {
-              memory.resize(piece.getPeakBytes());
-              if (piece.getRowCount() >= MIN_PIECE_ROW_COUNT) {
-                probePiece(piece, probeFile, probeMatches, /* isLastPiece= */ false);
-                memory.close();
+    JoinType type = spec.join.type();
+    boolean tracksProbeRows = type.keepsUnmatchedLeft() || type == JoinType.SEMI;
+    long trackedRowCount = probeFile != null && tracksProbeRows ? probeFile.getRowCount() : 0;
+    List<SpillFile.Reader> buildReaders = openReaders(buildFile);
+    try (MemoryReservation matchMemory = context.createReservation()) {
+      matchMemory.resize(trackedRowCount / Byte.SIZE);
+      ProbeMatches matches = new ProbeMatches(trackedRowCount);
+      boolean isLastPiece = false;
+      while (!isLastPiece && needsOutput()) {
+        try (MemoryReservation memory = context.createReservation()) {
+          List<BuildRows> piece =
+              Stream.generate(() -> new BuildRows(spec)).limit(team.getLaneCount()).toList();
+          isLastPiece = buildFile == null || !fillPiece(buildReaders, piece, memory);
+          probePiece(TableBuilder.build(spec, piece, team), probeFile, matches, isLastPiece);
+        }
+      }
+    }
+    buildReaders.forEach(BatchReader::close);
+  }
+
+  /** Returns true if {@code memory} is exhausted, and false if the readers are. */
+  private boolean fillPiece(
+      List<SpillFile.Reader> readers, List<BuildRows> piece, MemoryReservation memory) {
+    AtomicBoolean isFull = new AtomicBoolean();
+    team.runOnAllLanes(
+        lane -> {
+          Batch packed;
+          while (!isFull.get() && (packed = readers.get(lane).read()) != null) {
+            context.checkpoint();
+            piece.get(lane).add(packed);
+            synchronized (this) {
+              long bytes = TableBuilder.getPeakBytes(spec, piece);
+              if (bytes > BuildRows.MAX_TABLE_BYTES || !memory.tryResize(bytes)) {
+                memory.resize(bytes);
+                isFull.compareAndSet(false, bytes >= 2 * MIN_PIECE_BYTES);
               }
             }
-          });
-      probePiece(piece, probeFile, probeMatches, /* isLastPiece= */ true);
-    }
+          }
+        });
+    return isFull.get();
   }
 
   private void probePiece(
-      BuildRows piece, @Nullable SpillFile probeFile, BitSet probeMatches, boolean isLastPiece) {
-    TableProber prober =
-        new TableProber(spec, new JoinTable(spec, piece.takeChunks()), context, downstream);
-    int firstRow = 0;
-    try (BatchReader reader = openReader(probeFile)) {
-      for (Batch packed = reader.read(); packed != null; packed = reader.read()) {
-        context.checkpoint();
-        Batch batch = unpacker.unpack(packed);
-        boolean[] matched = new boolean[batch.rowCount()];
-        for (int row = 0; row < matched.length; row++) {
-          matched[row] = probeMatches.get(firstRow + row);
-        }
-        prober.probePiece(batch, coder.encode(batch), matched, isLastPiece);
-        for (int row = 0; row < matched.length; row++) {
-          probeMatches.set(firstRow + row, matched[row]);
-        }
-        firstRow = Math.addExact(firstRow, matched.length);
-      }
+      JoinTable table, @Nullable SpillFile probeFile, ProbeMatches matches, boolean isLastPiece) {
+    boolean[] buildMatches = TableProber.createBuildMatches(spec, table);
+    List<TableProber> probers =
+        downstreams.stream()
+            .map(sink -> new TableProber(spec, table, buildMatches, context, sink))
+            .toList();
+    List<SpillFile.Reader> readers = openReaders(probeFile);
+    team.runOnAllLanes(
+        lane -> {
+          RowUnpacker unpacker = new RowUnpacker(spec.probeLayout);
+          KeyCoder coder = new KeyCoder(spec, spec.probeKeyIndexes);
+          readAll(
+              readers,
+              lane,
+              packed -> {
+                Batch batch = unpacker.unpack(packed);
+                long firstRow = readers.get(lane).getFirstRow();
+                boolean[] matched = matches.getFlags(firstRow, batch.rowCount());
+                probers.get(lane).probePiece(batch, coder.encode(batch), matched, isLastPiece);
+                matches.addFlags(firstRow, matched);
+              });
+        });
+    if (needsOutput()) {
+      team.runOnAllLanes(lane -> probers.get(lane).emitBuildRows(lane, probers.size()));
     }
-    prober.finish();
   }
 
-  private void forEachBatch(@Nullable SpillFile file, Consumer<Batch> consumer) {
-    try (BatchReader reader = openReader(file)) {
+  private List<SpillFile.Reader> openReaders(@Nullable SpillFile file) {
+    return file == null ? List.of() : file.openReaders(team.getLaneCount());
+  }
+
+  private void readAll(List<SpillFile.Reader> readers, int lane, Consumer<Batch> consumer) {
+    if (readers.isEmpty()) {
+      return;
+    }
+    try (BatchReader reader = readers.get(lane)) {
       for (Batch batch = reader.read(); batch != null; batch = reader.read()) {
         context.checkpoint();
         consumer.accept(batch);
       }
     }
-  }
-
-  private static BatchReader openReader(@Nullable SpillFile file) {
-    return file == null ? () -> null : file.openReader();
   }
 }

@@ -34,7 +34,13 @@ final class TableProber {
   /** For each probe row, some matching build row, or -1. */
   private int[] matches = new int[0];
 
-  TableProber(JoinSpec spec, JoinTable table, OperatorContext context, BatchSink downstream) {
+  /** The probers of one input share {@code buildMatches}, in which they only ever set flags. */
+  TableProber(
+      JoinSpec spec,
+      JoinTable table,
+      boolean[] buildMatches,
+      OperatorContext context,
+      BatchSink downstream) {
     this.type = spec.join.type();
     this.table = table;
     this.context = context;
@@ -45,8 +51,12 @@ final class TableProber {
     projector = new PairProjector(spec, table, spec.join.outputs());
     needsOneMatch = type == JoinType.SEMI || type == JoinType.ANTI || type == JoinType.MARK;
     emitsPairs = !needsOneMatch && type != JoinType.RIGHT_SEMI && type != JoinType.RIGHT_ANTI;
-    buildMatches = new boolean[type.tracksRightMatches() ? table.getRowCount() : 0];
+    this.buildMatches = buildMatches;
     isLookup = emitsPairs && filter == null && table.hasUniqueCodes() && !type.tracksRightMatches();
+  }
+
+  static boolean[] createBuildMatches(JoinSpec spec, JoinTable table) {
+    return new boolean[spec.join.type().tracksRightMatches() ? table.getRowCount() : 0];
   }
 
   /** Joins a batch whose rows can match only this table. */
@@ -94,16 +104,17 @@ final class TableProber {
     }
   }
 
-  /** Emits the build rows that the join type asks for once all probe rows are seen. */
-  void finish() {
+  /** Emits a lane's share of the build rows that are due once all lanes' probes have ended. */
+  void emitBuildRows(int lane, int laneCount) {
+    int end = (int) (buildMatches.length * (lane + 1L) / laneCount);
     int capacity = context.getBatchRowCount();
     reserveRows(capacity);
     int count = 0;
-    for (int row = 0; row < buildMatches.length; row++) {
+    for (int row = (int) ((long) buildMatches.length * lane / laneCount); row < end; row++) {
       if (buildMatches[row] == (type == JoinType.RIGHT_SEMI)) {
         buildRows[count++] = row;
       }
-      if (count == capacity || (count > 0 && row == buildMatches.length - 1)) {
+      if (count == capacity || (count > 0 && row == end - 1)) {
         context.checkpoint();
         projector.projectBuildRows(buildRows, count, output);
         count = 0;

@@ -6,7 +6,7 @@
  * most of them ({@link dev.trivet.execution.join.JoinTable}). Dense keys index the bitmap directly.
  *
  * <p>When memory runs out, the builder evicts hash partitions to disk. {@link
- * dev.trivet.execution.join.JoinOperator} spills their probe rows and joins each pair afterwards,
+ * dev.trivet.execution.join.ProbeGroup} spills their probe rows and joins each pair afterwards,
  * partitioning again as needed. A partition that does not shrink, such as one hot key, is joined a
  * memory-sized piece at a time.
  */

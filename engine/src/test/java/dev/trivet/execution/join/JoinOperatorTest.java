@@ -26,9 +26,11 @@ import dev.trivet.plan.PlanNode.JoinKey;
 import dev.trivet.plan.PlanNode.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,7 +87,7 @@ class JoinOperatorTest {
     left.addAll(List.of(new Row(7L, 3, "some"), new Row(7L, 9, "none")));
     TestOperatorContext context = new TestOperatorContext(256, 10_000);
     verify(new Scenario(type, left, right, Domain.ofRange(true, 0, 20_000), false, true), context);
-    assertThat(context.getSpillFileCount()).isGreaterThan(2 * SpillPartitions.COUNT);
+    assertThat(context.getSpillFileCount()).isGreaterThan(2 * 2 * HybridBuild.PARTITION_COUNT);
   }
 
   @ParameterizedTest
@@ -119,9 +121,9 @@ class JoinOperatorTest {
             false,
             false);
     TestOperatorContext context = new TestOperatorContext(256, 1 << 30);
-    assertThat(run(scenario, context, 1000).stream().sorted().toList())
+    assertThat(run(scenario, context, 1000, 3).stream().sorted().toList())
         .isEqualTo(runNestedLoop(scenario).stream().sorted().toList());
-    assertThat(context.getSpillFileCount()).isEqualTo(2 * SpillPartitions.COUNT);
+    assertThat(context.getSpillFileCount()).isEqualTo(2 * HybridBuild.PARTITION_COUNT);
     context.assertReleased();
   }
 
@@ -138,17 +140,20 @@ class JoinOperatorTest {
   }
 
   private static void verify(Scenario scenario, TestOperatorContext context) {
-    assertThat(run(scenario, context).stream().sorted().toList())
-        .isEqualTo(runNestedLoop(scenario).stream().sorted().toList());
-    context.assertReleased();
+    List<String> expected = runNestedLoop(scenario).stream().sorted().toList();
+    for (int laneCount : new int[] {1, 3}) {
+      assertThat(run(scenario, context, Join.NO_MEMORY_LIMIT, laneCount).stream().sorted().toList())
+          .isEqualTo(expected);
+      context.assertReleased();
+    }
   }
 
   private static List<String> run(Scenario scenario, TestOperatorContext context) {
-    return run(scenario, context, Join.NO_MEMORY_LIMIT);
+    return run(scenario, context, Join.NO_MEMORY_LIMIT, 1);
   }
 
   private static List<String> run(
-      Scenario scenario, TestOperatorContext context, long maxResidentBytes) {
+      Scenario scenario, TestOperatorContext context, long maxResidentBytes, int laneCount) {
     Expression residual =
         scenario.hasResidual
             ? new Call("<", List.of(LEFT.get(1), RIGHT.get(1)), DataType.BOOLEAN)
@@ -173,19 +178,28 @@ class JoinOperatorTest {
             List.of(),
             maxResidentBytes);
     JoinSpec spec = new JoinSpec(join, createFields(Domain.ANY), createFields(scenario.keyDomain));
-    List<String> rows = new ArrayList<>();
-    push(
-        scenario.right,
-        context,
-        new JoinBuilder(
+    List<String> rows = Collections.synchronizedList(new ArrayList<>());
+    CompletableFuture<ProbeGroup> group = new CompletableFuture<>();
+    List<BatchSink> builders =
+        JoinBuilder.create(
             spec,
             context,
-            build ->
-                push(
-                    scenario.left,
-                    context,
-                    new JoinOperator(spec, build, context, collect(rows)))));
+            laneCount,
+            build -> group.complete(new ProbeGroup(spec, build, context, laneCount)));
+    TestLanes.runLanes(
+        laneCount,
+        lane -> {
+          push(selectShare(scenario.right, lane, laneCount), context, builders.get(lane));
+          push(
+              selectShare(scenario.left, lane, laneCount),
+              context,
+              group.join().openProber(collect(rows)));
+        });
     return rows;
+  }
+
+  private static List<Row> selectShare(List<Row> rows, int lane, int laneCount) {
+    return rows.subList(rows.size() * lane / laneCount, rows.size() * (lane + 1) / laneCount);
   }
 
   private static List<String> runNestedLoop(Scenario scenario) {
