@@ -65,6 +65,11 @@ public final class HeapAccount {
     return object;
   }
 
+  /** Like {@link #allocateObject} for an {@code owner} that exists already, which it returns. */
+  public static <T> T chargeObject(T owner, long bytes) {
+    return allocateObject(bytes, () -> owner);
+  }
+
   /** Returns a new array from {@link #allocateObject}. */
   public static byte[] allocateBytes(int length) {
     return allocateObject(length, () -> new byte[length]);

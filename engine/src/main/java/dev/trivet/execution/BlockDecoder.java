@@ -3,6 +3,7 @@ package dev.trivet.execution;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.io.Futures;
@@ -17,9 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the blocks of a {@link BlockEncoder}, from a local store or from another node. */
 public final class BlockDecoder implements BatchReader {
+  /** The object headers of a vector and its array. */
+  private static final int VECTOR_BYTES = 48;
+
   private final List<DataType> types;
   private final BlockQueue blocks;
   private int blockLength;
+  private long chargedBytes;
   private ByteInput input = new ByteInput(new byte[0], 0);
 
   /**
@@ -65,7 +70,14 @@ public final class BlockDecoder implements BatchReader {
       input = new ByteInput(block, 0);
       blockLength = block.length;
     }
-    return BatchCodec.decode(types, input);
+    Batch batch = BatchCodec.decode(types, input);
+    // One batch is in use at a time, so only a larger one than before adds to the account.
+    long bytes = blockLength + types.size() * (VECTOR_BYTES + (long) batch.rowCount() * Long.BYTES);
+    if (bytes > chargedBytes) {
+      HeapAccount.chargeObject(this, bytes - chargedBytes);
+      chargedBytes = bytes;
+    }
+    return batch;
   }
 
   private static final class BlockQueue {

@@ -140,7 +140,7 @@ public final class Expressions {
   }
 
   private static List<Expression> mapAll(List<Expression> list, UnaryOperator<Expression> mapper) {
-    List<Expression> mapped = list.stream().map(mapper).toList();
-    return HeapAccount.allocateObject((long) list.size() * BYTES_PER_TERM, () -> mapped);
+    return HeapAccount.chargeObject(
+        list.stream().map(mapper).toList(), (long) list.size() * BYTES_PER_TERM);
   }
 }

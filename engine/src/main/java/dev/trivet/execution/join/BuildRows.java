@@ -29,7 +29,7 @@ final class BuildRows {
     for (int start = 0; start < packed.rowCount(); ) {
       int end = Math.min(packed.rowCount(), start + CHUNK_ROW_COUNT - openChunk.getRowCount());
       openChunk.appendRange(packed, start, end);
-      if (openChunk.getRowCount() == CHUNK_ROW_COUNT) {
+      if (openChunk.isFull(CHUNK_ROW_COUNT)) {
         closeChunk();
       }
       start = end;
@@ -78,7 +78,7 @@ final class BuildRows {
   }
 
   private void closeChunk() {
-    chunks.add(openChunk.build());
+    chunks.add(openChunk.buildTrimmed());
     openChunk = new BatchBuilder(spec.buildLayout.getPackedTypes());
   }
 }

@@ -56,7 +56,7 @@ final class ExpressionBinder {
       Expression bound =
           context.bindNested(syntax.position(), () -> locateErrors(syntax, () -> bindNode(syntax)));
       // Each use of a view binds its text again, so the statement's length is no bound.
-      return HeapAccount.allocateObject(Expressions.BYTES_PER_TERM, () -> bound);
+      return HeapAccount.chargeObject(bound, Expressions.BYTES_PER_TERM);
     } catch (SqlException error) {
       if (scope.unreachable() && MISSING_FEATURE_STATES.contains(error.getSqlState())) {
         return Constant.ofNull(DataType.UNKNOWN);

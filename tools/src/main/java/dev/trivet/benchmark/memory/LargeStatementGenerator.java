@@ -56,7 +56,7 @@ public final class LargeStatementGenerator {
   }
 
   private int pickSize(int minimum, int maximum) {
-    double exponent = Math.pow(random.nextDouble(), 1.5);
+    double exponent = Math.pow(random.nextDouble(), 2.5);
     return (int) (minimum * Math.pow((maximum + 1.0) / minimum, exponent));
   }
 
