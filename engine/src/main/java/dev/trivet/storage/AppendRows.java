@@ -3,8 +3,9 @@ package dev.trivet.storage;
 import dev.trivet.io.Request;
 
 /**
- * Stages rows on a worker. The payload is a sequence of entries, each a bucket, a row count, a
- * length and that many bytes of a {@code BatchCodec} batch. Without a payload it tests liveness.
+ * Stages rows on a worker. The payload is a sequence of entries, each a bucket, a {@link
+ * BatchSummary}, a length and that many bytes of a {@code BatchCodec} batch. Without a payload it
+ * tests liveness.
  *
  * @param sequence with {@code writerId}, orders the messages of a load alike on both replicas
  */

@@ -11,19 +11,17 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Assigns rows to buckets according to a table's distribution, and groups them by bucket. */
+/** Assigns rows to buckets according to a table's distribution. */
 final class BucketPartitioner {
   /** A replicated table's next rows go to another bucket, so a large one is scanned in parallel. */
   private static final int REPLICATED_RUN_ROW_COUNT = 1 << 14;
 
   /**
-   * A stable order of rows by bucket.
+   * The bucket of each row.
    *
-   * @param destinations each row's position in that order
-   * @param starts each bucket's first position, and then the row count
    * @param keyHashes each row's hash of the distribution key, if the table has one
    */
-  record Partitions(int[] destinations, int[] starts, long @Nullable [] keyHashes) {}
+  record Partitions(int[] buckets, long @Nullable [] keyHashes) {}
 
   private final LoadTarget target;
   private final KeyHasher keyHasher;
@@ -76,21 +74,13 @@ final class BucketPartitioner {
     int rowCount = batch.rowCount();
     long[] hashes = computeHashes(batch);
     int bucketCount = target.replicaMap().getBucketCount();
-    int[] starts = new int[bucketCount + 1];
+    int[] buckets = new int[rowCount];
     for (int row = 0; row < rowCount; row++) {
-      starts[KeyHasher.getBucket(hashes[row], bucketCount) + 1]++;
-    }
-    for (int bucket = 0; bucket < bucketCount; bucket++) {
-      starts[bucket + 1] += starts[bucket];
-    }
-    int[] positions = starts.clone();
-    int[] destinations = new int[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      destinations[row] = positions[KeyHasher.getBucket(hashes[row], bucketCount)]++;
+      buckets[row] = KeyHasher.getBucket(hashes[row], bucketCount);
     }
     totalRowCount += rowCount;
     boolean hasKey = target.layout().distribution() == TableLayout.Distribution.HASH;
-    return new Partitions(destinations, starts, hasKey ? hashes : null);
+    return new Partitions(buckets, hasKey ? hashes : null);
   }
 
   private long[] computeHashes(Batch batch) {

@@ -1,38 +1,33 @@
 package dev.trivet.storage;
 
 import dev.trivet.io.Futures;
+import dev.trivet.io.Sizing;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Limits the row groups that a worker encodes at once, by its cores and its free memory. */
 final class EncoderSlots {
   private static final long MEMORY_BYTES_PER_ENCODER = 48_000_000;
 
+  private final int slotCount;
   private final Semaphore slots;
   private final LongFunction<Runnable> awaitMemory;
 
-  EncoderSlots(long workerBytes, LongFunction<Runnable> awaitMemory) {
+  EncoderSlots(Sizing sizing, LongFunction<Runnable> awaitMemory) {
     this.awaitMemory = awaitMemory;
-    int coreCount = Runtime.getRuntime().availableProcessors();
-    slots = new Semaphore(Math.clamp(workerBytes / MEMORY_BYTES_PER_ENCODER, 1, coreCount), true);
+    slotCount = Math.clamp(sizing.memoryBytes() / MEMORY_BYTES_PER_ENCODER, 1, sizing.laneCount());
+    slots = new Semaphore(slotCount, true);
+  }
+
+  int getSlotCount() {
+    return slotCount;
   }
 
   /**
    * Takes a slot with {@code workingBytes} of memory, and returns the action that releases both.
-   *
-   * @param mayWait false for a caller that holds a slot, since two such callers could deadlock
-   * @return null if no slot is free and {@code mayWait} is false
    */
-  @Nullable Runnable acquireSlot(long workingBytes, boolean mayWait) {
-    try {
-      if (!slots.tryAcquire(mayWait ? Long.MAX_VALUE : 0, TimeUnit.NANOSECONDS)) {
-        return null;
-      }
-    } catch (InterruptedException e) {
-      throw Futures.restoreInterrupt(e);
-    }
+  Runnable acquireSlot(long workingBytes) {
+    Futures.acquirePermits(slots, 1);
     try {
       Runnable releaseMemory = awaitMemory.apply(workingBytes);
       return () -> {

@@ -2,10 +2,9 @@ package dev.trivet.storage;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
-import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.io.Clock;
 import dev.trivet.io.IoAccount;
-import dev.trivet.storage.StagedLoad.StagedBatch;
+import dev.trivet.io.Sizing;
 import dev.trivet.storage.StorageMessages.CompactLoads;
 import dev.trivet.storage.StorageMessages.SealLoad;
 import dev.trivet.storage.StorageMessages.SealedSections;
@@ -29,43 +28,66 @@ final class LoadCompactor {
 
   private static final Duration MIN_PAUSE = Duration.ofMillis(50);
 
+  /** A typical ratio, with which the staged rows of one file fit the staging memory. */
+  private static final int STAGED_TO_STORED_RATIO = 3;
+
   private record LoadScan(StoredLoad load, int bucketCount, long bytes, TableScan reader) {}
 
   private final Function<ScanRequest, TableScan> openScan;
   private final StagingArea staging;
   private final LoadSealer sealer;
+  private final Sizing sizing;
   private final IoAccount account;
 
   LoadCompactor(
       Function<ScanRequest, TableScan> openScan,
       StagingArea staging,
       LoadSealer sealer,
+      Sizing sizing,
       IoAccount account) {
     this.openScan = openScan;
     this.staging = staging;
     this.sealer = sealer;
+    this.sizing = sizing;
     this.account = account;
   }
 
   /** Runs one compaction at a time, so a repeated request cannot stage its rows twice. */
   synchronized SealedSections compact(CompactLoads request) {
     long loadId = request.loadId();
-    int[] buckets = request.buckets();
+    List<Integer> unsealedBuckets =
+        Arrays.stream(request.buckets())
+            .filter(bucket -> !sealer.isSealed(loadId, bucket))
+            .boxed()
+            .toList();
+    long sectionBytes =
+        request.source().loads().stream().mapToLong(StoredLoad::getSectionBytes).sum();
     try {
-      if (sealer.isSealed(loadId, buckets)) {
-        return sealer.seal(
-            new SealLoad(loadId, request.layout(), request.bucketCount(), buckets, new long[0]));
+      // One file at a time, so that the staged rows need little space however large the loads are.
+      for (List<Integer> buckets :
+          Groups.cutByWeight(
+              unsealedBuckets,
+              _ -> sectionBytes * STAGED_TO_STORED_RATIO,
+              sizing.getDataFileBytes())) {
+        compactBuckets(request, BucketSet.of(buckets.stream().mapToInt(Integer::intValue)));
       }
-      long[] rowCounts = new Compaction(request).stageLoads();
-      int[] filledBuckets =
-          Arrays.stream(buckets).filter(bucket -> rowCounts[bucket] > 0).toArray();
-      long[] filledCounts = Arrays.stream(filledBuckets).mapToLong(i -> rowCounts[i]).toArray();
-      return sealer.seal(
-          new SealLoad(
-              loadId, request.layout(), request.bucketCount(), filledBuckets, filledCounts));
+      return new SealedSections(sealer.summarizeSections(loadId, request.buckets()), List.of());
     } finally {
       staging.closeLoad(loadId);
     }
+  }
+
+  private void compactBuckets(CompactLoads request, BucketSet buckets) {
+    long[] rowCounts = new Compaction(request, buckets).stageLoads();
+    int[] filledBuckets = buckets.stream().filter(bucket -> rowCounts[bucket] > 0).toArray();
+    long[] filledCounts = Arrays.stream(filledBuckets).mapToLong(i -> rowCounts[i]).toArray();
+    sealer.writeFiles(
+        new SealLoad(
+            request.loadId(),
+            request.layout(),
+            request.bucketCount(),
+            filledBuckets,
+            filledCounts));
   }
 
   /**
@@ -78,12 +100,14 @@ final class LoadCompactor {
     private final Deque<LoadScan> scans = new ArrayDeque<>();
     private final CompactLoads request;
     private final BucketSet ownBuckets;
+    private final StagingEncoder encoder;
     private final long[] rowCounts;
     private double readBytes;
 
-    Compaction(CompactLoads request) {
+    Compaction(CompactLoads request, BucketSet ownBuckets) {
       this.request = request;
-      ownBuckets = BucketSet.of(Arrays.stream(request.buckets()));
+      this.ownBuckets = ownBuckets;
+      encoder = new StagingEncoder(request.layout());
       rowCounts = new long[request.bucketCount()];
     }
 
@@ -143,7 +167,6 @@ final class LoadCompactor {
       }
     }
 
-    /** The copy expands dictionaries, as it must: the sealer sizes row groups by encoded bytes. */
     private void stageRows(Batch batch, int[] rowBuckets, int bucket, BatchBuilder rows) {
       rows.clear();
       for (int start = 0, end = 0; start < rowBuckets.length; start = end) {
@@ -154,13 +177,14 @@ final class LoadCompactor {
           rows.appendRange(batch, start, end);
         }
       }
-      int rowCount = rows.getRowCount();
-      if (rowCount > 0) {
-        byte[] bytes = BatchCodec.encode(request.source().types(), rows.build());
-        staging.addBatch(
-            staging.openLoad(request.loadId()), bucket, new StagedBatch(0, 0, rowCount, bytes));
-        rowCounts[bucket] += rowCount;
-      }
+      StagedLoad load = staging.openLoad(request.loadId());
+      encoder.encodeRange(
+          rows.build(),
+          0,
+          rows.getRowCount(),
+          (summary, bytes) ->
+              staging.addBatch(load, bucket, new StagedBatch(0, 0, summary, bytes)));
+      rowCounts[bucket] += rows.getRowCount();
     }
   }
 }

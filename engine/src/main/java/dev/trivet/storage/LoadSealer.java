@@ -1,89 +1,104 @@
 package dev.trivet.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
-import dev.trivet.storage.RowGroupEncoder.EncodedRowGroup;
-import dev.trivet.storage.StagedLoad.StagedBatch;
+import dev.trivet.io.Sizing;
 import dev.trivet.storage.StorageMessages.SealLoad;
 import dev.trivet.storage.StorageMessages.SealedSections;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import dev.trivet.storage.StorageMessages.SectionSummary;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 
 /**
- * Turns staged rows into durable sections.
- *
- * <p>A bucket is cut into row groups that are sorted separately, which bounds memory without an
- * external merge. The limits are constants, not a share of the worker's memory, because both
- * replicas must cut alike to store the same bytes.
+ * Turns staged rows into durable sections. A large load becomes several files: one is encoded while
+ * another is written, and each frees its staged rows when it is durable.
  */
 final class LoadSealer {
-  private static final int MAX_ROW_GROUP_ROW_COUNT = 200_000;
-  private static final int MAX_ROW_GROUP_INPUT_BYTES = 6 << 20;
-
-  private record RowGroupInput(int bucket, List<StagedBatch> batches, boolean endsSection) {}
-
-  private record Encoding(CompletableFuture<EncodedRowGroup> result, Runnable releaseSlot) {}
+  /** A staged bucket's size, and the memory that sorting it in one piece would take. */
+  private record BucketSize(int bucket, long bytes, long sortBytes) {}
 
   private final StagingArea staging;
   private final SectionStore store;
   private final EncoderSlots encoders;
+  private final WriteMemory writeMemory;
+  private final Sizing sizing;
   private final CpuScheduler cpu;
-  private final IoAccount account;
+  private final IoAccount account = BackgroundAccounts.createForLoads();
 
   LoadSealer(
       StagingArea staging,
       SectionStore store,
       EncoderSlots encoders,
-      CpuScheduler cpu,
-      IoAccount account) {
+      WriteMemory writeMemory,
+      Sizing sizing,
+      CpuScheduler cpu) {
     this.staging = staging;
     this.store = store;
     this.encoders = encoders;
+    this.writeMemory = writeMemory;
+    this.sizing = sizing;
     this.cpu = cpu;
-    this.account = account;
   }
 
-  boolean isSealed(long loadId, int[] buckets) {
-    return Arrays.stream(buckets).allMatch(bucket -> store.isIntact(loadId, bucket));
+  boolean isSealed(long loadId, int bucket) {
+    return store.isIntact(loadId, bucket);
   }
 
   SealedSections seal(SealLoad request) {
-    long loadId = request.loadId();
-    // The rows of a repeated request are no longer staged, so its domains are unknown.
-    AtomicReference<List<ObservedDomain>> domains =
-        new AtomicReference<>(
-            Collections.nCopies(request.layout().columns().size(), ObservedDomain.UNKNOWN));
-    if (!isSealed(loadId, request.buckets())) {
-      StagedLoad load = staging.openLoad(loadId);
-      List<RowGroupInput> inputs = new ArrayList<>();
-      for (int i = 0; i < request.buckets().length; i++) {
-        List<StagedBatch> batches = load.listBatches(request.buckets()[i]);
-        checkRowCount(loadId, request.buckets()[i], batches, request.rowCounts()[i]);
-        cutRowGroups(request.buckets()[i], batches, inputs);
-      }
-      store.writeFile(
-          loadId, account, file -> domains.set(writeSections(request, load, inputs, file)));
-    }
-    staging.closeLoad(loadId);
-    return new SealedSections(
-        store.summarizeSections(loadId, Arrays.stream(request.buckets())),
-        Objects.requireNonNull(domains.get()));
+    List<ObservedDomain> domains = writeFiles(request);
+    staging.closeLoad(request.loadId());
+    return new SealedSections(summarizeSections(request.loadId(), request.buckets()), domains);
   }
 
-  private static void checkRowCount(
-      long loadId, int bucket, List<StagedBatch> batches, long expectedRowCount) {
-    long rowCount = countRows(batches);
+  List<SectionSummary> summarizeSections(long loadId, int[] buckets) {
+    return store.summarizeSections(loadId, Arrays.stream(buckets));
+  }
+
+  /**
+   * Writes those of the request's buckets that are not yet sealed, and returns all their domains.
+   */
+  List<ObservedDomain> writeFiles(SealLoad request) {
+    List<BucketSize> buckets =
+        IntStream.range(0, request.buckets().length)
+            .filter(i -> !isSealed(request.loadId(), request.buckets()[i]))
+            .mapToObj(
+                i -> measureBucket(request.loadId(), request.buckets()[i], request.rowCounts()[i]))
+            .toList();
+    // The rows of a repeated request are no longer staged, so their domains are unknown.
+    List<ObservedDomain> sealedDomains =
+        buckets.size() == request.buckets().length
+            ? List.of()
+            : Collections.nCopies(request.layout().columns().size(), ObservedDomain.UNKNOWN);
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        var files =
+            Groups.cutByWeight(buckets, BucketSize::bytes, sizing.getDataFileBytes()).stream()
+                .map(
+                    group ->
+                        CompletableFuture.supplyAsync(() -> writeFile(request, group), threads))
+                .toList();
+        return Futures.awaitAll(files).stream().reduce(sealedDomains, ObservedDomain::mergeColumns);
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  /** Throws unless the bucket has {@code expectedRowCount} staged rows. */
+  private BucketSize measureBucket(long loadId, int bucket, long expectedRowCount) {
+    List<StagedBatch> batches = staging.openLoad(loadId).openBucket(bucket).listBatches();
+    long rowCount = StagedBatch.countRows(batches);
     if (rowCount != expectedRowCount || rowCount == 0) {
       // A restart discards the staged rows, so only an excess shows corruption.
       throw new TrivetException(
@@ -91,88 +106,44 @@ final class LoadSealer {
           "the worker staged %d rows of load %d for bucket %d, but the writers sent %d"
               .formatted(rowCount, loadId, bucket, expectedRowCount));
     }
+    long bytes = StagedBatch.countBytes(batches);
+    return new BucketSize(bucket, bytes, SectionSorter.fitsRowGroup(batches) ? 0 : bytes);
   }
 
-  /** Cuts at batch boundaries, into row groups of about equal size. */
-  private static void cutRowGroups(
-      int bucket, List<StagedBatch> batches, List<RowGroupInput> inputs) {
-    long totalRowCount = countRows(batches);
-    long targetRowCount =
-        Math.ceilDiv(totalRowCount, Math.ceilDiv(totalRowCount, MAX_ROW_GROUP_ROW_COUNT));
-    int first = 0;
-    long rowCount = 0;
-    long byteCount = 0;
-    for (int next = 1; next <= batches.size(); next++) {
-      rowCount += batches.get(next - 1).rowCount;
-      byteCount += batches.get(next - 1).length;
-      boolean isLast = next == batches.size();
-      if (isLast || rowCount >= targetRowCount || byteCount >= MAX_ROW_GROUP_INPUT_BYTES) {
-        inputs.add(new RowGroupInput(bucket, batches.subList(first, next), isLast));
-        first = next;
-        rowCount = 0;
-        byteCount = 0;
-      }
+  private List<ObservedDomain> writeFile(SealLoad request, List<BucketSize> buckets) {
+    StagedLoad load = staging.openLoad(request.loadId());
+    long bytes = buckets.stream().mapToLong(BucketSize::bytes).sum();
+    long sortBytes = buckets.stream().mapToLong(BucketSize::sortBytes).max().orElseThrow();
+    AtomicReference<List<ObservedDomain>> domains = new AtomicReference<>();
+    writeMemory.runWithMemory(
+        Math.min(bytes, sizing.getColumnBufferBytes())
+            + Math.min(sortBytes, sizing.getSealSortBytes()),
+        () ->
+            store.writeFile(
+                request.loadId(),
+                account,
+                file -> domains.set(encodeSections(request, load, buckets, file))));
+    buckets.forEach(size -> load.discardBucket(size.bucket));
+    return requireNonNull(domains.get());
+  }
+
+  private List<ObservedDomain> encodeSections(
+      SealLoad request, StagedLoad load, List<BucketSize> buckets, SectionFileWriter file) {
+    EncoderQueue queue = new EncoderQueue(encoders);
+    FileEncoder encoder = new FileEncoder(request, load, file, queue, cpu);
+    for (BucketSize size : buckets) {
+      // A sort's intermediate batches are staged under a negative number, which is never sealed.
+      int scratchBucket = ~size.bucket;
+      encoder.addSection(
+          size.bucket,
+          new SectionSorter(
+              request.layout(),
+              load,
+              queue,
+              sizing.getSealSortBytes(),
+              batch -> staging.addBatch(load, scratchBucket, batch)));
+      queue.submitAction(() -> load.discardBucket(scratchBucket));
     }
-  }
-
-  /** Encodes several row groups at once, writes them in order, and returns their domains. */
-  private List<ObservedDomain> writeSections(
-      SealLoad request, StagedLoad load, List<RowGroupInput> inputs, SectionFileWriter file) {
-    Deque<RowGroupInput> unstarted = new ArrayDeque<>(inputs);
-    Deque<Encoding> pending = new ArrayDeque<>();
-    ByteOutput index = new ByteOutput();
-    List<ObservedDomain> domains = List.of();
-    try {
-      for (RowGroupInput input : inputs) {
-        startEncodings(request, load, unstarted, pending);
-        EncodedRowGroup rowGroup = Futures.await(pending.element().result);
-        for (int column = 0; column < rowGroup.chunks().size(); column++) {
-          file.addChunk(column, rowGroup.chunks().get(column));
-        }
-        pending.remove().releaseSlot.run();
-        domains = ObservedDomain.mergeColumns(domains, rowGroup.domains());
-        index.writeBytes(rowGroup.indexEntry(), 0, rowGroup.indexEntry().length);
-        if (input.endsSection) {
-          file.endSection(input.bucket, new SectionIndex(index.toByteArray()));
-          index.clear();
-        }
-      }
-      return domains;
-    } finally {
-      for (Encoding encoding : pending) {
-        var _ = encoding.result.whenComplete((_, _) -> encoding.releaseSlot.run());
-      }
-    }
-  }
-
-  /** Moves row groups from {@code unstarted} to {@code pending} while encoders are free. */
-  private void startEncodings(
-      SealLoad request, StagedLoad load, Deque<RowGroupInput> unstarted, Deque<Encoding> pending) {
-    while (!unstarted.isEmpty()) {
-      List<StagedBatch> batches = unstarted.element().batches;
-      int rowCount = (int) countRows(batches);
-      long workingBytes =
-          (long) rowCount * RowGroupEncoder.BYTES_PER_ROW
-              + 2 * batches.stream().mapToLong(batch -> batch.length).sum();
-      Runnable releaseSlot = encoders.acquireSlot(workingBytes, pending.isEmpty());
-      if (releaseSlot == null) {
-        return;
-      }
-      RowGroupInput input = unstarted.remove();
-      pending.add(
-          new Encoding(
-              Futures.supplyAsync(() -> encodeRowGroup(request, load, input)), releaseSlot));
-    }
-  }
-
-  private EncodedRowGroup encodeRowGroup(SealLoad request, StagedLoad load, RowGroupInput input) {
-    List<byte[]> batches = load.readBatches(input.batches);
-    BucketPartitioner.checkBucket(request.layout(), batches, input.bucket, request.bucketCount());
-    return new RowGroupEncoder(request.layout(), batches, (int) countRows(input.batches))
-        .encode(cpu);
-  }
-
-  private static long countRows(List<StagedBatch> batches) {
-    return batches.stream().mapToLong(batch -> batch.rowCount).sum();
+    return encoder.finishSections();
   }
 }

@@ -10,8 +10,6 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
-import dev.trivet.columnar.encoding.BatchCodec;
-import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.TimeSlice;
 import dev.trivet.io.Transport;
@@ -34,7 +32,8 @@ public final class LoadWriter implements BatchSink {
   /** A worker holds several copies of a row while it encodes it. */
   private static final int MAX_ROW_BYTES = 4 << 20;
 
-  private static final int MAX_BATCH_BYTES = 256 << 10;
+  /** A larger buffer would not give larger batches, and would leave the CPU cache. */
+  private static final int MAX_BUFFERED_ROWS_PER_BUCKET = AppendRows.MAX_BATCH_ROW_COUNT * 3 / 4;
 
   /** The partitioner's memory for a row: its hash and its position. */
   private static final int ROW_OVERHEAD_BYTES = 12;
@@ -50,8 +49,7 @@ public final class LoadWriter implements BatchSink {
   private final RowPermuter permuter = new RowPermuter();
   private final StatisticsCollector statistics;
   private final BatchBuilder buffer;
-  private final BatchBuilder bucketRows;
-  private final ByteOutput encodedBatch = new ByteOutput();
+  private final StagingEncoder encoder;
   private final long[] bucketRowCounts;
   private long bufferedBytes;
   private boolean isFinished;
@@ -66,7 +64,7 @@ public final class LoadWriter implements BatchSink {
     partitioner = new BucketPartitioner(target);
     statistics = new StatisticsCollector(types);
     buffer = new BatchBuilder(types);
-    bucketRows = new BatchBuilder(types);
+    encoder = new StagingEncoder(target.layout());
     bucketRowCounts = new long[target.replicaMap().getBucketCount()];
   }
 
@@ -110,7 +108,8 @@ public final class LoadWriter implements BatchSink {
     bufferedBytes += (long) batch.rowCount() * ROW_OVERHEAD_BYTES;
     TimeSlice.checkpoint();
     buffer.append(batch);
-    if (bufferedBytes >= bufferBytes) {
+    if (bufferedBytes >= bufferBytes
+        || buffer.getRowCount() >= (long) bucketRowCounts.length * MAX_BUFFERED_ROWS_PER_BUCKET) {
       flush();
     }
   }
@@ -157,14 +156,11 @@ public final class LoadWriter implements BatchSink {
     Batch batch = buffer.build();
     Partitions partitions = partitioner.partition(batch);
     statistics.add(batch, partitions.keyHashes());
-    permuter.permute(batch, partitions.destinations());
-    for (int bucket = 0; bucket < bucketRowCounts.length; bucket++) {
-      int end = partitions.starts()[bucket + 1];
-      for (int start = partitions.starts()[bucket];
-          start < end;
-          start += AppendRows.MAX_BATCH_ROW_COUNT) {
-        sendRows(bucket, batch, start, Math.min(start + AppendRows.MAX_BATCH_ROW_COUNT, end));
-      }
+    int[] starts = permuter.groupRows(batch, partitions.buckets(), bucketRowCounts.length);
+    for (int i = 0; i < bucketRowCounts.length; i++) {
+      int bucket = i;
+      encoder.encodeRange(
+          batch, starts[i], starts[i + 1], (summary, bytes) -> sendBatch(bucket, summary, bytes));
     }
     senders.values().forEach(ReplicaSender::flush);
     buffer.clear();
@@ -172,30 +168,20 @@ public final class LoadWriter implements BatchSink {
     checkReplicas();
   }
 
-  private void sendRows(int bucket, Batch batch, int start, int end) {
-    bucketRows.clear();
-    bucketRows.appendRange(batch, start, end);
-    encodedBatch.clear();
-    BatchCodec.encode(types, bucketRows.build(), encodedBatch);
-    if (encodedBatch.getSize() > MAX_BATCH_BYTES && end - start > 1) {
-      int middle = (start + end) >>> 1;
-      sendRows(bucket, batch, start, middle);
-      sendRows(bucket, batch, middle, end);
-      return;
-    }
-    if (encodedBatch.getSize() > MAX_ROW_BYTES) {
+  private void sendBatch(int bucket, BatchSummary summary, byte[] bytes) {
+    if (bytes.length > MAX_ROW_BYTES) {
       throw new TrivetException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a row of table \"%s\" has %d bytes, which exceeds the limit of %d"
-              .formatted(target.tableName(), encodedBatch.getSize(), MAX_ROW_BYTES));
+              .formatted(target.tableName(), bytes.length, MAX_ROW_BYTES));
     }
     for (String nodeId : target.replicaMap().getReplicas(bucket)) {
       senders
           .computeIfAbsent(
               nodeId, _ -> new ReplicaSender(transport, nodeId, target.loadId(), writerId, account))
-          .addBatch(bucket, end - start, encodedBatch);
+          .addBatch(bucket, summary, bytes);
     }
-    bucketRowCounts[bucket] += end - start;
+    bucketRowCounts[bucket] += summary.rowCount();
   }
 
   private Map<String, String> listFailures() {

@@ -32,14 +32,14 @@ final class ReplicaSender {
     return failure;
   }
 
-  void addBatch(int bucket, int rowCount, ByteOutput batch) {
+  void addBatch(int bucket, BatchSummary summary, byte[] bytes) {
     if (failure != null) {
       return;
     }
     message.writeVarLong(bucket);
-    message.writeVarLong(rowCount);
-    message.writeVarLong(batch.getSize());
-    message.writeBytes(batch.getData(), 0, batch.getSize());
+    summary.write(message);
+    message.writeVarLong(bytes.length);
+    message.writeBytes(bytes, 0, bytes.length);
     if (message.getSize() >= MESSAGE_BYTES) {
       flush();
     }

@@ -66,17 +66,11 @@ final class RowGroupEncoder {
     return new EncodedRowGroup(chunkBytes, indexEntry.toByteArray(), domains);
   }
 
-  /** The order only serves compression and page skipping, so string keys are left out. */
   private void sortRows() {
-    List<Integer> sortColumns = new ArrayList<>(layout.keyIndexes().reversed());
-    if (layout.sortIndex() != TableLayout.UNSORTED) {
-      sortColumns.add(layout.sortIndex());
-    }
+    int[] sortColumns = SortKeys.findColumns(layout);
     sorter.reset(rowCount, null);
-    for (int column : sortColumns) {
-      if (getType(column).isLong()) {
-        sorter.sortBy(((LongVector) readUnsorted(column)).values());
-      }
+    for (int i = sortColumns.length - 1; i >= 0; i--) {
+      sorter.sortBy(SortKeys.getSortValues((LongVector) readUnsorted(sortColumns[i]), rowCount));
     }
   }
 

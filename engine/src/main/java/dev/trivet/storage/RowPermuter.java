@@ -13,8 +13,28 @@ import dev.trivet.columnar.Vector;
 final class RowPermuter {
   private long[] longScratch = new long[0];
 
-  /** Moves each row to {@code destinations[row]}. */
-  void permute(Batch batch, int[] destinations) {
+  /**
+   * Sorts the rows stably by {@code groups[row]}, and overwrites that array.
+   *
+   * @return each group's first position, and then the row count
+   */
+  int[] groupRows(Batch batch, int[] groups, int groupCount) {
+    int[] starts = new int[groupCount + 1];
+    for (int group : groups) {
+      starts[group + 1]++;
+    }
+    for (int group = 0; group < groupCount; group++) {
+      starts[group + 1] += starts[group];
+    }
+    int[] positions = starts.clone();
+    for (int row = 0; row < groups.length; row++) {
+      groups[row] = positions[groups[row]]++;
+    }
+    permuteRows(batch, groups);
+    return starts;
+  }
+
+  private void permuteRows(Batch batch, int[] destinations) {
     for (Vector vector : batch.columns()) {
       boolean[] nulls = vector.nulls();
       if (nulls != null) {

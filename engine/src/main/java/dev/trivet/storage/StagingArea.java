@@ -3,8 +3,8 @@ package dev.trivet.storage;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.encoding.ByteInput;
+import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
-import dev.trivet.storage.StagedLoad.StagedBatch;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -23,9 +24,13 @@ final class StagingArea {
   private static final int MAX_CLOSED_LOAD_COUNT = 1024;
 
   /** While the pool is full, this much is staged all the same, to keep spill writes large. */
-  private static final long MIN_SPILL_BYTES = 1 << 20;
+  private static final int MIN_STAGED_REQUEST_COUNT = 16;
+
+  /** Spills start at this share of the limit, so that most appends never wait for one. */
+  private static final double SPILL_START_FRACTION = 0.9;
 
   private final DiskSet disks;
+  private final Semaphore spillPermits;
   private final StorageMemory memory;
   private final IoAccount account;
   private final AtomicLong stagedBytes = new AtomicLong();
@@ -36,6 +41,7 @@ final class StagingArea {
   StagingArea(DiskSet disks, StorageMemory memory, IoAccount account) {
     this.disks = disks;
     this.memory = memory;
+    spillPermits = new Semaphore(disks.getDisks().size(), true);
     this.account = account;
     disks
         .getDisks()
@@ -58,7 +64,8 @@ final class StagingArea {
     ByteInput input = new ByteInput(payload, 0);
     while (input.getPosition() < payload.length) {
       int bucket = input.readVarInt();
-      int rowCount = input.readVarInt();
+      BatchSummary summary = BatchSummary.read(input);
+      int rowCount = summary.rowCount();
       byte[] bytes = input.readBytes(input.readVarInt());
       if (rowCount < 1
           || rowCount > AppendRows.MAX_BATCH_ROW_COUNT
@@ -71,14 +78,25 @@ final class StagingArea {
       addBatch(
           openLoad(request.loadId()),
           bucket,
-          new StagedBatch(request.writerId(), request.sequence(), rowCount, bytes));
+          new StagedBatch(request.writerId(), request.sequence(), summary, bytes));
     }
   }
 
   void addBatch(StagedLoad load, int bucket, StagedBatch batch) {
-    load.addBatch(bucket, batch);
-    if (isOverLimit()) {
-      findLargestLoad().ifPresent(largest -> largest.spillIf(this::isOverLimit));
+    load.openBucket(bucket).addBatch(batch);
+    double usedFraction = getUsedFraction();
+    if (usedFraction > 1) {
+      Futures.acquirePermits(spillPermits, 1);
+    } else if (usedFraction <= SPILL_START_FRACTION || !spillPermits.tryAcquire()) {
+      return;
+    }
+    try {
+      // After a wait, spill only if still necessary, so that the other waiters can leave too.
+      if (usedFraction <= 1 || getUsedFraction() > 1) {
+        findLargestBucket().ifPresent(StagedBucket::spillBatches);
+      }
+    } finally {
+      spillPermits.release();
     }
   }
 
@@ -101,13 +119,16 @@ final class StagingArea {
     return List.copyOf(loads.keySet());
   }
 
-  private boolean isOverLimit() {
+  private double getUsedFraction() {
     long limitBytes = memory.getSizing().getStagingBytes();
-    return stagedBytes.get() > (isPoolFull ? Math.min(MIN_SPILL_BYTES, limitBytes) : limitBytes);
+    long minBytes = (long) MIN_STAGED_REQUEST_COUNT * disks.getRequestBytes();
+    return (double) stagedBytes.get() / (isPoolFull ? Math.min(minBytes, limitBytes) : limitBytes);
   }
 
-  private synchronized Optional<StagedLoad> findLargestLoad() {
-    return loads.values().stream().max(Comparator.comparingLong(StagedLoad::getMemoryBytes));
+  private synchronized Optional<StagedBucket> findLargestBucket() {
+    return loads.values().stream()
+        .flatMap(load -> load.listBuckets().stream())
+        .max(Comparator.comparingLong(StagedBucket::getSpillableBytes));
   }
 
   private void addStagedBytes(long bytes) {

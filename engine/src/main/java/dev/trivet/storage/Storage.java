@@ -62,12 +62,13 @@ public final class Storage implements AutoCloseable {
     WriteMemory writeMemory = new WriteMemory(sizing, awaitMemory);
     LoadSealer sealer =
         new LoadSealer(
-            staging, store, new EncoderSlots(sizing.memoryBytes(), awaitMemory), cpu, loadAccount);
+            staging, store, new EncoderSlots(sizing, awaitMemory), writeMemory, sizing, cpu);
     transport.registerForTokens(AppendRows.class, this::appendRows);
     transport.register(SealLoad.class, sealer::seal);
     transport.register(
         CompactLoads.class,
-        new LoadCompactor(this::openSingleScan, staging, sealer, maintenanceAccount)::compact);
+        new LoadCompactor(this::openSingleScan, staging, sealer, sizing, maintenanceAccount)
+            ::compact);
     SectionCopier copier =
         new SectionCopier(store, replicas, writeMemory, sizing, maintenanceAccount);
     FileRewriter rewriter = new FileRewriter(store, copier, transport.getNodeId());

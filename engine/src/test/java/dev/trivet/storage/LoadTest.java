@@ -204,7 +204,8 @@ class LoadTest {
 
   @Test
   void refusesABatchWhoseRowCountIsWrong() {
-    byte[] payload = {0, 5, 1, 6}; // Bucket 0, five rows, one byte, which states six rows.
+    // Bucket 0, a summary of five rows without keys, and one byte, which states six rows.
+    byte[] payload = {0, 5, 1, 0, 1, 6};
     assertThatThrownBy(
             () ->
                 Futures.await(

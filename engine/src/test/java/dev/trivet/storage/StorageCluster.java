@@ -43,10 +43,17 @@ final class StorageCluster implements AutoCloseable {
 
   final Transport client = new Transport(TransportConfig.forLoopback("client", SECRET));
   private final Path directory;
+  private final Map<String, Sizing> sizings;
   private final Map<String, Node> nodes = new HashMap<>();
   private long lastLoadId;
 
   StorageCluster(Path directory) {
+    this(directory, Map.of());
+  }
+
+  /** Creates a cluster in which some nodes have a size other than the default. */
+  StorageCluster(Path directory, Map<String, Sizing> sizings) {
+    this.sizings = sizings;
     this.directory = directory;
     NODE_IDS.forEach(this::startNode);
   }
@@ -95,16 +102,17 @@ final class StorageCluster implements AutoCloseable {
     List<Disk> disks =
         Stream.of("0", "1").map(name -> new Disk(directory.resolve(nodeId + name))).toList();
     Transport transport = new Transport(TransportConfig.forLoopback(nodeId, SECRET));
+    Sizing sizing = sizings.getOrDefault(nodeId, new Sizing(MEMORY_BYTES, 1));
     AtomicLong reservedBytes = new AtomicLong();
     try {
       Storage storage =
           new Storage(
               transport,
               disks,
-              new Sizing(MEMORY_BYTES, 1),
+              sizing,
               bytes -> {
                 reservedBytes.set(bytes);
-                return bytes <= MEMORY_BYTES;
+                return bytes <= sizing.memoryBytes();
               },
               _ -> () -> {},
               new BufferCache(bytes -> bytes <= MEMORY_BYTES),

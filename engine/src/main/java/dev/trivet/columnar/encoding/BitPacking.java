@@ -17,6 +17,12 @@ final class BitPacking {
   static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
+  /** Marks the width of a frame whose differences are multiples of a divisor. */
+  private static final int HAS_DIVISOR = 0x80;
+
+  /** Timestamps in whole seconds save 20 bits; a narrower frame is not worth the divisions. */
+  private static final int MIN_DIVIDED_WIDTH = 20;
+
   private BitPacking() {}
 
   /** Returns the bit count of an unsigned value; 0 for 0. */
@@ -49,18 +55,52 @@ final class BitPacking {
       maximum = Math.max(maximum, values[i]);
     }
     int width = getWidth(maximum - minimum);
+    long divisor =
+        width < MIN_DIVIDED_WIDTH || width == Long.SIZE
+            ? 1
+            : findDivisor(values, count, minimum, maximum - minimum);
     output.writeSignedVarLong(minimum);
-    output.writeByte(width);
-    for (int i = 0; width > 0 && i < count; i++) {
-      output.writeBits(values[i] - minimum, width);
+    if (divisor == 1) {
+      output.writeByte(width);
+      output.writeFields(values, count, minimum, width);
+      return;
     }
-    output.flushBits();
+    long[] quotients = new long[count];
+    for (int i = 0; i < count; i++) {
+      quotients[i] = (values[i] - minimum) / divisor;
+    }
+    width = getWidth((maximum - minimum) / divisor);
+    output.writeByte(width | HAS_DIVISOR);
+    output.writeFields(quotients, count, 0, width);
+    output.writeVarLong(divisor);
+  }
+
+  /** Returns the greatest common divisor of the differences from {@code minimum}. */
+  private static long findDivisor(long[] values, int count, long minimum, long range) {
+    long divisor = range;
+    for (int i = 0; i < count && divisor > 1; i++) {
+      for (long remainder = (values[i] - minimum) % divisor; remainder != 0; ) {
+        long next = divisor % remainder;
+        divisor = remainder;
+        remainder = next;
+      }
+    }
+    return divisor;
   }
 
   /** Reads what {@link #writeFrame} wrote into {@code values}, from index {@code offset}. */
   static void readFrame(ByteInput input, long[] values, int offset, int count) {
     long minimum = input.readSignedVarLong();
-    unpack(input, input.readByte(), minimum, values, offset, count);
+    int width = input.readByte();
+    if ((width & HAS_DIVISOR) == 0) {
+      unpack(input, width, minimum, values, offset, count);
+      return;
+    }
+    unpack(input, width ^ HAS_DIVISOR, 0, values, offset, count);
+    long divisor = input.readVarLong();
+    for (int i = offset; i < offset + count; i++) {
+      values[i] = minimum + values[i] * divisor;
+    }
   }
 
   /** Like {@link #unpack}, for the selected rows only. */

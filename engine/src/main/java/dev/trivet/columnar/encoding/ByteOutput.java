@@ -79,6 +79,38 @@ public final class ByteOutput {
     }
   }
 
+  /** Appends the differences of {@code count} values from {@code base}, then ends the byte. */
+  void writeFields(long[] values, int count, long base, int width) {
+    if (width > MAX_SINGLE_STORE_WIDTH) {
+      for (int i = 0; i < count; i++) {
+        writeBits(values[i] - base, width);
+      }
+    } else if (width > 0) {
+      writeNarrowFields(values, count, base, width);
+    }
+    flushBits();
+  }
+
+  /** Like {@link #writeNarrowBits} for each value, but keeps the state in registers. */
+  private void writeNarrowFields(long[] values, int count, long base, int width) {
+    reserveBytes(Math.toIntExact((long) count * width / Byte.SIZE + 1 + Long.BYTES));
+    byte[] target = data;
+    int position = size;
+    long bits = pendingBits;
+    int bitCount = pendingBitCount;
+    for (int i = 0; i < count; i++) {
+      bits |= (values[i] - base) << bitCount;
+      bitCount += width;
+      BitPacking.LONG_VIEW.set(target, position, bits);
+      position += bitCount >>> 3;
+      bits >>>= bitCount & ~7;
+      bitCount &= 7;
+    }
+    size = position;
+    pendingBits = bits;
+    pendingBitCount = bitCount;
+  }
+
   /** Appends an unsigned value in {@code 2 * width} bits, or one bit for zero (Elias gamma). */
   void writeGamma(long value) {
     int width = BitPacking.getWidth(value);
