@@ -33,3 +33,9 @@ SELECT k FROM (SELECT INTERVAL '1' MONTH AS k) a JOIN (SELECT INTERVAL '30 days'
 --> 30 days
 SELECT justify_interval(INTERVAL '120000000 months -1 hour');
 --> 9999999 years 11 mons 29 days 23:00:00
+SELECT ln(1.1051709180756476);
+--> 0.09999999999999998
+CREATE TABLE nested AS SELECT coalesce(coalesce(1::decimal(9,2), price, 0.149), price, 1) AS v FROM prices;
+INSERT INTO nested VALUES (3);
+TABLE nested;
+--> 3.00

@@ -112,7 +112,10 @@ final class Transcendentals {
     if (distance.compareTo(new BigDecimal("0.1")) <= 0) {
       return distance.signum() == 0 ? 0 : distance.precision() - distance.scale() - 1;
     }
-    return (int) Math.log10(Math.abs(estimateLog10(value) / LOG10_E));
+    // It reads only the first two digits in base 10,000.
+    int exponent = (NumericMath.getWeight(value) - 1) * 4;
+    int leadingDigits = value.movePointLeft(exponent).intValue();
+    return (int) Math.log10(Math.abs(StrictMath.log(leadingDigits) + exponent * Math.log(10)));
   }
 
   /** Returns log10 of a value of any magnitude, and negative infinity for 0. */

@@ -83,7 +83,7 @@ final class Typing {
   private void recordBranches(List<Expression> converted, List<Expression> written) {
     for (int index = 0; index < written.size(); index++) {
       if (written.get(index).type().withoutModifiers().equals(converted.get(index).type())) {
-        writtenBranches.put(converted.get(index), written.get(index));
+        writtenBranches.put(converted.get(index), getWrittenBranch(written.get(index)));
       }
     }
   }

@@ -10,7 +10,7 @@ record Comparison(Kind kind, String detail, StatementResult expected, StatementR
     SKIPPED,
     /** Trivet answered with 0A000, or with the SQLSTATE of a documented limit. */
     REFUSED,
-    /** PostgreSQL cannot choose an overload, mostly because of one for a type that Trivet lacks. */
+    /** PostgreSQL cannot choose an overload, or chooses one for a type that Trivet lacks. */
     AMBIGUOUS_IN_POSTGRESQL,
     /**
      * Only one database evaluated an operand that fails in both, or each found another error first.

@@ -50,7 +50,8 @@ record ResultComparator(Connection reference, StatementResult expected, Statemen
     if (expected.sqlState().matches("0A000|54...|57014")) {
       return Kind.SKIPPED;
     }
-    if (expected.sqlState().equals("42725") || expected.message().contains("polymorphic type")) {
+    if (expected.sqlState().equals("42725")
+        || expected.message().matches(".*(polymorphic type|for type json).*")) {
       return Kind.AMBIGUOUS_IN_POSTGRESQL;
     }
     if (!actual.isError()) {
