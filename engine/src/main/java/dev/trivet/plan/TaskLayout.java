@@ -3,8 +3,8 @@ package dev.trivet.plan;
 import java.util.List;
 
 /**
- * A query's assignment of work to tasks. A task is a single-threaded instance of the plan; a worker
- * runs one or more, and a task keeps its index if it moves to another worker after a failure.
+ * A query's assignment of work to tasks. A task is an instance of the plan that runs on all lanes
+ * of one worker. Each worker has one, until a task moves to it after a failure and keeps its index.
  *
  * @param taskNodeIds the worker of each task
  * @param scanTasks for each bucket, the task that scans it

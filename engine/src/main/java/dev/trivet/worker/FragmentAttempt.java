@@ -3,7 +3,6 @@ package dev.trivet.worker;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
@@ -18,6 +17,7 @@ import dev.trivet.execution.ThreadScope;
 import dev.trivet.execution.pipeline.FragmentAnalysis;
 import dev.trivet.execution.pipeline.FragmentExecutor;
 import dev.trivet.execution.pipeline.FragmentInputs;
+import dev.trivet.execution.pipeline.LaneSinks;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.node.PeerDiskFailure;
@@ -41,6 +41,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One run of a fragment on one worker: connects the executor to storage, exchanges and outputs. */
 final class FragmentAttempt implements FragmentInputs {
@@ -55,6 +57,7 @@ final class FragmentAttempt implements FragmentInputs {
   private final FragmentAnalysis analysis;
   private final IoAccount account;
   private final int batchRowCount;
+  private final int laneCount;
   private final long startNanos;
   private final long startCpuNanos = OPERATING_SYSTEM.getProcessCpuTime();
   private final Map<Integer, Integer> blockCounts = new ConcurrentHashMap<>();
@@ -69,6 +72,7 @@ final class FragmentAttempt implements FragmentInputs {
     this.request = request;
     batchRowCount =
         FragmentSize.limitBatchRowCount(request.fragment(), request.options().batchRowCount());
+    laneCount = worker.cpu.getCarrierCount();
     startNanos = worker.clock.getNanoTime();
     analysis = new FragmentAnalysis(request.fragment());
     account = query.createAccount(request.attemptId(), request.priority());
@@ -83,7 +87,8 @@ final class FragmentAttempt implements FragmentInputs {
             new ExchangeOptions(
                 batchRowCount,
                 request.options().minDirectBlockBytes(),
-                request.compressesExchanges()),
+                request.compressesExchanges(),
+                laneCount),
             account);
   }
 
@@ -96,8 +101,14 @@ final class FragmentAttempt implements FragmentInputs {
       ThreadScope threads = query.beginAttempt(request.attemptId(), end, monitoring);
       FragmentExecutor executor =
           new FragmentExecutor(
-              analysis, request.layout(), worker.transport.getNodeId(), context, this, threads);
-      executor.run(TaskOutput::new, exchanges::finish);
+              analysis,
+              request.layout(),
+              worker.transport.getNodeId(),
+              laneCount,
+              context,
+              this,
+              threads);
+      executor.run(task -> new TaskOutput(task).openSinks(), exchanges::finish);
       FragmentStatistics statistics =
           new FragmentStatistics(
               account.getDiskBytes(),
@@ -120,7 +131,7 @@ final class FragmentAttempt implements FragmentInputs {
   }
 
   @Override
-  public BatchReader openScan(Scan scan, int[] buckets, List<ScanFilter> filters) {
+  public List<BatchReader> openScan(Scan scan, int[] buckets, Supplier<List<ScanFilter>> filters) {
     TableVersion table =
         request.tables().stream()
             .filter(t -> t.tableId() == scan.tableId())
@@ -131,68 +142,73 @@ final class FragmentAttempt implements FragmentInputs {
             table,
             buckets,
             scan.columns().stream().mapToInt(ScanColumn::storageIndex).toArray(),
-            filters,
+            filters.get(),
             Column.findIndexes(
                 scan.outputs(), scan.columns().stream().map(ScanColumn::column).toList()),
             batchRowCount,
             request.options().usesBufferCache(),
             account),
+        laneCount,
+        filters,
         analysis.getCounters().getScanCounters(scan),
         monitoring.diskLag);
   }
 
   @Override
-  public BatchReader openOutput(ReadOutput node, int task) {
+  public List<BatchReader> openOutput(ReadOutput node, int task) {
     StoredOutput output = requireNonNull(request.inputs().get(node.fragmentId()));
     List<DataType> types = Column.getTypes(node.outputs());
     if (output.blockCounts()[task] > 0
         && output.nodeIds().get(task).equals(worker.transport.getNodeId())) {
       BlockStore store = query.getOutput(output.attemptId(), task);
-      return BlockDecoder.open(types, store, READ_AHEAD_BLOCK_COUNT, account);
+      return BlockDecoder.open(types, store, READ_AHEAD_BLOCK_COUNT, account)
+          .splitReader(laneCount);
     }
     return new StoredOutputs(worker.transport, request.queryId(), account)
-        .openReader(output, task, types, READ_AHEAD_BLOCK_COUNT, null);
+        .openReader(output, task, types, READ_AHEAD_BLOCK_COUNT, null)
+        .splitReader(laneCount);
   }
 
   @Override
-  public BatchSink openSender(int exchangeId, int task) {
-    return exchanges.openSender(exchangeId, task);
+  public List<BatchSink> openSenders(int exchangeId, int task) {
+    return exchanges.openSenders(exchangeId, task);
   }
 
   @Override
-  public BatchReader openReceiver(int exchangeId, int task) {
-    return exchanges.openReceiver(exchangeId, task);
+  public List<BatchReader> openReceivers(int exchangeId, int task) {
+    return exchanges.openReceivers(exchangeId, task);
   }
 
   /** Stores a task's rows, and copies each block to the task's mirror while the next is made. */
-  private final class TaskOutput implements BatchSink {
+  private final class TaskOutput {
     private final int task;
     private final BlockStore store;
-    private final BlockEncoder writer;
     private CompletableFuture<?> mirrorCall = CompletableFuture.completedFuture(null);
 
     TaskOutput(int task) {
       this.task = task;
       store = query.openOutput(request.attemptId(), task, request.fragment().residentFraction());
+    }
+
+    List<BatchSink> openSinks() {
       List<DataType> types = Column.getTypes(request.fragment().root().outputs());
-      writer = new BlockEncoder(types, request.firstBlockRowCount(), this::storeBlock);
+      List<BlockEncoder> encoders =
+          Stream.generate(
+                  () -> new BlockEncoder(types, request.firstBlockRowCount(), this::storeBlock))
+              .limit(laneCount)
+              .toList();
+      return LaneSinks.runAfterFinish(
+          List.copyOf(encoders),
+          () -> {
+            store.flush();
+            Futures.await(mirrorCall);
+            blockCounts.put(task, store.getBlockCount());
+            encoders.forEach(encoder -> outputRowCount.addAndGet(encoder.getRowCount()));
+          });
     }
 
-    @Override
-    public void accept(Batch batch) {
-      writer.accept(batch);
-    }
-
-    @Override
-    public void finish() {
-      writer.finish();
-      store.flush();
-      Futures.await(mirrorCall);
-      blockCounts.put(task, store.getBlockCount());
-      outputRowCount.addAndGet(writer.getRowCount());
-    }
-
-    private void storeBlock(byte[] block) {
+    /** Synchronized, so that the store and its mirror have the blocks in one order. */
+    private synchronized void storeBlock(byte[] block) {
       if (request.isResult()
           && store.getBlockCount() == 0
           && block.length <= MAX_INLINE_BLOCK_BYTES) {

@@ -1,6 +1,5 @@
 package dev.trivet.execution.pipeline;
 
-import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.execution.join.BuildSide;
 import dev.trivet.io.Futures;
@@ -12,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Runs the input of a {@link PerBucket} node for each of a task's buckets. */
+/** Runs the input of a {@link PerBucket} node for each of a task's buckets, on all lanes. */
 final class BucketLoop implements Pipeline {
   /** While one bucket computes, the next one's reads keep the disks busy. */
   private static final int CONCURRENT_BUCKET_COUNT = 2;
@@ -31,28 +30,19 @@ final class BucketLoop implements Pipeline {
   }
 
   @Override
-  public void run(BatchSink sink) {
-    BatchSink shared = new SharedSink(sink);
-    List<CompletableFuture<Void>> loops = new ArrayList<>();
-    for (int i = 0; i < CONCURRENT_BUCKET_COUNT; i++) {
-      CompletableFuture<Void> loop = new CompletableFuture<>();
-      loops.add(loop);
-      executor.fork(
-          () -> {
-            runBuckets(shared);
-            loop.complete(null);
-          });
-    }
-    loops.forEach(Futures::await);
+  public void run(List<BatchSink> sinks) {
+    List<BatchSink> shared = LaneSinks.wrapEach(sinks, LaneSinks::serializeCalls);
+    executor.runConcurrently(CONCURRENT_BUCKET_COUNT, _ -> runBuckets(shared));
     replicatedBuilds.forEach(build -> Futures.await(build).release());
-    sink.finish();
+    executor.runLanes(lane -> sinks.get(lane).finish());
   }
 
-  private void runBuckets(BatchSink sink) {
+  private void runBuckets(List<BatchSink> sinks) {
     int index;
-    while (sink.needsInput() && (index = nextIndex.getAndIncrement()) < taskScope.buckets.length) {
+    while (sinks.stream().anyMatch(BatchSink::needsInput)
+        && (index = nextIndex.getAndIncrement()) < taskScope.buckets.length) {
       Scope scope = taskScope.enterBucket(taskScope.buckets[index]);
-      executor.prepare(input, scope).run(sink);
+      executor.prepare(input, scope).run(sinks);
       scope.releaseFilterMemory();
     }
   }
@@ -63,29 +53,6 @@ final class BucketLoop implements Pipeline {
       startReplicatedBuilds(join.left());
     } else {
       node.children().forEach(this::startReplicatedBuilds);
-    }
-  }
-
-  /** Serializes the buckets' output. */
-  private static final class SharedSink extends ForwardingSink {
-    private volatile boolean needsInput = true;
-
-    SharedSink(BatchSink downstream) {
-      super(downstream);
-    }
-
-    @Override
-    public synchronized void accept(Batch batch) {
-      downstream.accept(batch);
-      needsInput = downstream.needsInput();
-    }
-
-    @Override
-    public void finish() {}
-
-    @Override
-    public boolean needsInput() {
-      return needsInput;
     }
   }
 }

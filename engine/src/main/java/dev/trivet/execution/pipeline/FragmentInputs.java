@@ -6,15 +6,19 @@ import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.storage.ScanFilter;
 import java.util.List;
+import java.util.function.Supplier;
 
-/** A fragment's access to tables, earlier outputs and other tasks. */
+/**
+ * A fragment's access to tables, earlier outputs and other tasks. Each list has one element for
+ * each lane.
+ */
 public interface FragmentInputs {
-  /** Starts reading the outputs of {@code scan}, whose own filters are among {@code filters}. */
-  BatchReader openScan(Scan scan, int[] buckets, List<ScanFilter> filters);
+  /** Starts reading {@code scan}. Each call of {@code filters} creates all filters for one lane. */
+  List<BatchReader> openScan(Scan scan, int[] buckets, Supplier<List<ScanFilter>> filters);
 
-  BatchReader openOutput(ReadOutput node, int task);
+  List<BatchReader> openOutput(ReadOutput node, int task);
 
-  BatchSink openSender(int exchangeId, int task);
+  List<BatchSink> openSenders(int exchangeId, int task);
 
-  BatchReader openReceiver(int exchangeId, int task);
+  List<BatchReader> openReceivers(int exchangeId, int task);
 }

@@ -4,18 +4,20 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.execution.join.BuildSide;
 import dev.trivet.execution.join.JoinBuilder;
-import dev.trivet.execution.join.JoinOperator;
 import dev.trivet.execution.join.JoinSpec;
+import dev.trivet.execution.join.ProbeGroup;
 import dev.trivet.execution.pipeline.Scope.Level;
 import dev.trivet.io.Futures;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.Routing;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Starts a join's build on its own thread, and puts its probe into the left input's pipeline. */
+/** Starts a join's build on its own threads, and puts its probe into the left input's pipeline. */
 final class JoinPipelines {
   private final FragmentExecutor executor;
 
@@ -29,24 +31,30 @@ final class JoinPipelines {
     if (!join.isReplicated()) {
       build = scope.getBuild(join.id());
       Pipeline right = executor.prepare(join.right(), scope);
-      executor.fork(() -> right.run(createBuilder(join, scope, build, 1)));
+      executor.fork(() -> right.run(createBuilders(join, scope, build, 1)));
     } else if (isPerBucket) {
       build = scope.find(Level.NODE).getBuild(join.id());
     } else {
       build = startReplicatedBuild(join, scope);
     }
     Pipeline left = executor.prepare(join.left(), scope);
-    return sink -> {
-      Supplier<BatchSink> probe =
-          () -> {
-            BuildSide side = Futures.await(build);
-            // Each bucket's probe ends a use of its own; the task's use ends after all buckets.
-            side.retain(isPerBucket && join.isReplicated() ? 1 : 0);
-            JoinSpec spec = executor.analysis.getJoinSpec(join);
-            return new JoinOperator(spec, side, executor.context, executor.count(join.id(), sink));
-          };
-      // A bucket's scan is small, so it may read ahead while the bucket's tables are built.
-      left.run(isPerBucket ? new DeferredSink(probe) : probe.get());
+    return sinks -> {
+      CompletableFuture<ProbeGroup> group =
+          build.thenApply(
+              side -> {
+                // Each bucket's probe ends a use of its own; the task's use ends after all buckets.
+                side.retain(isPerBucket && join.isReplicated() ? 1 : 0);
+                JoinSpec spec = executor.analysis.getJoinSpec(join);
+                return new ProbeGroup(spec, side, executor.context, sinks.size());
+              });
+      left.run(
+          LaneSinks.wrapEach(
+              executor.countRows(join.id(), sinks),
+              sink -> {
+                Supplier<BatchSink> prober = () -> Futures.await(group).openProber(sink);
+                // A bucket's scan reads ahead while the bucket's tables are built.
+                return isPerBucket ? new DeferredSink(prober) : prober.get();
+              }));
     };
   }
 
@@ -55,47 +63,49 @@ final class JoinPipelines {
     Exchange broadcast = (Exchange) join.right();
     CompletableFuture<BuildSide> build = taskScope.find(Level.NODE).getBuild(join.id());
     Pipeline input = executor.prepare(broadcast.input(), taskScope);
-    executor.fork(() -> input.run(executor.inputs.openSender(broadcast.id(), taskScope.task)));
+    executor.fork(() -> input.run(executor.inputs.openSenders(broadcast.id(), taskScope.task)));
     if (taskScope.isFirstTask()) {
       executor.fork(
           () -> {
-            BatchSink builder = createBuilder(join, taskScope, build, executor.getLocalTaskCount());
-            executor.receive(
-                broadcast.id(),
-                taskScope.task,
-                executor.count(broadcast.id(), limitRows(join, builder)));
+            List<BatchSink> builders =
+                createBuilders(join, taskScope, build, executor.getLocalTaskCount());
+            executor.drainReaders(
+                executor.inputs.openReceivers(broadcast.id(), taskScope.task),
+                executor.countRows(broadcast.id(), limitRows(join, builders)));
           });
     }
     return build;
   }
 
-  private static BatchSink limitRows(Join join, BatchSink sink) {
+  private static List<BatchSink> limitRows(Join join, List<BatchSink> sinks) {
     long maxRowCount = ((Routing.Broadcast) ((Exchange) join.right()).routing()).maxRowCount();
-    return new ForwardingSink(sink) {
-      private long rowCount;
-
-      @Override
-      public void accept(Batch batch) {
-        rowCount += batch.rowCount();
-        if (rowCount > maxRowCount) {
-          throw new BroadcastLimitException(join.id());
-        }
-        downstream.accept(batch);
-      }
-    };
+    AtomicLong rowCount = new AtomicLong();
+    return LaneSinks.wrapEach(
+        sinks,
+        sink ->
+            new ForwardingSink(sink) {
+              @Override
+              public void accept(Batch batch) {
+                if (rowCount.addAndGet(batch.rowCount()) > maxRowCount) {
+                  throw new BroadcastLimitException(join.id());
+                }
+                downstream.accept(batch);
+              }
+            });
   }
 
-  private BatchSink createBuilder(
+  private List<BatchSink> createBuilders(
       Join join, Scope scope, CompletableFuture<BuildSide> result, int userCount) {
-    JoinBuilder builder =
-        new JoinBuilder(
+    List<BatchSink> builders =
+        JoinBuilder.create(
             executor.analysis.getJoinSpec(join),
             executor.context,
+            executor.getLaneCount(),
             side -> {
               side.retain(userCount - 1);
               result.complete(side);
             });
-    return new RuntimeFilterSinks(executor, join, scope).wrap(builder);
+    return new RuntimeFilterSinks(executor, join, scope).wrap(builders);
   }
 
   /** Creates its sink, which may block, when the first batch or the end arrives. */

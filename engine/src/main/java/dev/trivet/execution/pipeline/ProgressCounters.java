@@ -11,6 +11,7 @@ import dev.trivet.plan.Plans;
 import dev.trivet.storage.ScanCounters;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
@@ -53,23 +54,29 @@ public final class ProgressCounters {
         readRowCounts);
   }
 
-  /** Returns {@code sink}, with what it receives counted as the output of {@code node}. */
-  BatchSink countRows(PlanNode node, BatchSink sink) {
+  /** Returns {@code sinks}, with what they receive counted as the output of {@code node}. */
+  List<BatchSink> countRows(PlanNode node, List<BatchSink> sinks) {
     NodeCounters counters = requireNonNull(countersByNode.get(node));
-    return new ForwardingSink(sink) {
-      @Override
-      public void accept(Batch batch) {
-        counters.rowCount.addAndGet(batch.rowCount());
-        downstream.accept(batch);
-      }
+    AtomicInteger openCount = new AtomicInteger(sinks.size());
+    return LaneSinks.wrapEach(
+        sinks,
+        sink ->
+            new ForwardingSink(sink) {
+              @Override
+              public void accept(Batch batch) {
+                counters.rowCount.addAndGet(batch.rowCount());
+                downstream.accept(batch);
+              }
 
-      @Override
-      public void finish() {
-        // A node that its consumer stopped has more rows than were counted.
-        counters.finishCount.addAndGet(downstream.needsInput() ? 1 : 0);
-        downstream.finish();
-      }
-    };
+              @Override
+              public void finish() {
+                // A node that its consumer stopped has more rows than were counted.
+                if (downstream.needsInput() && openCount.decrementAndGet() == 0) {
+                  counters.finishCount.incrementAndGet();
+                }
+                downstream.finish();
+              }
+            });
   }
 
   private static <T> long[] readCounts(List<T> owners, Function<T, AtomicLong> counter) {

@@ -10,7 +10,9 @@ import dev.trivet.execution.join.KeyFilterBuilder;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.RuntimeFilter;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Feeds a join's build keys into its runtime filters.
@@ -30,56 +32,73 @@ final class RuntimeFilterSinks {
     this.scope = scope;
   }
 
-  /** Returns a sink that shows the build rows to each filter and passes them on to {@code sink}. */
-  BatchSink wrap(BatchSink sink) {
-    BatchSink chain = sink;
+  /** Returns sinks that show the build rows to each filter and pass them on to {@code sinks}. */
+  List<BatchSink> wrap(List<BatchSink> sinks) {
+    List<BatchSink> chain = sinks;
     for (RuntimeFilter filter : join.runtimeFilters()) {
       int[] keyIndexes = FragmentAnalysis.getKeyIndexes(join, filter);
       List<DataType> types =
           Arrays.stream(keyIndexes).mapToObj(i -> join.right().outputs().get(i).type()).toList();
-      BatchSink keySink =
-          FragmentAnalysis.isExchanged(join, filter)
-              ? startExchange(filter, types)
-              : new Collector(filter, types);
-      chain =
-          new ForwardingSink(chain) {
-            @Override
-            public void accept(Batch batch) {
-              keySink.accept(batch.selectColumns(keyIndexes));
-              downstream.accept(batch);
-            }
-
-            @Override
-            public void finish() {
-              keySink.finish();
-              downstream.finish();
-            }
-          };
+      Iterator<BatchSink> keySinks =
+          (FragmentAnalysis.isExchanged(join, filter)
+                  ? startExchange(filter, types)
+                  : createCollectors(filter, types))
+              .iterator();
+      chain = LaneSinks.wrapEach(chain, sink -> copyKeys(keyIndexes, keySinks.next(), sink));
     }
     return chain;
   }
 
-  private BatchSink startExchange(RuntimeFilter filter, List<DataType> types) {
-    int exchangeId = FragmentAnalysis.getExchangeId(filter);
-    if (scope.isFirstTask()) {
-      executor.fork(() -> executor.receive(exchangeId, scope.task, new Collector(filter, types)));
-    }
-    int keyLimit = KeyFilterBuilder.MAX_KEY_COUNT / executor.getTaskCount();
-    return new ForwardingSink(executor.inputs.openSender(exchangeId, scope.task)) {
-      private long keyCount;
+  private static BatchSink copyKeys(int[] keyIndexes, BatchSink keySink, BatchSink sink) {
+    return new ForwardingSink(sink) {
+      @Override
+      public void accept(Batch batch) {
+        keySink.accept(batch.selectColumns(keyIndexes));
+        downstream.accept(batch);
+      }
 
       @Override
-      public void accept(Batch keys) {
-        if (keyCount > keyLimit) {
-          return;
-        }
-        keyCount += keys.rowCount();
-        long[] flags = keyCount > keyLimit ? new long[] {1} : new long[keys.rowCount()];
-        Vector[] columns = Arrays.copyOf(keys.columns(), types.size() + 1);
-        columns[types.size()] = new LongVector(flags, null);
-        downstream.accept(new Batch(flags.length, columns));
+      public void finish() {
+        keySink.finish();
+        downstream.finish();
       }
     };
+  }
+
+  private List<BatchSink> createCollectors(RuntimeFilter filter, List<DataType> types) {
+    return LaneSinks.shareSink(new Collector(filter, types), executor.getLaneCount());
+  }
+
+  private List<BatchSink> startExchange(RuntimeFilter filter, List<DataType> types) {
+    int exchangeId = FragmentAnalysis.getExchangeId(filter);
+    if (scope.isFirstTask()) {
+      executor.fork(
+          () ->
+              executor.drainReaders(
+                  executor.inputs.openReceivers(exchangeId, scope.task),
+                  createCollectors(filter, types)));
+    }
+    int keyLimit = KeyFilterBuilder.MAX_KEY_COUNT / executor.getTaskCount();
+    AtomicLong keyCount = new AtomicLong();
+    return LaneSinks.wrapEach(
+        executor.inputs.openSenders(exchangeId, scope.task),
+        sender ->
+            new ForwardingSink(sender) {
+              @Override
+              public void accept(Batch keys) {
+                long earlierCount = keyCount.getAndAdd(keys.rowCount());
+                if (earlierCount > keyLimit) {
+                  return;
+                }
+                long[] flags =
+                    earlierCount + keys.rowCount() > keyLimit
+                        ? new long[] {1}
+                        : new long[keys.rowCount()];
+                Vector[] columns = Arrays.copyOf(keys.columns(), types.size() + 1);
+                columns[types.size()] = new LongVector(flags, null);
+                downstream.accept(new Batch(flags.length, columns));
+              }
+            });
   }
 
   /** Builds and publishes one filter. A column after the keys holds overflow flags. */

@@ -1,6 +1,7 @@
 /**
- * Runs one fragment on one node. {@link dev.trivet.execution.pipeline.FragmentExecutor} gives each
- * local task a thread, and each hash table build and exchange sender another.
+ * Runs one fragment on one node. Each pipeline, from a source to a hash table build, an exchange or
+ * the output, has one thread and one chain of operators for each lane. The lanes share their
+ * source, which gives the next rows to whichever asks, and their hash tables.
  *
  * <p>A plan node is first <i>prepared</i>, which starts all builds below it, and later <i>run</i>,
  * which pushes its rows into a sink. A pipeline thus waits only for its own hash tables and runtime

@@ -26,6 +26,7 @@ import dev.trivet.storage.ScanFilter;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** Runs a query that scans no table on one task of the coordinator, so it needs no worker. */
 final class LocalQuery implements FragmentInputs {
@@ -59,22 +60,22 @@ final class LocalQuery implements FragmentInputs {
   }
 
   @Override
-  public BatchReader openOutput(ReadOutput node, int task) {
-    return requireNonNull(outputs.get(node.fragmentId())).openReader();
+  public List<BatchReader> openOutput(ReadOutput node, int task) {
+    return List.of(requireNonNull(outputs.get(node.fragmentId())).openReader());
   }
 
   @Override
-  public BatchReader openScan(Scan scan, int[] buckets, List<ScanFilter> filters) {
+  public List<BatchReader> openScan(Scan scan, int[] buckets, Supplier<List<ScanFilter>> filters) {
     throw new IllegalStateException("a local plan scans table " + scan.tableName());
   }
 
   @Override
-  public BatchSink openSender(int exchangeId, int task) {
+  public List<BatchSink> openSenders(int exchangeId, int task) {
     throw new IllegalStateException("a local plan sends to exchange " + exchangeId);
   }
 
   @Override
-  public BatchReader openReceiver(int exchangeId, int task) {
+  public List<BatchReader> openReceivers(int exchangeId, int task) {
     throw new IllegalStateException("a local plan receives from exchange " + exchangeId);
   }
 
@@ -96,8 +97,8 @@ final class LocalQuery implements FragmentInputs {
                     _ -> context.createSpillFile(Column.getTypes(fragment.root().outputs())));
         FragmentAnalysis analysis = new FragmentAnalysis(fragment);
         String nodeId = runner.transport.getNodeId();
-        new FragmentExecutor(analysis, plan.layout(), nodeId, context, this, new ThreadScope())
-            .run(_ -> sink, () -> {});
+        new FragmentExecutor(analysis, plan.layout(), nodeId, 1, context, this, new ThreadScope())
+            .run(_ -> List.of(sink), () -> {});
       }
     }
   }

@@ -55,7 +55,7 @@ public final class CostModel {
             workers.size(),
             1 / findLowestRate(Worker::diskBytesPerSecond),
             1 / findLowestRate(Worker::linkBytesPerSecond),
-            cpuTimeFactor / findLowestRate(worker -> Math.min(1, worker.cpuCores())),
+            cpuTimeFactor / findLowestRate(Worker::cpuCores),
             1);
   }
 
@@ -262,13 +262,10 @@ public final class CostModel {
     for (int task = 0; task < taskShares.length; task++) {
       Worker worker = requireNonNull(workers.get(layout.taskNodeIds().get(task)));
       workerShares.merge(worker.nodeId(), taskShares[task], Double::sum);
-      // A task is one thread. While few tasks run, they can use the cores that the others leave
-      // idle.
+      // While few tasks run, they can use the cores that the others leave idle on a shared host.
       double taskCores =
-          taskCount < taskShares.length
-              ? totalCpuCores / taskCount
-              : worker.cpuCores() / worker.laneCount();
-      cpuFactor = Math.max(cpuFactor, taskShares[task] / Math.min(1, taskCores));
+          taskCount < taskShares.length ? totalCpuCores / taskCount : worker.cpuCores();
+      cpuFactor = Math.max(cpuFactor, taskShares[task] / Math.min(worker.laneCount(), taskCores));
     }
     return new Tasks(
         owners,

@@ -3,9 +3,7 @@ package dev.trivet.optimizer.cost;
 import dev.trivet.optimizer.ClusterResources;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.plan.TaskLayout;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -13,23 +11,22 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
-/** Gives each bucket to a task so that the highest load, in buckets over weight, is least. */
+/**
+ * Gives each worker one task, and each bucket to a task so that the highest load, in buckets over
+ * weight, is least.
+ */
 public final class TaskAssigner {
   private static final int MAX_CACHED_LAYOUT_COUNT = 32;
 
   /** The assignment takes milliseconds at hundreds of workers, and its inputs rarely change. */
   private static final Map<Problem, TaskLayout> LAYOUTS = new ConcurrentHashMap<>();
 
-  private record Problem(
-      List<String> nodeIds,
-      List<Integer> taskCounts,
-      NodeWeights weights,
-      List<List<String>> replicas) {}
+  private record Problem(List<String> nodeIds, NodeWeights weights, List<List<String>> replicas) {}
 
   private TaskAssigner() {}
 
   /**
-   * Returns the layout for {@code weights}. The first tasks lie on different workers.
+   * Returns the layout for {@code weights}. The first tasks lie on the fastest workers.
    *
    * @param replicas for each bucket, the workers that store it. Any worker may scan a bucket that
    *     has no replica among {@code resources}.
@@ -37,12 +34,10 @@ public final class TaskAssigner {
   public static TaskLayout assignTasks(
       ClusterResources resources, NodeWeights weights, List<List<String>> replicas) {
     List<String> nodeIds = resources.workers().stream().map(Worker::nodeId).toList();
-    List<Integer> taskCounts = resources.workers().stream().map(Worker::laneCount).toList();
     if (LAYOUTS.size() > MAX_CACHED_LAYOUT_COUNT) {
       LAYOUTS.clear();
     }
-    return LAYOUTS.computeIfAbsent(
-        new Problem(nodeIds, taskCounts, weights, replicas), TaskAssigner::solve);
+    return LAYOUTS.computeIfAbsent(new Problem(nodeIds, weights, replicas), TaskAssigner::solve);
   }
 
   private static TaskLayout solve(Problem problem) {
@@ -52,23 +47,17 @@ public final class TaskAssigner {
             .sorted(
                 Comparator.comparingDouble(worker -> -problem.weights().hashWeights().get(worker)))
             .toList();
-    List<String> taskNodeIds = new ArrayList<>();
-    int[][] workerTasks = problem.taskCounts().stream().map(int[]::new).toArray(int[][]::new);
-    for (int round = 0; round < Collections.max(problem.taskCounts()); round++) {
-      for (int worker : workerOrder) {
-        if (round < workerTasks[worker].length) {
-          workerTasks[worker][round] = taskNodeIds.size();
-          taskNodeIds.add(problem.nodeIds().get(worker));
-        }
-      }
+    int[] workerTasks = new int[workerOrder.size()];
+    for (int task = 0; task < workerTasks.length; task++) {
+      workerTasks[workerOrder.get(task)] = task;
     }
     int[][] unrestricted = new int[problem.replicas().size()][0];
     return new TaskLayout(
-        taskNodeIds,
-        dealToTasks(
+        workerOrder.stream().map(problem.nodeIds()::get).toList(),
+        findTasks(
             new BucketMatcher(problem.weights().scanWeights(), findUsableReplicas(problem)).match(),
             workerTasks),
-        dealToTasks(
+        findTasks(
             new BucketMatcher(problem.weights().hashWeights(), unrestricted).match(), workerTasks));
   }
 
@@ -95,13 +84,7 @@ public final class TaskAssigner {
     return problem.weights().hashWeights().get(worker) <= NodeWeights.MAX_SLOW_RATE_FRACTION;
   }
 
-  private static int[] dealToTasks(int[] bucketWorkers, int[][] workerTasks) {
-    int[] dealtCounts = new int[workerTasks.length];
-    int[] bucketTasks = new int[bucketWorkers.length];
-    for (int bucket = 0; bucket < bucketTasks.length; bucket++) {
-      int worker = bucketWorkers[bucket];
-      bucketTasks[bucket] = workerTasks[worker][dealtCounts[worker]++ % workerTasks[worker].length];
-    }
-    return bucketTasks;
+  private static int[] findTasks(int[] bucketWorkers, int[] workerTasks) {
+    return Arrays.stream(bucketWorkers).map(worker -> workerTasks[worker]).toArray();
   }
 }

@@ -199,7 +199,7 @@ final class PipelinePrinter {
         switch (hash.owners()) {
           case SCAN_TASKS -> " to the table's buckets";
           case HASH_TASKS -> "";
-          case FIRST_TASKS -> " to " + hash.taskCount() + " tasks";
+          case FIRST_TASKS -> " to " + hash.taskCount() + " workers";
         };
     int hotKeyCount = hash.hotKeyHashes().size();
     return "Repartition"
