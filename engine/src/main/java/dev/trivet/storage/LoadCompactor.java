@@ -2,6 +2,8 @@ package dev.trivet.storage;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
@@ -13,6 +15,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -34,6 +38,7 @@ final class LoadCompactor {
   private record LoadScan(StoredLoad load, int bucketCount, long bytes, TableScan reader) {}
 
   private final Function<ScanRequest, TableScan> openScan;
+  private final Set<Long> runningLoadIds = ConcurrentHashMap.newKeySet();
   private final StagingArea staging;
   private final LoadSealer sealer;
   private final Sizing sizing;
@@ -52,8 +57,21 @@ final class LoadCompactor {
     this.account = account;
   }
 
-  /** Runs one compaction at a time, so a repeated request cannot stage its rows twice. */
-  synchronized SealedSections compact(CompactLoads request) {
+  SealedSections compact(CompactLoads request) {
+    // A second request would stage the rows twice.
+    if (!runningLoadIds.add(request.loadId())) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "load " + request.loadId() + " is already being written");
+    }
+    try {
+      return writeLoad(request);
+    } finally {
+      runningLoadIds.remove(request.loadId());
+    }
+  }
+
+  private SealedSections writeLoad(CompactLoads request) {
     long loadId = request.loadId();
     List<Integer> unsealedBuckets =
         Arrays.stream(request.buckets())

@@ -184,7 +184,9 @@ final class SectionStore {
     loads.forEach(
         (loadId, load) -> {
           IntStream intactBuckets = load.streamIntactSections().mapToInt(Section::bucket);
-          inventory.add(new LoadInventory(loadId, BucketSet.of(intactBuckets)));
+          boolean isFromFormat1 =
+              load.streamIntactSections().anyMatch(section -> section.index().isFromFormat1());
+          inventory.add(new LoadInventory(loadId, BucketSet.of(intactBuckets), isFromFormat1));
         });
     return inventory;
   }

@@ -93,6 +93,10 @@ public final class StorageMessages {
   public record Inventory(
       List<LoadInventory> loads, List<Long> stagedLoadIds, CatalogHistory history) {}
 
-  /** The buckets in which a worker has an intact section of one load; possibly none. */
-  public record LoadInventory(long loadId, BucketSet buckets) {}
+  /**
+   * The buckets in which a worker has an intact section of one load; possibly none.
+   *
+   * @param isFromFormat1 whether the load must be rewritten to be sorted as a whole
+   */
+  public record LoadInventory(long loadId, BucketSet buckets, boolean isFromFormat1) {}
 }

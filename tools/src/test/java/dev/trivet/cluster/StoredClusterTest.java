@@ -60,6 +60,22 @@ class StoredClusterTest extends ClusterFixture {
   }
 
   @Test
+  void rewritesEveryFormat1DataFile() throws IOException, SQLException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-2-views"), directory);
+    List<Path> oldFiles = new ArrayList<>(listFiles("worker-0", ".*\\.data"));
+    oldFiles.addAll(listFiles("worker-1", ".*\\.data"));
+    assertThat(oldFiles).isNotEmpty();
+
+    startCluster(OPTIONS);
+    InProcessCluster.waitUntil(
+        "all format 1 files are deleted", () -> oldFiles.stream().noneMatch(Files::exists));
+
+    try (Connection connection = cluster.connect()) {
+      assertStoredRows(connection);
+    }
+  }
+
+  @Test
   void opensWithItsStarViewsAndComputedDecimals() throws IOException, SQLException {
     copyDirectory(STORED_CLUSTERS.resolve("format-2-views"), directory);
     startCluster(OPTIONS);

@@ -8,6 +8,7 @@ import dev.trivet.storage.BucketSet;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StorageMessages.ListInventory;
+import dev.trivet.storage.StorageMessages.LoadInventory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -74,6 +75,14 @@ record ClusterInventory(
                     || !findForeignLoads(reply.getKey(), history).isEmpty())
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  Set<Long> findFormat1Loads() {
+    return replies.values().stream()
+        .flatMap(inventory -> inventory.loads().stream())
+        .filter(LoadInventory::isFromFormat1)
+        .map(LoadInventory::loadId)
+        .collect(Collectors.toSet());
   }
 
   List<Long> findForeignLoads(String nodeId, CatalogHistory history) {

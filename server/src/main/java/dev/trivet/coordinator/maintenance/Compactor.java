@@ -5,6 +5,7 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.transaction.LoadReplicas;
 import dev.trivet.coordinator.transaction.Transactions;
@@ -17,25 +18,16 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Merges a table's small loads, since a scan pays a seek for each. It merges only loads of similar
- * size, so a row is rewritten a logarithmic number of times, and the tiny rest once loads pause.
- * After a split, it also rewrites each older load in the new buckets.
+ * Merges a table's loads of one {@link CompactionTier}, since a scan pays seeks for each. It also
+ * rewrites each load that predates a split or file format 2.
  */
 final class Compactor {
-  static final int MIN_SOURCE_COUNT = 8;
-  private static final int MAX_SOURCE_COUNT = 256;
-
-  /**
-   * A load with larger sections, on average, stays as it is. This bounds a table's load count,
-   * which every plan carries, by its size and not by its age.
-   */
-  private static final long MAX_SECTION_BYTES = 2 << 20;
-
-  /** Bounds the time and the temporary space of one merge. */
-  private static final long MAX_MERGED_SECTION_BYTES = MIN_SOURCE_COUNT * MAX_SECTION_BYTES;
+  /** A large rewrite that keeps failing, as on a full disk, takes at most a tenth of the time. */
+  private static final int RETRY_DELAY_RATIO = 9;
 
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(10);
 
@@ -43,6 +35,8 @@ final class Compactor {
   private record Observation(List<StoredLoad> loads, long sinceNanos) {}
 
   private final Map<Long, Observation> observations = new HashMap<>();
+  private final Map<Long, Long> retryNanosByTable = new HashMap<>();
+  private final CompactionTier tier;
   private final Clock clock;
   private final Catalog catalog;
   private final Transactions transactions;
@@ -50,11 +44,13 @@ final class Compactor {
   private final Transport transport;
 
   Compactor(
+      CompactionTier tier,
       Catalog catalog,
       Transactions transactions,
       Membership membership,
       Transport transport,
       Clock clock) {
+    this.tier = tier;
     this.clock = clock;
     this.catalog = catalog;
     this.transactions = transactions;
@@ -62,57 +58,43 @@ final class Compactor {
     this.transport = transport;
   }
 
-  /** Returns the loads to merge: the smallest ones, if none of them outweighs all the others. */
-  static List<StoredLoad> chooseSources(List<StoredLoad> loads) {
-    List<StoredLoad> small =
-        loads.stream()
-            .filter(load -> load.getSectionBytes() <= MAX_SECTION_BYTES)
-            .sorted(Comparator.comparingLong(StoredLoad::rowCount))
-            .limit(MAX_SOURCE_COUNT)
-            .toList();
-    for (int count = small.size(); count >= MIN_SOURCE_COUNT; count--) {
-      List<StoredLoad> sources = small.subList(0, count);
-      if (2 * sources.getLast().rowCount() <= sources.stream().mapToLong(StoredLoad::rowCount).sum()
-          && sources.stream().mapToLong(StoredLoad::getSectionBytes).sum()
-              <= MAX_MERGED_SECTION_BYTES) {
-        return sources;
-      }
-    }
-    return List.of();
-  }
-
-  /** Returns the loads to merge in a table that no longer changes: all tiny ones, if several. */
-  static List<StoredLoad> chooseQuietSources(List<StoredLoad> loads) {
-    List<StoredLoad> tiny =
-        loads.stream().filter(StoredLoad::isTiny).limit(MAX_SOURCE_COUNT).toList();
-    return tiny.size() > 1 ? tiny : List.of();
-  }
-
-  /**
-   * For each table, runs at most one merge, and rewrites at most one load that predates a split.
-   * The snapshot's lease keeps the sources on disk.
-   */
-  void compactTables(CatalogSnapshot snapshot) {
+  /** Compacts each table once. The snapshot's lease keeps the sources on disk. */
+  void compactTables(CatalogSnapshot snapshot, Set<Long> format1LoadIds) {
     observations
         .keySet()
         .retainAll(snapshot.getTables().stream().map(Table::id).collect(Collectors.toSet()));
-    int bucketCount = snapshot.getPlacement().getBucketCount();
+    retryNanosByTable.values().removeIf(retryNanos -> retryNanos - clock.getNanoTime() <= 0);
     for (Table table : snapshot.getTables()) {
-      List<StoredLoad> sources = chooseMergeSources(table);
-      if (!sources.isEmpty()) {
-        compactLoads(snapshot, table, sources);
+      long startNanos = clock.getNanoTime();
+      try {
+        if (!retryNanosByTable.containsKey(table.id())) {
+          compactTable(snapshot, table, format1LoadIds);
+        }
+      } catch (TrivetException e) {
+        if (tier == CompactionTier.LARGE) {
+          long endNanos = clock.getNanoTime();
+          retryNanosByTable.put(table.id(), endNanos + RETRY_DELAY_RATIO * (endNanos - startNanos));
+        }
+        throw e;
       }
-      table.loads().stream()
-          .filter(load -> snapshot.getState().getReplicaMap(load).getBucketCount() < bucketCount)
-          .filter(load -> !sources.contains(load))
-          .max(Comparator.comparingLong(StoredLoad::rowCount))
-          .ifPresent(load -> compactLoads(snapshot, table, List.of(load)));
     }
   }
 
-  private List<StoredLoad> chooseMergeSources(Table table) {
-    List<StoredLoad> sources = chooseSources(table.loads());
-    return isQuiet(table) && sources.isEmpty() ? chooseQuietSources(table.loads()) : sources;
+  /** Runs at most one merge, and rewrites at most one outdated load. */
+  private void compactTable(CatalogSnapshot snapshot, Table table, Set<Long> format1LoadIds) {
+    List<StoredLoad> sources = tier.chooseSources(table.loads(), isQuiet(table));
+    if (!sources.isEmpty()) {
+      compactLoads(snapshot, table, sources);
+    }
+    int bucketCount = snapshot.getPlacement().getBucketCount();
+    table.loads().stream()
+        .filter(load -> CompactionTier.findTier(load) == tier && !sources.contains(load))
+        .filter(
+            load ->
+                format1LoadIds.contains(load.loadId())
+                    || snapshot.getState().getReplicaMap(load).getBucketCount() < bucketCount)
+        .max(Comparator.comparingLong(StoredLoad::rowCount))
+        .ifPresent(load -> compactLoads(snapshot, table, List.of(load)));
   }
 
   private boolean isQuiet(Table table) {

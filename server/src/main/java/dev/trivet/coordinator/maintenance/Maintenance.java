@@ -19,6 +19,7 @@ import dev.trivet.node.PeriodicTask;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.StorageMessages.RecordHistory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,13 +41,18 @@ public final class Maintenance implements AutoCloseable {
   private final Node node;
   private final RaftCatalog catalog;
   private final Membership membership;
-  private final Compactor compactor;
+
   private final int workerCount;
   private final Supplier<User> createAdmin;
   private final PeriodicTask rounds;
 
-  /** Runs only when a round triggers it, on its own thread so that repair never waits for it. */
-  private final PeriodicTask compactions;
+  /**
+   * One for each tier. Each runs only when a round triggers it, on its own thread, so that neither
+   * repair nor a small merge waits for a large one.
+   */
+  private final List<PeriodicTask> compactions = new ArrayList<>();
+
+  private volatile Set<Long> format1LoadIds = Set.of();
 
   private @Nullable Leadership leadership;
 
@@ -61,8 +67,7 @@ public final class Maintenance implements AutoCloseable {
     this.node = node;
     this.catalog = catalog;
     this.membership = membership;
-    compactor =
-        new Compactor(catalog, transactions, membership, node.getTransport(), node.getClock());
+
     this.workerCount = workerCount;
     this.createAdmin = createAdmin;
     node.getTransport()
@@ -72,24 +77,30 @@ public final class Maintenance implements AutoCloseable {
                 new Activity(
                     catalog.getLeases().summarizeBefore(request.version()),
                     transactions.findAbandonedLoads(request.runningLoadIds())));
-    compactions = new PeriodicTask("compaction", Duration.ofDays(1), this::compactTables);
+    for (CompactionTier tier : CompactionTier.values()) {
+      Compactor compactor =
+          new Compactor(
+              tier, catalog, transactions, membership, node.getTransport(), node.getClock());
+      compactions.add(
+          new PeriodicTask("compaction", Duration.ofDays(1), () -> compactTables(compactor)));
+    }
     rounds =
         new PeriodicTask(
             "maintenance", node.getConfig().timing().maintenanceInterval(), this::runRound);
-    compactions.start();
+    compactions.forEach(PeriodicTask::start);
     rounds.start();
   }
 
   @Override
   public void close() {
     rounds.close();
-    compactions.close();
+    compactions.forEach(PeriodicTask::close);
   }
 
-  private void compactTables() {
+  private void compactTables(Compactor compactor) {
     if (catalog.isLeader()) {
       try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
-        compactor.compactTables(snapshot);
+        compactor.compactTables(snapshot, format1LoadIds);
       }
     }
   }
@@ -225,7 +236,8 @@ public final class Maintenance implements AutoCloseable {
                 .filter(nodeId -> !inventory.getNodeIds().contains(nodeId))
                 .count()
             < snapshot.getPlacement().getReplicaCount()) {
-          compactions.trigger();
+          format1LoadIds = inventory.findFormat1Loads();
+          compactions.forEach(PeriodicTask::trigger);
         }
         return repairingIds.isEmpty()
             && isCollected

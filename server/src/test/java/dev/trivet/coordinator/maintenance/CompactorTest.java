@@ -18,12 +18,7 @@ class CompactorTest {
     long rewrittenRowCount = 0;
     for (int id = 0; id < insertCount; id++) {
       loads.add(createLoad(id, 1));
-      List<StoredLoad> sources = Compactor.chooseSources(loads);
-      if (loads.removeAll(sources)) {
-        long rowCount = sources.stream().mapToLong(StoredLoad::rowCount).sum();
-        loads.add(createLoad(insertCount + id, rowCount));
-        rewrittenRowCount += rowCount;
-      }
+      rewrittenRowCount += mergeOnce(CompactionTier.SMALL, loads, insertCount + id);
       assertThat(loads).hasSizeLessThan(20);
     }
     // A row's load at least doubles with each rewrite.
@@ -33,19 +28,49 @@ class CompactorTest {
   @Test
   void quietTableMergesItsTinyLoadsWhateverTheirRatio() {
     List<StoredLoad> loads = List.of(createLoad(1, 9000), createLoad(2, 8000), createLoad(3, 1));
-    assertThat(Compactor.chooseQuietSources(loads)).isEqualTo(loads.subList(1, 3));
-    assertThat(Compactor.chooseQuietSources(loads.subList(0, 2))).isEmpty();
+    assertThat(CompactionTier.SMALL.chooseSources(loads, true)).isEqualTo(loads.subList(1, 3));
+    assertThat(CompactionTier.SMALL.chooseSources(loads.subList(0, 2), true)).isEmpty();
   }
 
   @Test
-  void largeLoadsAreLeftAlone() {
-    assertThat(Compactor.chooseSources(Collections.nCopies(20, createLoad(1, 300_000)))).isEmpty();
+  void dailyLoadsOfThreeYearsMergeUntilSeeksNoLongerMatter() {
+    int loadCount = 1000;
+    long rowsPerLoad = 500_000;
+    List<StoredLoad> loads = new ArrayList<>();
+    long rewrittenRowCount = 0;
+    for (int id = 0; id < loadCount; id++) {
+      loads.add(createLoad(id, rowsPerLoad));
+      assertThat(CompactionTier.SMALL.chooseSources(loads, true)).isEmpty();
+      rewrittenRowCount += mergeOnce(CompactionTier.LARGE, loads, loadCount + id);
+      assertThat(loads).hasSizeLessThan(25);
+    }
+
+    assertThat(rewrittenRowCount).isLessThan(4 * loadCount * rowsPerLoad);
+  }
+
+  @Test
+  void loadsWithLongColumnsAreLeftAlone() {
+    List<StoredLoad> loads = Collections.nCopies(20, createLoad(1, 40_000_000));
+
+    assertThat(CompactionTier.LARGE.chooseSources(loads, true)).isEmpty();
   }
 
   @Test
   void mergeOfMediumLoadsIsLimitedInSize() {
-    assertThat(Compactor.chooseSources(Collections.nCopies(20, createLoad(1, 200_000))))
+    assertThat(
+            CompactionTier.SMALL.chooseSources(
+                Collections.nCopies(20, createLoad(1, 200_000)), false))
         .hasSize(10);
+  }
+
+  /** Replaces the chosen loads, if any, with their merge, and returns its row count. */
+  private static long mergeOnce(CompactionTier tier, List<StoredLoad> loads, int mergedId) {
+    List<StoredLoad> sources = tier.chooseSources(loads, false);
+    long rowCount = sources.stream().mapToLong(StoredLoad::rowCount).sum();
+    if (loads.removeAll(sources)) {
+      loads.add(createLoad(mergedId, rowCount));
+    }
+    return rowCount;
   }
 
   private static StoredLoad createLoad(long id, long rowCount) {
