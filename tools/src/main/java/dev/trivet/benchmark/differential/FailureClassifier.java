@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 record FailureClassifier(ScriptRunner runner, Script script, Comparison comparison) {
   private static final Pattern CONDITIONAL = Pattern.compile("CASE|coalesce");
   private static final Pattern ELEMENT_TYPE =
-      Pattern.compile("(?<=::)[a-z ]+(\\([0-9,]+\\))?(?=\\[])|real");
+      Pattern.compile("(?<=::)[a-z ]+(\\([0-9,]+\\))?(?=\\[])|real|double precision");
   private static final String DATA_ERROR_CLASS = "22";
 
   Kind classify(boolean isConstantCall) throws SQLException {
@@ -62,7 +62,7 @@ record FailureClassifier(ScriptRunner runner, Script script, Comparison comparis
     return false;
   }
 
-  /** Includes the casts that are not written as operands: to an array's type, and to real. */
+  /** Includes the casts that are not written as operands: to an array's type, and to a float. */
   private List<Sql> listOperands() {
     List<Sql> operands = new ArrayList<>(script.listExpressions());
     ELEMENT_TYPE
