@@ -63,3 +63,18 @@ For the last bit there were three options. None was timed.
   so the grammar bounds them. It also gives `x < ANY ('{}')` the value false in the unmatched rows of a
   left join. The tester still reports that.
 - PostgreSQL reads `'###.##'` as an interval of zero. Trivet raises 22007, which the tester reports.
+
+## Runs on fresh seeds
+
+Each run followed the fixes for the one before it. The last took 102 s in three processes, and 19
+minutes of CPU time.
+
+| First seed | Compared | Refused | Failures |
+|---|---|---|---|
+| 500,000 | 65,071 | 832 | 3: two faults, and PostgreSQL's with the empty array |
+| 600,000 | 52,004 | 577 | 3: two faults, and an operator that PostgreSQL resolves to JSON |
+| 700,000 | 52,251 | 590 | 1: an implicit cast that Trivet skips beside a NULL, now counted as evaluation order |
+| 800,000 | 52,281 | 591 | 1: Trivet accepts `SELECT 'no' UNION ALL SELECT NULL UNION ALL SELECT false` |
+
+PostgreSQL rejects the last statement, because it makes the first two operands text. Rejecting it too
+would break working queries and correct no value, so the difference remains.
