@@ -27,6 +27,7 @@ final class BinDecoder {
 
   private long[] values = new long[0];
   private boolean[] nulls = new boolean[0];
+  private int[] bitOffsets = new int[0];
   private int binCount;
   private int symbolCount;
   private int maxWidth;
@@ -82,18 +83,54 @@ final class BinDecoder {
       Arrays.fill(nulls, 0, hasNulls ? count : 0, true);
     } else {
       int[] entries = symbolDecoder.decode(input, count);
-      if (hasValueLabels) {
-        addMinimum(entries, binMinimums[0], values, count);
-      } else if (maxWidth == 0) {
-        lookUpBins(entries, count);
+      if (rows.isVerySparse() && isPackable && (!hasValueLabels || hasNulls)) {
+        readSelectedValues(input, entries, rows);
       } else {
-        addOffsets(input, entries, count);
-      }
-      if (hasNulls) {
-        flagNulls(entries, count);
+        readAllValues(input, entries, count);
       }
     }
     return new LongVector(values, hasNulls ? nulls : null);
+  }
+
+  private void readAllValues(ByteInput input, int[] entries, int count) {
+    if (hasValueLabels) {
+      addMinimum(entries, binMinimums[0], values, count);
+    } else if (maxWidth == 0) {
+      lookUpBins(entries, count);
+    } else {
+      addOffsets(input, entries, count);
+    }
+    if (symbolCount > binCount) {
+      flagNulls(entries, count);
+    }
+  }
+
+  /** Of the other rows, only the widths of their offsets matter. Leaves {@code input} unmoved. */
+  private void readSelectedValues(ByteInput input, int[] entries, PageRows rows) {
+    if (maxWidth > 0) {
+      bitOffsets = bitOffsets.length < rows.rowCount() ? new int[rows.rowCount()] : bitOffsets;
+      sumWidths(entries, binWidths, bitOffsets, rows.rowCount());
+    }
+    int[] selection = rows.selection();
+    int nullLabel = getLabel(binCount);
+    for (int i = 0; i < rows.selectedCount(); i++) {
+      int row = selection[i];
+      int label = SymbolDecoder.getLabel(entries[row]);
+      nulls[row] = label == nullLabel;
+      if (maxWidth > 0) {
+        long bits = BitPacking.loadBits(input.data, input.position, bitOffsets[row]);
+        values[row] = addOffset(packedBins[label], bits);
+      } else {
+        values[row] = hasValueLabels ? addToLabel(label, binMinimums[0]) : binMinimums[label];
+      }
+    }
+  }
+
+  private static void sumWidths(int[] entries, byte[] widths, int[] sums, int count) {
+    for (int row = 0, sum = 0; row < count; row++) {
+      sums[row] = sum;
+      sum += widths[SymbolDecoder.getLabel(entries[row])];
+    }
   }
 
   private int getLabel(int symbol) {
@@ -107,9 +144,13 @@ final class BinDecoder {
 
   private static void addMinimum(int[] entries, long minimum, long[] output, int count) {
     for (int row = 0; row < count; row++) {
-      long label = SymbolDecoder.getLabel(entries[row]);
-      output[row] = (label + minimum) & ((label - SymbolDecoder.MAX_LABEL) >> (Long.SIZE - 1));
+      output[row] = addToLabel(SymbolDecoder.getLabel(entries[row]), minimum);
     }
+  }
+
+  /** Returns 0 for the label of NULL. */
+  private static long addToLabel(long label, long minimum) {
+    return (label + minimum) & ((label - SymbolDecoder.MAX_LABEL) >> (Long.SIZE - 1));
   }
 
   private void lookUpBins(int[] entries, int count) {

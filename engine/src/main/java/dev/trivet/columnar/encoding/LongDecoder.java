@@ -7,6 +7,7 @@ import java.util.Arrays;
 /** Decodes what {@link LongEncoder} wrote, into reused arrays. */
 final class LongDecoder {
   private static final Transform[] TRANSFORMS = Transform.values();
+  private static final int MIN_FILLED_RUN_LENGTH = 64;
 
   private final BinDecoder lengthDecoder = new BinDecoder();
   private final BinDecoder residualDecoder = new BinDecoder();
@@ -60,9 +61,16 @@ final class LongDecoder {
     return vector;
   }
 
-  /** Writes each run's step and sums the steps: a loop per run would mispredict at every end. */
   private void expandValues(long[] runValues, long[] lengths, int runCount, int rowCount) {
     long[] output = expandedValues;
+    if (runCount * MIN_FILLED_RUN_LENGTH <= rowCount) {
+      for (int run = 0, row = 0; run < runCount; run++) {
+        Arrays.fill(output, row, row + (int) lengths[run], runValues[run]);
+        row += (int) lengths[run];
+      }
+      return;
+    }
+    // A loop per short run would mispredict at every end, so write each step and sum the steps.
     Arrays.fill(output, 0, rowCount, 0);
     long previous = 0;
     for (int run = 0, row = 0; run < runCount; run++) {

@@ -16,4 +16,9 @@ public record PageRows(int rowCount, int[] selection, int selectedCount) {
   boolean isSparse() {
     return selectedCount * 2 < rowCount;
   }
+
+  /** Like {@link #isSparse}, for a decoder that has to step over the other rows. */
+  boolean isVerySparse() {
+    return selectedCount * 4 < rowCount;
+  }
 }

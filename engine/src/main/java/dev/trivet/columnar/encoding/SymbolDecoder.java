@@ -13,6 +13,8 @@ final class SymbolDecoder {
   private static final int WIDTH_MASK = (1 << LABEL_SHIFT) - 1;
   private static final int BASE_SHIFT = LABEL_SHIFT + SymbolWeights.MAX_STATE_BITS;
 
+  private static final int RANK_SHIFT = SymbolWeights.MAX_STATE_BITS;
+
   private int[] table = new int[0];
   private int[] entries = new int[0];
   private int stateBits;
@@ -30,13 +32,19 @@ final class SymbolDecoder {
       table = new int[stateCount];
     }
     model.spreadSymbols(table);
-    int[] nextRanks = model.weights();
+    // Each symbol's next rank, above its label.
+    int[] counters = model.weights();
+    for (int symbol = 0; symbol < counters.length; symbol++) {
+      counters[symbol] = (counters[symbol] << RANK_SHIFT) | labels.applyAsInt(symbol);
+    }
+    int[] states = table;
     for (int state = 0; state < stateCount; state++) {
-      int symbol = table[state];
-      int rank = nextRanks[symbol]++;
+      int counter = counters[states[state]];
+      counters[states[state]] = counter + (1 << RANK_SHIFT);
+      int rank = counter >>> RANK_SHIFT;
       int width = Integer.numberOfLeadingZeros(rank) - Integer.numberOfLeadingZeros(stateCount);
       int base = (rank << width) - stateCount;
-      table[state] = (base << BASE_SHIFT) | (labels.applyAsInt(symbol) << LABEL_SHIFT) | width;
+      states[state] = (base << BASE_SHIFT) | ((counter & MAX_LABEL) << LABEL_SHIFT) | width;
     }
   }
 
@@ -50,35 +58,36 @@ final class SymbolDecoder {
     return entries;
   }
 
-  /** Returns the number of bits read. The four states are locals so that they stay in registers. */
+  /** Returns the number of bits read. */
   private static int decodeEntries(
       byte[] data, int start, int[] table, int stateBits, int[] output, int count) {
     long bits = BitPacking.loadBits(data, start, 0);
     int stateMask = (1 << stateBits) - 1;
-    int state0 = (int) bits & stateMask;
-    int state1 = (int) (bits >>> stateBits) & stateMask;
-    int state2 = (int) (bits >>> (2 * stateBits)) & stateMask;
-    int state3 = (int) (bits >>> (3 * stateBits)) & stateMask;
-    int bitOffset = 4 * stateBits;
+    int entry0 = table[(int) bits & stateMask];
+    int entry1 = table[(int) (bits >>> stateBits) & stateMask];
+    int entry2 = table[(int) (bits >>> (2 * stateBits)) & stateMask];
+    int entry3 = table[(int) (bits >>> (3 * stateBits)) & stateMask];
+    long bitPosition = (long) start * Byte.SIZE + 4L * stateBits;
     for (int i = 0; i < count; i += 4) {
-      bits = BitPacking.loadBits(data, start, bitOffset);
-      int entry0 = table[state0];
-      int entry1 = table[state1];
-      int entry2 = table[state2];
-      int entry3 = table[state3];
+      bits = (long) BitPacking.LONG_VIEW.get(data, (int) (bitPosition >>> 3)) >>> (bitPosition & 7);
       output[i] = entry0;
       output[i + 1] = entry1;
       output[i + 2] = entry2;
       output[i + 3] = entry3;
-      bitOffset += (entry0 + entry1 + entry2 + entry3) & WIDTH_MASK;
-      state0 = getNextState(entry0, bits);
+      bitPosition += (entry0 + entry1 + entry2 + entry3) & WIDTH_MASK;
+      // Each entry is replaced as soon as it is used, so that all four stay in registers.
+      int state = getNextState(entry0, bits);
       bits >>>= entry0;
-      state1 = getNextState(entry1, bits);
+      entry0 = table[state];
+      state = getNextState(entry1, bits);
       bits >>>= entry1;
-      state2 = getNextState(entry2, bits);
-      state3 = getNextState(entry3, bits >>> entry2);
+      entry1 = table[state];
+      state = getNextState(entry2, bits);
+      bits >>>= entry2;
+      entry2 = table[state];
+      entry3 = table[getNextState(entry3, bits)];
     }
-    return bitOffset;
+    return (int) (bitPosition - (long) start * Byte.SIZE);
   }
 
   private static int getNextState(int entry, long bits) {
