@@ -1,5 +1,6 @@
 package dev.trivet.storage;
 
+import dev.trivet.io.DiskRates;
 import static dev.trivet.storage.EventTable.CODE;
 import static dev.trivet.storage.EventTable.COLOR;
 import static dev.trivet.storage.EventTable.DAY;
@@ -43,7 +44,7 @@ class ScanTest {
   /** Passes {@code low <= value <= high}, and counts the rows that it was given. */
   private static final class RangeFilter implements ScanFilter {
     final int column;
-    final long low;
+    long low;
     final long high;
     boolean isOptional;
     long inputRowCount;
@@ -156,6 +157,31 @@ class ScanTest {
                 createFullScan(table), 7, List::of, new ScanCounters(), new CompletableFuture<>());
     assertThat(readers).allMatch(reader -> reader.read() != null);
     readers.forEach(BatchReader::close);
+  }
+
+  @Test
+  void seeksOncePerDiskAcrossBucketsAndNarrowUnusedColumns() {
+    int rate = 100_000_000;
+    List<Disk> disks = cluster.getNode("b").disks();
+    for (Disk disk : disks) {
+      disk.getThrottle().setRate(rate);
+      disk.setRates(new DiskRates(rate, (double) StorageCluster.SEEK_BYTES / rate));
+    }
+    int[] outputs = {ID, ITEM, CODE};
+    ScanRequest scan = createScan(table, outputs, List.of(), 2048, false);
+    assertThat(cluster.scanRows("b", scan)).hasSize(ROW_COUNT);
+    double seekBytes = scan.account().getDiskBusySeconds() * rate - (double) scan.account().getDiskBytes() / disks.size();
+    assertThat(Math.round(seekBytes / StorageCluster.SEEK_BYTES)).isOne();
+  }
+
+  @Test
+  void skipsPlannedRowGroupsThatAFilterHasComeToExclude() {
+    RangeFilter days = new RangeFilter(DAY, 0, Long.MAX_VALUE);
+    try (BatchReader reader =
+        cluster.getNode("a").storage().openScan(createScan(table, new int[] {ID}, List.of(days), 2048, false))) {
+      days.low = Long.MAX_VALUE;
+      assertThat(reader.read()).isNull();
+    }
   }
 
   @Test

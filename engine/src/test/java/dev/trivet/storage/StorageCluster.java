@@ -1,5 +1,7 @@
 package dev.trivet.storage;
 
+import dev.trivet.io.TokenBucket;
+import dev.trivet.io.Clock;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.encoding.RandomColumns;
@@ -30,6 +32,10 @@ import java.util.stream.Stream;
 /** Three storage nodes with two disks each, and the coordinator's part of a load. */
 final class StorageCluster implements AutoCloseable {
   static final int BUCKET_COUNT = 4;
+
+  /** The cost of a seek once a test throttles a disk. */
+  static final int SEEK_BYTES = 100_000;
+
   static final List<String> NODE_IDS = List.of("a", "b", "c");
 
   /** Nodes a and b store every bucket, and c stores none. */
@@ -100,7 +106,7 @@ final class StorageCluster implements AutoCloseable {
 
   void startNode(String nodeId) {
     List<Disk> disks =
-        Stream.of("0", "1").map(name -> new Disk(directory.resolve(nodeId + name))).toList();
+        Stream.of("0", "1").map(name -> new Disk(directory.resolve(nodeId + name), Clock.getSystemClock(), TokenBucket.UNLIMITED, SEEK_BYTES)).toList();
     Transport transport = new Transport(TransportConfig.forLoopback(nodeId, SECRET));
     Sizing sizing = sizings.getOrDefault(nodeId, new Sizing(MEMORY_BYTES, 1));
     AtomicLong reservedBytes = new AtomicLong();
