@@ -12,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -84,11 +83,7 @@ public final class DiskFile implements AutoCloseable {
       byte[] data, int offset, int length, IoAccount account) {
     disk.checkWritable(name);
     DiskRequest request =
-        createRequest(
-            true,
-            List.of(new FileSpan(size, 0, length)),
-            Arrays.copyOfRange(data, offset, offset + length),
-            account);
+        createRequest(true, List.of(new FileSpan(size, offset, length)), data, account);
     appends = CompletableFuture.allOf(appends, request.completion);
     size = getSize() + length;
     disk.getQueue().submit(request);

@@ -1,6 +1,5 @@
 package dev.trivet.storage;
 
-import dev.trivet.io.DiskRates;
 import static dev.trivet.storage.EventTable.CODE;
 import static dev.trivet.storage.EventTable.COLOR;
 import static dev.trivet.storage.EventTable.DAY;
@@ -19,6 +18,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.io.Disk;
+import dev.trivet.io.DiskRates;
 import dev.trivet.io.Futures;
 import dev.trivet.io.TokenBucket;
 import java.nio.file.Path;
@@ -170,7 +170,9 @@ class ScanTest {
     int[] outputs = {ID, ITEM, CODE};
     ScanRequest scan = createScan(table, outputs, List.of(), 2048, false);
     assertThat(cluster.scanRows("b", scan)).hasSize(ROW_COUNT);
-    double seekBytes = scan.account().getDiskBusySeconds() * rate - (double) scan.account().getDiskBytes() / disks.size();
+    double seekBytes =
+        scan.account().getDiskBusySeconds() * rate
+            - (double) scan.account().getDiskBytes() / disks.size();
     assertThat(Math.round(seekBytes / StorageCluster.SEEK_BYTES)).isOne();
   }
 
@@ -178,7 +180,10 @@ class ScanTest {
   void skipsPlannedRowGroupsThatAFilterHasComeToExclude() {
     RangeFilter days = new RangeFilter(DAY, 0, Long.MAX_VALUE);
     try (BatchReader reader =
-        cluster.getNode("a").storage().openScan(createScan(table, new int[] {ID}, List.of(days), 2048, false))) {
+        cluster
+            .getNode("a")
+            .storage()
+            .openScan(createScan(table, new int[] {ID}, List.of(days), 2048, false))) {
       days.low = Long.MAX_VALUE;
       assertThat(reader.read()).isNull();
     }

@@ -1,16 +1,16 @@
 package dev.trivet.storage;
 
-import dev.trivet.io.TokenBucket;
-import dev.trivet.io.Clock;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.encoding.RandomColumns;
+import dev.trivet.io.Clock;
 import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Request;
 import dev.trivet.io.Sizing;
+import dev.trivet.io.TokenBucket;
 import dev.trivet.io.Transport;
 import dev.trivet.io.TransportConfig;
 import dev.trivet.storage.StorageMessages.Inventory;
@@ -106,7 +106,15 @@ final class StorageCluster implements AutoCloseable {
 
   void startNode(String nodeId) {
     List<Disk> disks =
-        Stream.of("0", "1").map(name -> new Disk(directory.resolve(nodeId + name), Clock.getSystemClock(), TokenBucket.UNLIMITED, SEEK_BYTES)).toList();
+        Stream.of("0", "1")
+            .map(
+                name ->
+                    new Disk(
+                        directory.resolve(nodeId + name),
+                        Clock.getSystemClock(),
+                        TokenBucket.UNLIMITED,
+                        SEEK_BYTES))
+            .toList();
     Transport transport = new Transport(TransportConfig.forLoopback(nodeId, SECRET));
     Sizing sizing = sizings.getOrDefault(nodeId, new Sizing(MEMORY_BYTES, 1));
     AtomicLong reservedBytes = new AtomicLong();
