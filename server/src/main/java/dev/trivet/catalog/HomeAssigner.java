@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  */
 final class HomeAssigner {
   private static final int BUCKETS_PER_WORKER = 8;
-  private static final int MIN_BUCKET_COUNT = 128;
+  private static final int MIN_BUCKET_COUNT = 32;
 
   private record Move(int bucket, int source, int partner) {}
 

@@ -23,7 +23,7 @@ class PlacementTest {
   @ValueSource(ints = {2, 3, 5, 8, 17, 40, 240})
   void bucketsHaveTwoHomesAndBytesAreEven(int workerCount) {
     Placement placement = Placement.create(createNodes(workerCount, _ -> "host"));
-    assertThat(placement.getBucketCount()).isEqualTo(Math.max(128, 8 * workerCount));
+    assertThat(placement.getBucketCount()).isEqualTo(Math.max(32, 8 * workerCount));
     assertThat(placement.homes()).allSatisfy(homes -> assertThat(Set.copyOf(homes)).hasSize(2));
     int evenCount = 2 * placement.getBucketCount() / workerCount;
     assertThat(getPartners(placement.homes()).values())
