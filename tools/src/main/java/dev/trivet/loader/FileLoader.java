@@ -20,6 +20,8 @@ public final class FileLoader {
 
   static {
     HARDWOOD_LOG.setLevel(Level.WARNING);
+    // By default each column of each thread decodes 8 pages ahead, and a page can be a whole chunk.
+    System.getProperties().putIfAbsent("hardwood.internal.maxOutstanding", "2");
   }
 
   private FileLoader() {}

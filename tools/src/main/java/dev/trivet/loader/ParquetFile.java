@@ -1,5 +1,6 @@
 package dev.trivet.loader;
 
+import dev.trivet.loader.DataFile.Split;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
@@ -81,7 +82,7 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
   }
 
   private ParquetFileReader openReader() throws IOException {
-    return ParquetFileReader.open(InputFile.of(path), context);
+    return ParquetFileReader.open(new MappedParquetInput(path), context);
   }
 
   private int[] matchFields(List<ParquetColumn> fields, List<ColumnLayout> columns) {

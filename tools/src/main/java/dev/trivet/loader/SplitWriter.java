@@ -25,7 +25,7 @@ record SplitWriter(Transport transport, LoadTarget target, Queue<Split> splits) 
   /**
    * The heap that one thread needs: its write buffer, and the decoded pages that it reads ahead.
    */
-  static final long THREAD_MEMORY_BYTES = 256 << 20;
+  static final long THREAD_MEMORY_BYTES = 160 << 20;
 
   private static final int THREADS_PER_EVENT_LOOP = 8;
 

@@ -1,0 +1,50 @@
+package dev.trivet.loader;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.io.IOException;
+import dev.hardwood.InputFile;
+import java.nio.file.Path;
+import java.util.Queue;
+import java.lang.foreign.MemorySegment;
+/**
+ * A memory-mapped file whose pages leave the process when it is closed. The mapping itself lasts
+ * until a garbage collection, so the loader's resident memory would grow with its input.
+ */
+final class MappedParquetInput implements InputFile {
+  private final InputFile file;
+  private final Queue<ByteBuffer> readRanges = new ConcurrentLinkedQueue<>();
+
+  MappedParquetInput(Path path) {
+    file = InputFile.of(path);
+  }
+
+  @Override
+  public void open() throws IOException {
+    file.open();
+  }
+
+  @Override
+  public ByteBuffer readRange(long offset, int length) throws IOException {
+    ByteBuffer range = file.readRange(offset, length);
+    readRanges.add(range.duplicate());
+    return range;
+  }
+
+  @Override
+  public long length() throws IOException {
+    return file.length();
+  }
+
+  @Override
+  public String name() {
+    return file.name();
+  }
+
+  @Override
+  public void close() throws IOException {
+    readRanges.stream().map(MemorySegment::ofBuffer).filter(MemorySegment::isMapped).forEach(MemorySegment::unload);
+    readRanges.clear();
+    file.close();
+  }
+}
