@@ -59,21 +59,26 @@ public record DatasetLoader(String url, Dataset dataset, Layout layout) {
   }
 
   /**
-   * Loads each of {@code tables} atomically, and returns the total row count. The largest goes first
-   * and alone, because its staged rows need the most disk space. The others overlap, because a load
-   * keeps the client busy at first and the workers afterwards.
+   * Loads each of {@code tables} atomically, and returns the total row count. The largest goes
+   * first and alone, because its staged rows need the most disk space. The others overlap, because
+   * a load keeps the client busy at first and the workers afterwards.
    */
   public long loadTables(List<Table> tables) {
     int threadCount = LoadRequest.getDefaultThreadCount();
-    List<Table> bySize = tables.stream().sorted(Comparator.comparingLong(this::getFileBytes).reversed()).toList();
-    return bySize.isEmpty() ? 0 : loadTable(bySize.getFirst(), threadCount) + loadConcurrently(bySize.subList(1, bySize.size()), threadCount);
+    List<Table> bySize =
+        tables.stream().sorted(Comparator.comparingLong(this::getFileBytes).reversed()).toList();
+    return bySize.isEmpty()
+        ? 0
+        : loadTable(bySize.getFirst(), threadCount)
+            + loadConcurrently(bySize.subList(1, bySize.size()), threadCount);
   }
 
   private long loadConcurrently(List<Table> tables, int totalThreadCount) {
     int concurrency = Math.clamp(totalThreadCount / MIN_THREADS_PER_LOAD, 1, MAX_CONCURRENT_LOADS);
     ExecutorService executor = Executors.newFixedThreadPool(concurrency);
     try {
-      List<CompletableFuture<Long>> loads = tables.stream()
+      List<CompletableFuture<Long>> loads =
+          tables.stream()
               .map(
                   table ->
                       CompletableFuture.supplyAsync(

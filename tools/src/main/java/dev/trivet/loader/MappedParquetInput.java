@@ -1,12 +1,13 @@
 package dev.trivet.loader;
 
-import java.nio.ByteBuffer;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.io.IOException;
 import dev.hardwood.InputFile;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Queue;
-import java.lang.foreign.MemorySegment;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
 /**
  * A memory-mapped file whose pages leave the process when it is closed. The mapping itself lasts
  * until a garbage collection, so the loader's resident memory would grow with its input.
@@ -43,7 +44,10 @@ final class MappedParquetInput implements InputFile {
 
   @Override
   public void close() throws IOException {
-    readRanges.stream().map(MemorySegment::ofBuffer).filter(MemorySegment::isMapped).forEach(MemorySegment::unload);
+    readRanges.stream()
+        .map(MemorySegment::ofBuffer)
+        .filter(MemorySegment::isMapped)
+        .forEach(MemorySegment::unload);
     readRanges.clear();
     file.close();
   }

@@ -1,8 +1,6 @@
 package dev.trivet.loader;
 
-import dev.trivet.loader.DataFile.Split;
 import dev.hardwood.HardwoodContext;
-import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ColumnReaders;
@@ -16,6 +14,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.copy.RecordConverter;
+import dev.trivet.loader.DataFile.Split;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;

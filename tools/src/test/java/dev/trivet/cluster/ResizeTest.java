@@ -40,7 +40,7 @@ class ResizeTest extends LoadFixture {
             queryStrings(
                 "SELECT membership || bucket_count FROM system.nodes WHERE role = 'worker'"))
         .hasSize(4)
-        .containsOnly("member64");
+        .containsOnly("member16");
     cluster.killNode("worker-0");
     assertLoads(0, 1);
   }
@@ -112,7 +112,7 @@ class ResizeTest extends LoadFixture {
       getClient().splitBuckets();
       queryStrings("CREATE TABLE new_by_name" + rows + "BY (name)");
       waitForBalance();
-      assertThat(getScanBucketCount()).isEqualTo(256);
+      assertThat(getScanBucketCount()).isEqualTo(64);
 
       // Only this transaction sees the table, so it reads both bucket counts in one query.
       String join =
@@ -122,7 +122,7 @@ class ResizeTest extends LoadFixture {
       assertThat(Jdbc.queryStrings(late, join)).containsExactly("500");
       late.commit();
       waitForBalance();
-      assertThat(getScanBucketCount()).isEqualTo(256);
+      assertThat(getScanBucketCount()).isEqualTo(64);
       assertThat(queryStrings(join)).containsExactly("500");
     }
     waitForExactlyTwoCopies();
@@ -139,7 +139,9 @@ class ResizeTest extends LoadFixture {
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
         "but 1 would remain",
         () -> client.retireWorkers(List.of("worker-0", "worker-1")));
-    client.splitBuckets();
+    for (int bucketCount = 64; bucketCount < 512; bucketCount *= 2) {
+      client.splitBuckets();
+    }
     assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, "at most 512", client::splitBuckets);
     queryStrings("CREATE USER analyst PASSWORD 'secret'");
     ResizeClient analyst =
