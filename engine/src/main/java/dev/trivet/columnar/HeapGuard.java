@@ -35,21 +35,24 @@ final class HeapGuard {
 
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
+  /** What stays free for the young generation: a fifth of a small heap, and less of a large one. */
+  private static final long MARGIN_BYTES = Math.clamp(512L << 20, HEAP_BYTES / 32, HEAP_BYTES / 5);
+
   /** Accounts that hold less in all fit the young generation, however full the old one is. */
-  private static final long UNGUARDED_BYTES = HEAP_BYTES / 8;
+  private static final long UNGUARDED_BYTES = MARGIN_BYTES / 8 * 5;
 
   private static final long CAPACITY_BYTES =
       Math.min(
-          HEAP_BYTES / 5 * 4,
+          HEAP_BYTES - MARGIN_BYTES,
           OLD_GENERATION.stream()
               .mapToLong(pool -> pool.getUsage().getMax())
               .max()
               .orElse(HEAP_BYTES));
 
-  private static final long COLLECTION_BYTES = CAPACITY_BYTES / 100 * 98;
+  private static final long COLLECTION_BYTES = CAPACITY_BYTES - MARGIN_BYTES / 13;
 
   /** The distance to {@link #COLLECTION_BYTES} bounds the frequency of collections. */
-  private static final long MAX_LIVE_BYTES = CAPACITY_BYTES / 10 * 9;
+  private static final long MAX_LIVE_BYTES = CAPACITY_BYTES - MARGIN_BYTES / 8 * 3;
 
   private static final Set<HeapAccount> LARGE_ACCOUNTS =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));

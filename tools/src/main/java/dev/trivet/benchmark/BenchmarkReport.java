@@ -4,6 +4,7 @@ import static dev.trivet.benchmark.Statistics.computeGeometricMean;
 
 import dev.trivet.cluster.Profile;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -14,15 +15,24 @@ final class BenchmarkReport {
   private final Profile profile;
   private final int coreCount;
   private final boolean comparesDuckDb;
+  private final ProcessMeter meter;
   private final PrintWriter output;
   private final List<Double> seconds = new ArrayList<>();
   private final List<Double> rooflineRatios = new ArrayList<>();
   private final List<Double> duckDbRatios = new ArrayList<>();
   private int predictedWithin2xCount;
+  private Instant pauseIntervalStart = Instant.now();
+  private double longestPauseMillis;
   private double cpuSeconds;
   private double duckDbCpuSeconds;
 
-  BenchmarkReport(Profile profile, int coreCount, boolean comparesDuckDb, PrintWriter output) {
+  BenchmarkReport(
+      Profile profile,
+      int coreCount,
+      boolean comparesDuckDb,
+      ProcessMeter meter,
+      PrintWriter output) {
+    this.meter = meter;
     this.profile = profile;
     this.coreCount = coreCount;
     this.comparesDuckDb = comparesDuckDb;
@@ -30,8 +40,9 @@ final class BenchmarkReport {
   }
 
   void printHeader() {
+    var _ = endPauseInterval();
     printLine(
-        "query   median_s predicted_s  worst_s  first_s projected_s  disk_mb network_mb query_cpu_s process_cpu_s cpu_skew roofline_s bottleneck busiest_over_mean"
+        "query   median_s predicted_s  worst_s  first_s projected_s  disk_mb network_mb query_cpu_s process_cpu_s cpu_skew roofline_s bottleneck busiest_over_mean pause_ms resident_ratio"
             + (comparesDuckDb ? " duckdb_s duckdb_cpu_s  ratio" : ""));
   }
 
@@ -51,7 +62,7 @@ final class BenchmarkReport {
     rooflineRatios.add(roofline / median);
     cpuSeconds += timer.getMeanCpuSeconds();
     printLine(
-        "%-7s %8.3f %11.3f %8.3f %8.3f %11.1f %8.1f %10.1f %11.2f %13.2f %8.2f %10.3f %10s %17.2f%s",
+        "%-7s %8.3f %11.3f %8.3f %8.3f %11.1f %8.1f %10.1f %11.2f %13.2f %8.2f %10.3f %10s %17.2f %8.0f %14.2f%s",
         name,
         median,
         predictedSeconds,
@@ -66,6 +77,8 @@ final class BenchmarkReport {
         roofline,
         bottleneck.getName(),
         use.getSkew(bottleneck),
+        endPauseInterval(),
+        meter.findPeakResidentRatio(),
         duckDb == null ? "" : addComparison(median, duckDb));
   }
 
@@ -93,9 +106,22 @@ final class BenchmarkReport {
           "time over DuckDB's, across %d queries: %.2f; DuckDB's CPU: %.1f s",
           duckDbRatios.size(), computeGeometricMean(duckDbRatios), duckDbCpuSeconds);
     }
+    var _ = endPauseInterval();
+    printLine(
+        "longest pause of a worker, with warm-ups: %.0f ms; peak resident memory over memory_bytes: %.2f",
+        longestPauseMillis, meter.findPeakResidentRatio());
     double mean = computeGeometricMean(seconds);
     printLine(
         "geometric mean: %.3f s measured (%.1f s projected)", mean, mean * profile.timeFactor());
+  }
+
+  /** Returns the longest pause since the last call, in milliseconds. */
+  private double endPauseInterval() {
+    Instant start = pauseIntervalStart;
+    pauseIntervalStart = Instant.now();
+    double pauseMillis = meter.findLongestPauseMillis(start);
+    longestPauseMillis = Math.max(longestPauseMillis, pauseMillis);
+    return pauseMillis;
   }
 
   private String addComparison(double median, QueryTimer duckDb) {

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,11 +46,6 @@ public final class ManagedCluster implements AutoCloseable {
 
   public LocalCluster getCluster() {
     return requireNonNull(cluster);
-  }
-
-  /** Returns the CPU time that the operating system has counted for all nodes. */
-  public Duration getCpuTime() {
-    return getCluster().getCpuTime();
   }
 
   /** Leaves the nodes running and the directory in place. */

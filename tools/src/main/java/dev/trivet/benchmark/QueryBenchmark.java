@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -38,7 +37,7 @@ public record QueryBenchmark(
   }
 
   /** Prints the report, and returns whether every answer was right. */
-  public boolean run(String url, Supplier<Duration> clusterCpuClock, PrintWriter output)
+  public boolean run(String url, ProcessMeter meter, PrintWriter output)
       throws IOException, SQLException {
     try (Connection trivet = connect(url);
         Connection duckDb = options.comparesDuckDb() ? dataset.openDuckDb("TABLE") : null) {
@@ -50,13 +49,15 @@ public record QueryBenchmark(
         cases.add(
             new Case(
                 query,
-                new QueryTimer(query, verifier, trivet, clusterCpuClock),
+                new QueryTimer(query, verifier, trivet, meter::getCpuTime),
                 duckDb == null
                     ? null
                     : new QueryTimer(query, verifier, duckDb, QueryBenchmark::getOwnCpuTime)));
       }
       return runCases(
-          cases, trivet, new BenchmarkReport(profile, coreCount, options.comparesDuckDb(), output));
+          cases,
+          trivet,
+          new BenchmarkReport(profile, coreCount, options.comparesDuckDb(), meter, output));
     }
   }
 

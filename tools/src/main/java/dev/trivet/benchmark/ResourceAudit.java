@@ -104,7 +104,7 @@ public record ResourceAudit(LocalCluster cluster) {
     return bytesPerSecond == TokenBucket.UNLIMITED ? 0 : (double) bytes / bytesPerSecond;
   }
 
-  private static long sumField(List<ClusterNode> nodes, String fileName, String label) {
+  static long sumField(List<ClusterNode> nodes, String fileName, String label) {
     return nodes.stream()
         .flatMap(node -> node.findProcess().stream())
         .mapToLong(

@@ -8,6 +8,7 @@ import dev.trivet.benchmark.FileCache;
 import dev.trivet.benchmark.LoadBenchmark;
 import dev.trivet.benchmark.ManagedCluster;
 import dev.trivet.benchmark.NewSales;
+import dev.trivet.benchmark.ProcessMeter;
 import dev.trivet.benchmark.QueryBenchmark;
 import dev.trivet.benchmark.ScaleBenchmark;
 import dev.trivet.benchmark.ScaleResult;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -151,7 +151,7 @@ final class BenchmarkOptions {
     QueryBenchmark benchmark = createQueryBenchmark(workload);
     return runOnCluster(
             benchmark.dataset(),
-            (clusterUrl, cpuClock) -> benchmark.run(clusterUrl, cpuClock, getOutput()))
+            (clusterUrl, meter) -> benchmark.run(clusterUrl, meter, getOutput()))
         ? 0
         : 1;
   }
@@ -223,7 +223,7 @@ final class BenchmarkOptions {
   }
 
   interface Measurement {
-    boolean run(String url, Supplier<Duration> cpuClock) throws IOException, SQLException;
+    boolean run(String url, ProcessMeter meter) throws IOException, SQLException;
   }
 
   List<Workload.Query> selectQueries(Workload workload) {
@@ -233,9 +233,9 @@ final class BenchmarkOptions {
   boolean runOnCluster(Dataset dataset, Measurement measurement) throws IOException, SQLException {
     return runOnModifiedCluster(
         dataset,
-        (clusterUrl, cpuClock) -> {
+        (clusterUrl, meter) -> {
           NewSales.checkNoneLoaded(clusterUrl);
-          return measurement.run(clusterUrl, cpuClock);
+          return measurement.run(clusterUrl, meter);
         });
   }
 
@@ -244,10 +244,12 @@ final class BenchmarkOptions {
       throws IOException, SQLException {
     if (url != null) {
       load(url, dataset, _ -> {});
-      return measurement.run(url, () -> Duration.ZERO);
+      return measurement.run(url, new ProcessMeter(null));
     }
     return runOnOwnCluster(
-        dataset, managed -> measurement.run(managed.getCluster().getUrl(), managed::getCpuTime));
+        dataset,
+        managed ->
+            measurement.run(managed.getCluster().getUrl(), new ProcessMeter(managed.getCluster())));
   }
 
   /** Runs a measurement that controls the nodes, which a URL alone does not allow. */

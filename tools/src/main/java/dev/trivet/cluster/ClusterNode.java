@@ -111,7 +111,7 @@ public record ClusterNode(
     }
   }
 
-  Path getConfigFile() {
+  public Path getConfigFile() {
     return directory.resolve("config.toml");
   }
 

@@ -23,11 +23,7 @@ public final class JavaCommand {
   private static final String DIRECTIVES_FILE_NAME = "compiler-directives.json";
   private static final long MEGABYTE = 1 << 20;
 
-  /** Exchange and I/O buffers, plans, and the collector's young generation. */
-  private static final long WORKER_BASE_HEAP_BYTES = 100 * MEGABYTE;
-
   private static final long COORDINATOR_BASE_HEAP_BYTES = 2048 * MEGABYTE;
-  private static final long MAX_YOUNG_BYTES_PER_LANE = 128 * MEGABYTE;
 
   /**
    * By default, code that runs once per query is interpreted for the first 200 queries. A worker
@@ -113,18 +109,13 @@ public final class JavaCommand {
   /** With default options each JVM would size about 100 threads for the whole host. */
   private static List<String> getWorkerOptions(NodeConfig config) {
     int laneCount = config.laneCount();
-    long heapBytes = WORKER_BASE_HEAP_BYTES + config.memoryBytes() * 3 / 2;
-    long youngBytes = Math.min(heapBytes / 4, laneCount * MAX_YOUNG_BYTES_PER_LANE);
-    return List.of(
-        laneCount == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
-        // The old generation fills up before it is collected, so a large one starts small.
-        "-Xms" + Math.min(heapBytes, 4 * youngBytes) / MEGABYTE + "m",
-        "-Xmx" + heapBytes / MEGABYTE + "m",
-        "-Xmn" + youngBytes / MEGABYTE + "m",
-        "-XX:+UseTransparentHugePages",
-        "-XX:-UsePerfData",
-        "-XX:ActiveProcessorCount=" + Math.max(2, laneCount),
-        "-Djdk.virtualThreadScheduler.parallelism=" + laneCount);
+    WorkerHeap heap = new WorkerHeap(config.memoryBytes(), laneCount);
+    List<String> options = new ArrayList<>(heap.getSizeOptions());
+    options.addAll(heap.getCollectorOptions());
+    options.add("-XX:-UsePerfData");
+    options.add("-XX:ActiveProcessorCount=" + Math.max(2, laneCount));
+    options.add("-Djdk.virtualThreadScheduler.parallelism=" + laneCount);
+    return options;
   }
 
   private static Stream<Path> getOwnClassPath() {

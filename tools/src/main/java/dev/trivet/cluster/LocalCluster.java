@@ -15,6 +15,7 @@ import dev.trivet.node.NodeMessages;
 import dev.trivet.node.NodeState;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -180,9 +181,10 @@ public final class LocalCluster implements AutoCloseable {
     ClusterLayout layout = readLayout();
     ClusterDirectory.writeFile(node.getConfigFile(), layout.formatConfig(node, getCoordinators()));
     List<String> options =
-        !node.isCoordinator() && layout.getLaneCount(node) == 1
-            ? JavaCommand.createSharedHostOptions(node.directory())
-            : List.of();
+        new ArrayList<>(List.of(new PauseLog(node.directory()).formatJvmOption()));
+    if (!node.isCoordinator() && layout.getLaneCount(node) == 1) {
+      options.addAll(JavaCommand.createSharedHostOptions(node.directory()));
+    }
     node.startProcess(JavaCommand.create(node.getConfigFile(), options));
   }
 
