@@ -6,6 +6,8 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Transport;
 import dev.trivet.plan.TaskLayout;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,7 @@ final class Attempt {
   private final Transport transport;
   private final long id;
   private final TaskLayout layout;
-  private final BufferBudget budget;
+  private final Budgets budgets;
   private final ExchangeOptions options;
   private final IoAccount account;
   private final List<String> workerIds;
@@ -33,6 +35,7 @@ final class Attempt {
   private final int localWorker;
   private final int[] localTasks;
   private final Queue<Signal> signals = new ConcurrentLinkedQueue<>();
+  private final List<BufferBudget.Lease> leases = new ArrayList<>();
   private final Signal completionSignal = createSignal();
   private final AtomicInteger linkQueueLength = new AtomicInteger();
   private final AtomicReference<@Nullable TrivetException> failure = new AtomicReference<>();
@@ -41,13 +44,13 @@ final class Attempt {
       Transport transport,
       long id,
       TaskLayout layout,
-      BufferBudget budget,
+      Budgets budgets,
       ExchangeOptions options,
       IoAccount account) {
     this.transport = transport;
     this.id = id;
     this.layout = layout;
-    this.budget = budget;
+    this.budgets = budgets;
     this.options = options;
     this.account = account;
     Map<String, Integer> workers = new LinkedHashMap<>();
@@ -68,8 +71,22 @@ final class Attempt {
     return layout;
   }
 
-  BufferBudget getBudget() {
-    return budget;
+  Budgets getBudgets() {
+    return budgets;
+  }
+
+  /** Returns a lease that ends at the latest with {@link #closeLeases}. */
+  synchronized BufferBudget.Lease createLease(BufferBudget budget) {
+    BufferBudget.Lease lease = budget.createLease();
+    leases.add(lease);
+    if (failure.get() != null) {
+      lease.close();
+    }
+    return lease;
+  }
+
+  synchronized void closeLeases() {
+    leases.forEach(BufferBudget.Lease::close);
   }
 
   List<BatchReader> openReaders(RowLayout rowLayout, Inbox inbox) {
@@ -112,6 +129,21 @@ final class Attempt {
     return localTasks;
   }
 
+  /** Returns the index of {@code task} in {@link #getLocalTasks}. */
+  int getLocalIndex(int task) {
+    return Arrays.binarySearch(localTasks, task);
+  }
+
+  /** Returns the most of the first {@code taskCount} tasks that one worker runs. */
+  int countMaxTasksPerWorker(int taskCount) {
+    int[] counts = new int[workerIds.size()];
+    int maxCount = 0;
+    for (int task = 0; task < taskCount; task++) {
+      maxCount = Math.max(maxCount, ++counts[taskWorkers[task]]);
+    }
+    return maxCount;
+  }
+
   int getTaskWorker(int task) {
     return taskWorkers[task];
   }
@@ -135,8 +167,7 @@ final class Attempt {
     return linkQueueLength.get() == 0;
   }
 
-  /** Sends a message to another worker; {@code onSent} runs when it has left the link's queue. */
-  void sendMessage(int worker, Header header, byte[] payload, Runnable onSent) {
+  void sendMessage(int worker, Header header, byte[] payload) {
     if (failure.get() != null) {
       return;
     }
@@ -148,7 +179,6 @@ final class Attempt {
         payload,
         account,
         () -> {
-          onSent.run();
           if (linkQueueLength.decrementAndGet() == 0) {
             completionSignal.wakeAll();
           }

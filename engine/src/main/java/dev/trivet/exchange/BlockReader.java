@@ -28,12 +28,9 @@ final class BlockReader implements BatchReader {
   private final long[][] words;
   private final BytesVectorBuilder[] strings;
   private ByteBuffer message = ByteBuffer.allocate(0);
-
-  /** Holds the current block, and is positioned at the next row's strings. */
-  private ByteBuffer payload = ByteBuffer.allocate(0);
-
   private byte[] payloadBytes = new byte[0];
   private int rowOffset;
+  private int stringEnd;
   private int blockRowCount;
   private int blockRow;
   private int batchStringBytes;
@@ -102,11 +99,10 @@ final class BlockReader implements BatchReader {
         isCompressed
             ? BlockCompression.decompressBlock(message.array(), offset, rowBytes)
             : message.array();
-    payload = Blocks.wrap(payloadBytes).position(isCompressed ? 0 : offset);
-    blockRowCount = Blocks.getRowCount(payload, payload.position());
+    blockRowCount = Math.abs(Blocks.getRowCount(message, offset));
     blockRow = 0;
-    rowOffset = payload.position() + Blocks.HEADER_BYTES;
-    payload.position(rowOffset + blockRowCount * rowBytes + Blocks.PADDING_BYTES);
+    rowOffset = (isCompressed ? 0 : offset) + Blocks.HEADER_BYTES;
+    stringEnd = isCompressed ? payloadBytes.length : message.position();
     return true;
   }
 
@@ -120,13 +116,11 @@ final class BlockReader implements BatchReader {
       gatherWord(firstBit, -1L >>> -bitCount, words[word], firstRow, firstRow + count);
       firstBit += bitCount;
     }
-    int stringOffset = payload.position();
-    for (int row = 0; row < count && strings.length > 0; row++) {
-      for (BytesVectorBuilder column : strings) {
-        StringBuffers.readString(payload, column);
-      }
+    if (strings.length > 0) {
+      int nextStringEnd = StringSection.readRows(payloadBytes, stringEnd, count, strings);
+      batchStringBytes += stringEnd - nextStringEnd;
+      stringEnd = nextStringEnd;
     }
-    batchStringBytes += payload.position() - stringOffset;
     blockRow += count;
     rowOffset += count * rowBytes;
   }

@@ -1,77 +1,92 @@
 package dev.trivet.exchange;
 
 import dev.trivet.columnar.Batch;
-import dev.trivet.columnar.ByteStringVector;
+import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.RowLayout;
-import java.util.function.IntSupplier;
 
 /**
  * Scatters packed rows into one {@link Blocks block} per target, and emits each when it is full.
  *
  * <p>All blocks are regions of one array, and rows start on whole bytes, so the scatter loop only
  * stores. The regions start small, because most exchanges are tiny, and then follow the size that
- * the budget allows.
+ * the output allows. Only a block of a single row exceeds that size.
  */
 final class BlockWriter {
-  private static final int GROWTH_FACTOR = 16;
+  static final int MIN_BLOCK_BYTES = 256;
+
+  /** Larger messages save no more CPU, and fall out of the cache. */
+  static final int MAX_BLOCK_BYTES = 128 << 10;
+
+  static final int GROWTH_FACTOR = 4;
+
+  private static final int OVERHEAD_BYTES = Blocks.HEADER_BYTES + Blocks.PADDING_BYTES;
+
+  /** Separates a full region's rows from its strings, because the stores of both overrun. */
+  private static final int GAP_BYTES = Math.max(Long.BYTES, StringSection.OVERRUN_BYTES);
 
   interface Output {
+    /** Returns the block size that the writer may use, at most {@code requestedBytes}. */
+    int acquireBlockBytes(int requestedBytes);
+
+    /** Follows each {@link #acquireBlockBytes}, once no block is larger than {@code blockBytes}. */
+    default void confirmBlockBytes(int blockBytes) {}
+
     void emitBlock(int target, byte[] block, boolean isLast);
   }
 
-  private final RowLayout layout;
+  private final boolean hasStrings;
   private final int rowBytes;
   private final int origin;
-  private final IntSupplier blockBytesLimit;
   private final Output output;
   private final WordCompactor compactor;
-  private final StringBuffers strings;
+  private final StringSection strings;
 
   /** For each target, the offset in {@link #regions} at which its next row starts. */
   private final int[] cursors;
 
-  /** For each target, the cursor at which its block is full. Strings lower it. */
+  /** For each target, the offset that no row may pass. Strings lower it. */
   private final int[] limits;
+
+  /** For each target, the offset at which its next row's strings end. */
+  private final int[] stringStarts;
 
   private byte[] regions = new byte[0];
   private int[] positions = new int[0];
   private int blockBytes;
   private int regionBytes;
 
-  BlockWriter(
-      RowLayout layout, int targetCount, int origin, IntSupplier blockBytesLimit, Output output) {
-    this.layout = layout;
+  BlockWriter(RowLayout layout, int targetCount, int origin, Output output) {
     this.origin = origin;
-    this.blockBytesLimit = blockBytesLimit;
     this.output = output;
+    hasStrings = layout.getStringCount() > 0;
     rowBytes = Blocks.getRowBytes(layout);
     compactor = new WordCompactor(layout);
-    strings = new StringBuffers(targetCount);
+    strings = new StringSection(layout);
     cursors = new int[targetCount];
     limits = new int[targetCount];
+    stringStarts = new int[targetCount];
   }
 
   /** Appends each row of {@code packed} to the block of its element of {@code targets}. */
   void appendRows(Batch packed, int[] targets) {
     int rowCount = packed.rowCount();
     if (blockBytes == 0) {
-      resizeRegions(BufferBudget.MIN_BLOCK_BYTES);
+      resizeRegions(MIN_BLOCK_BYTES);
     }
     if (positions.length < rowCount) {
       positions = new int[Math.max(rowCount, positions.length * 2)];
     }
     long[][] words = compactor.compactWords(packed);
+    int[] stringSizes = strings.measureRows(packed);
     for (int start = 0, end; start < rowCount; start = end) {
       end =
-          layout.getStringCount() == 0
-              ? assignPositions(targets, start, rowCount)
-              : assignPositionsWithStrings(packed, targets, start);
-      // The last word goes first, because its store may run over into the next row's first word.
-      for (int word = words.length - 1; word >= 0; word--) {
-        scatterWord(words[word], positions, word * Long.BYTES, regions, start, end);
-      }
-      if (isFull(targets[end - 1])) {
-        makeRoom(targets[end - 1]);
+          hasStrings
+              ? assignPositionsWithStrings(targets, stringSizes, start, rowCount)
+              : assignPositions(targets, start, rowCount);
+      scatterWords(words, regions, start, end);
+      if (end < rowCount && !makeRoom(targets[end], rowBytes + stringSizes[end])) {
+        emitOversizedRow(targets[end], words, end, stringSizes[end]);
+        end++;
       }
     }
   }
@@ -85,10 +100,9 @@ final class BlockWriter {
       }
     }
     regions = new byte[0];
-    strings.trim();
   }
 
-  /** Stops after the first row that fills a block, and returns the next row. */
+  /** Returns the first row that does not fit its block, or {@code end}. */
   private int assignPositions(int[] targets, int start, int end) {
     int[] rowPositions = positions;
     int[] targetCursors = cursors;
@@ -97,28 +111,36 @@ final class BlockWriter {
     for (int row = start; row < end; row++) {
       int target = targets[row];
       int position = targetCursors[target];
+      if (position + stride > targetLimits[target]) {
+        return row;
+      }
       rowPositions[row] = position;
       targetCursors[target] = position + stride;
-      if (position + stride >= targetLimits[target]) {
-        return row + 1;
-      }
     }
     return end;
   }
 
-  private int assignPositionsWithStrings(Batch packed, int[] targets, int start) {
-    for (int row = start; row < packed.rowCount(); row++) {
+  private int assignPositionsWithStrings(int[] targets, int[] stringSizes, int start, int end) {
+    for (int row = start; row < end; row++) {
       int target = targets[row];
-      positions[row] = cursors[target];
-      cursors[target] += rowBytes;
-      for (int column = layout.getWordCount(); column < packed.columns().length; column++) {
-        limits[target] -= strings.append(target, (ByteStringVector) packed.getColumn(column), row);
+      int position = cursors[target];
+      int limit = limits[target] - stringSizes[row];
+      if (position + rowBytes > limit) {
+        return row;
       }
-      if (isFull(target)) {
-        return row + 1;
-      }
+      positions[row] = position;
+      cursors[target] = position + rowBytes;
+      limits[target] = limit;
+      stringStarts[target] = strings.writeRow(row, regions, stringStarts[target]);
     }
-    return packed.rowCount();
+    return end;
+  }
+
+  private void scatterWords(long[][] words, byte[] destination, int start, int end) {
+    // The last word goes first, because its store may run over into the next row's first word.
+    for (int word = words.length - 1; word >= 0; word--) {
+      scatterWord(words[word], positions, word * Long.BYTES, destination, start, end);
+    }
   }
 
   private static void scatterWord(
@@ -128,26 +150,37 @@ final class BlockWriter {
     }
   }
 
-  private void makeRoom(int target) {
-    int allowedBytes = blockBytesLimit.getAsInt();
+  /**
+   * Grows or emits the block of {@code target}. Returns false if even an empty one is too small.
+   */
+  private boolean makeRoom(int target, int byteCount) {
+    int requestedBytes =
+        (int) Math.min(MAX_BLOCK_BYTES, (long) Math.max(blockBytes, byteCount) * GROWTH_FACTOR);
+    int allowedBytes = Math.max(MIN_BLOCK_BYTES, output.acquireBlockBytes(requestedBytes));
     // The margins keep small changes of the budget from copying all regions.
-    if (allowedBytes > blockBytes + blockBytes / 4) {
-      resizeRegions(Math.min(allowedBytes, blockBytes * GROWTH_FACTOR));
-      if (blockBytes == allowedBytes) {
+    if (allowedBytes > blockBytes + blockBytes / 16) {
+      boolean isLastLargeStep =
+          allowedBytes < requestedBytes && allowedBytes > blockBytes + blockBytes / 4;
+      resizeRegions(allowedBytes);
+      if (isLastLargeStep || allowedBytes == MAX_BLOCK_BYTES) {
         staggerLimits();
       }
-    } else if (allowedBytes < blockBytes - blockBytes / 8) {
+    } else if (allowedBytes < blockBytes - blockBytes / 32) {
       for (int other = 0; other < cursors.length; other++) {
-        if (getUsedBytes(other) >= allowedBytes) {
+        if (OVERHEAD_BYTES + getUsedBytes(other) > allowedBytes) {
           emitBlock(other, false);
         }
       }
       resizeRegions(allowedBytes);
-      strings.trim();
     }
-    if (isFull(target)) {
-      emitBlock(target, false);
+    output.confirmBlockBytes(blockBytes);
+    if (cursors[target] + byteCount > limits[target]) {
+      if (getUsedBytes(target) > 0) {
+        emitBlock(target, false);
+      }
+      limits[target] = stringStarts[target] - GAP_BYTES;
     }
+    return cursors[target] + byteCount <= limits[target];
   }
 
   /**
@@ -157,21 +190,24 @@ final class BlockWriter {
   private void staggerLimits() {
     for (int i = 0; i < cursors.length; i++) {
       int target = (getFirstTarget() + i) % cursors.length;
-      long freeBytes = Math.max(0, limits[target] - cursors[target]);
+      long freeBytes = limits[target] - cursors[target];
       limits[target] = cursors[target] + (int) (freeBytes * (i + 1) / cursors.length);
     }
   }
 
   private void resizeRegions(int newBlockBytes) {
-    // The row that fills a block may end beyond it, and its last store beyond that.
-    int newRegionBytes = newBlockBytes + rowBytes + Long.BYTES;
+    int newRegionBytes = newBlockBytes - OVERHEAD_BYTES + GAP_BYTES;
     byte[] newRegions = new byte[newRegionBytes * cursors.length];
     for (int target = 0; target < cursors.length; target++) {
       int byteCount = cursors[target] - getRegionStart(target);
+      int stringBytes = getStringBytes(target);
       int newStart = target * newRegionBytes;
+      int newStringStart = newStart + newRegionBytes - stringBytes;
       System.arraycopy(regions, getRegionStart(target), newRegions, newStart, byteCount);
+      System.arraycopy(regions, stringStarts[target], newRegions, newStringStart, stringBytes);
       cursors[target] = newStart + byteCount;
-      limits[target] = newStart + newBlockBytes - strings.getLength(target);
+      stringStarts[target] = newStringStart;
+      limits[target] = newStringStart - GAP_BYTES;
     }
     regions = newRegions;
     regionBytes = newRegionBytes;
@@ -181,25 +217,32 @@ final class BlockWriter {
   private void emitBlock(int target, boolean isLast) {
     int start = getRegionStart(target);
     int byteCount = cursors[target] - start;
-    int stringOffset = Blocks.HEADER_BYTES + byteCount + Blocks.PADDING_BYTES;
-    byte[] block = new byte[stringOffset + strings.getLength(target)];
-    Blocks.wrap(block)
-        .putInt(block.length)
-        .putInt(byteCount / rowBytes)
-        .putInt(target)
-        .put(regions, start, byteCount);
-    strings.moveTo(target, block, stringOffset);
+    int stringBytes = getStringBytes(target);
+    byte[] block = new byte[OVERHEAD_BYTES + byteCount + stringBytes];
+    Blocks.writeHeader(block, byteCount / rowBytes, target);
+    System.arraycopy(regions, start, block, Blocks.HEADER_BYTES, byteCount);
+    System.arraycopy(regions, stringStarts[target], block, block.length - stringBytes, stringBytes);
     cursors[target] = start;
-    limits[target] = start + blockBytes;
+    stringStarts[target] = start + regionBytes;
     output.emitBlock(target, block, isLast);
   }
 
-  private boolean isFull(int target) {
-    return cursors[target] >= limits[target];
+  private void emitOversizedRow(int target, long[][] words, int row, int stringBytes) {
+    byte[] block =
+        HeapAccount.allocateBytes(Blocks.HEADER_BYTES + rowBytes + GAP_BYTES + stringBytes);
+    Blocks.writeHeader(block, 1, target);
+    var _ = strings.writeRow(row, block, block.length);
+    positions[row] = Blocks.HEADER_BYTES;
+    scatterWords(words, block, row, row + 1);
+    output.emitBlock(target, block, false);
   }
 
   private int getUsedBytes(int target) {
-    return cursors[target] - getRegionStart(target) + strings.getLength(target);
+    return cursors[target] - getRegionStart(target) + getStringBytes(target);
+  }
+
+  private int getStringBytes(int target) {
+    return getRegionStart(target + 1) - stringStarts[target];
   }
 
   private int getRegionStart(int target) {

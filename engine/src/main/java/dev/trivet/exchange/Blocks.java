@@ -14,7 +14,7 @@ import java.nio.ByteOrder;
  *       it in a broadcast, and its receiving task otherwise;
  *   <li>for each row, the used bits of its words, rounded up to whole bytes;
  *   <li>padding, so that a reader may load a long at any byte of a row;
- *   <li>each row's strings: a varint that is 0 for NULL or else the length plus 1, then the bytes.
+ *   <li>the {@link StringSection}, which has the first row's strings at its end.
  * </ol>
  *
  * <p>A negative row count marks the form of {@link BlockCompression}.
@@ -29,6 +29,10 @@ final class Blocks {
 
   static ByteBuffer wrap(byte[] payload) {
     return ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  static void writeHeader(byte[] block, int rowCount, int address) {
+    wrap(block).putInt(block.length).putInt(rowCount).putInt(address);
   }
 
   static int getLength(ByteBuffer payload, int blockOffset) {

@@ -9,20 +9,15 @@ import java.util.Map;
 
 /** Sends every task's rows to every worker, over a tree or an all-gather {@link RelayGraph}. */
 final class BroadcastExchange implements Exchange, Relay.Distributor {
-  private static final int MAX_MESSAGE_BYTES = 32 << 10;
-  private static final int WINDOW = 4;
+  static final int WINDOW = 4;
 
   /** The size up to which a tree's inner workers send their copies in a negligible time. */
   private static final long MAX_TREE_BYTES = 16 << 10;
-
-  /** What an edge, with its window and buffer, takes from the budget. */
-  private static final int STREAMS_PER_EDGE = 3;
 
   private final Attempt attempt;
   private final int exchangeId;
   private final RowLayout layout;
   private final boolean usesTree;
-  private final BufferBudget.Share share;
   private final Inbox inbox;
   private final Relay relay;
   private long deliveredCount;
@@ -37,8 +32,7 @@ final class BroadcastExchange implements Exchange, Relay.Distributor {
         usesTree
             ? RelayGraph.createTree(workerCount, attempt.getLocalWorker())
             : RelayGraph.createAllGather(workerCount, attempt.getLocalWorker());
-    share = attempt.getBudget().createShare(STREAMS_PER_EDGE * (graph.outputs().size() + 1));
-    inbox = new Inbox(attempt.createSignal(), 1, share::release);
+    inbox = new Inbox(attempt.createSignal(), 1, () -> {});
     relay = new Relay(attempt, messenger, exchangeId, graph, WINDOW, this);
   }
 
@@ -48,16 +42,20 @@ final class BroadcastExchange implements Exchange, Relay.Distributor {
   }
 
   private BatchSink openSender(Relay.LaneInput input) {
-    BlockWriter writer =
-        new BlockWriter(
-            layout,
-            1,
-            attempt.getLocalWorker(),
-            this::acquireMessageBytes,
-            (_, block, _) -> {
-              Blocks.setAddress(block, attempt.getLocalWorker());
-              input.addBlock(attempt.encodeBlock(block, layout));
-            });
+    BlockWriter.Output output =
+        new BlockWriter.Output() {
+          @Override
+          public int acquireBlockBytes(int requestedBytes) {
+            return Math.min(requestedBytes, relay.acquireMessageBytes());
+          }
+
+          @Override
+          public void emitBlock(int target, byte[] block, boolean isLast) {
+            Blocks.setAddress(block, attempt.getLocalWorker());
+            input.addBlock(attempt.encodeBlock(block, layout));
+          }
+        };
+    BlockWriter writer = new BlockWriter(layout, 1, 0, output);
     return new Sender(layout, null, writer, input::finish);
   }
 
@@ -82,11 +80,6 @@ final class BroadcastExchange implements Exchange, Relay.Distributor {
   }
 
   @Override
-  public void releaseBuffers() {
-    share.release();
-  }
-
-  @Override
   public void distributeBlocks(byte[] payload, List<RelayGraph.Edge> edges) {
     ByteBuffer blocks = Blocks.wrap(payload);
     for (int offset = 0; offset < payload.length; offset += Blocks.getLength(blocks, offset)) {
@@ -100,11 +93,6 @@ final class BroadcastExchange implements Exchange, Relay.Distributor {
       deliveredCount++;
       relay.deliverBlocks(inbox, payload);
     }
-  }
-
-  @Override
-  public int acquireMessageBytes() {
-    return Math.min(MAX_MESSAGE_BYTES, share.acquireBlockBytes() * 3 / 2);
   }
 
   @Override

@@ -1,70 +1,116 @@
 package dev.trivet.exchange;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
- * Divides a node's exchange memory evenly among the streams that carry data.
+ * A hard limit on one kind of exchange memory, divided by max-min fairness.
  *
- * <p>A stream takes one block in its sender's buffer and a window of blocks at its receiver. Each
- * node is the sender of as many streams as it receives, so its own count stands for its peers'.
+ * <p>A lease grows only into free bytes, and only its holder shrinks it, once its buffers have
+ * shrunk. Nothing waits for a lease: an exchange that gets little uses small blocks.
  */
 final class BufferBudget {
-  /** Larger messages save no more CPU, and fall out of the cache. */
-  private static final int MAX_BLOCK_BYTES = 128 << 10;
+  /** What each exchange may hold without a lease, like any operator's batch. */
+  static final int RESERVE_BYTES = 128 << 10;
 
-  /** Every stream's reserve, which lets it advance however many others there are. */
-  static final int MIN_BLOCK_BYTES = 256;
+  /** The rest lets a new exchange advance while the holders of large leases are stalled. */
+  static final double SHARED_FRACTION = 0.92;
 
-  private static final int MAX_WINDOW = 8;
+  final class Lease {
+    private long requestedBytes;
+    private long heldBytes;
+    private boolean closed;
 
-  /** One exchange's part. It counts from the first time that the exchange needs a large block. */
-  final class Share {
-    private final int streamCount;
-    private boolean active;
-    private boolean released;
-
-    private Share(int streamCount) {
-      this.streamCount = streamCount;
-    }
-
-    synchronized int acquireBlockBytes() {
-      if (!active && !released) {
-        active = true;
-        activeStreamCount.addAndGet(streamCount);
+    /** Returns the bytes that the holder should use. If it holds more, it must shrink and trim. */
+    long requestBytes(long bytes) {
+      synchronized (BufferBudget.this) {
+        if (closed) {
+          return 0;
+        }
+        if (bytes != requestedBytes) {
+          requestedBytes = bytes;
+          leases.add(this);
+          updateFairBytes();
+        }
+        long otherBytes = usedBytes - heldBytes;
+        long availableBytes =
+            Math.max(getSharedBytes() - otherBytes, (totalBytes - otherBytes) / 2);
+        long allowedBytes =
+            Math.min(Math.min(bytes, fairBytes), Math.max(heldBytes, availableBytes));
+        setHeldBytes(Math.max(heldBytes, allowedBytes));
+        return allowedBytes;
       }
-      return Math.clamp(
-          getStreamBytes() / (1 + Messenger.MIN_WINDOW), MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
     }
 
-    /** Returns the bytes of all the exchange's windows together. */
-    int acquireWindowBytes() {
-      return acquireBlockBytes() * Messenger.MIN_WINDOW * streamCount;
+    /** Releases all but {@code bytes}, and returns what the lease then holds. */
+    long trimBytes(long bytes) {
+      synchronized (BufferBudget.this) {
+        setHeldBytes(Math.min(heldBytes, bytes));
+        return heldBytes;
+      }
     }
 
-    /** Returns how many blocks a stream may have in flight. */
-    int getWindow() {
-      return Math.clamp(getStreamBytes() / MAX_BLOCK_BYTES - 1, Messenger.MIN_WINDOW, MAX_WINDOW);
+    void close() {
+      synchronized (BufferBudget.this) {
+        closed = true;
+        setHeldBytes(0);
+        if (leases.remove(this)) {
+          updateFairBytes();
+        }
+      }
     }
 
-    synchronized void release() {
-      activeStreamCount.addAndGet(active ? -streamCount : 0);
-      active = false;
-      released = true;
-    }
-
-    private int getStreamBytes() {
-      return totalBytes / Math.max(streamCount, activeStreamCount.get());
+    private void setHeldBytes(long bytes) {
+      usedBytes += bytes - heldBytes;
+      heldBytes = bytes;
     }
   }
 
-  private final int totalBytes;
-  private final AtomicInteger activeStreamCount = new AtomicInteger();
+  private final Set<Lease> leases = new HashSet<>();
+  private long totalBytes;
+  private long usedBytes;
+  private long fairBytes;
 
-  BufferBudget(int totalBytes) {
+  BufferBudget(long totalBytes) {
     this.totalBytes = totalBytes;
   }
 
-  Share createShare(int streamCount) {
-    return new Share(Math.max(1, streamCount));
+  Lease createLease() {
+    return new Lease();
+  }
+
+  synchronized void setTotalBytes(long bytes) {
+    totalBytes = bytes;
+    updateFairBytes();
+  }
+
+  synchronized long getTotalBytes() {
+    return totalBytes;
+  }
+
+  synchronized long getUsedBytes() {
+    return usedBytes;
+  }
+
+  private long getSharedBytes() {
+    return (long) (totalBytes * SHARED_FRACTION);
+  }
+
+  private void updateFairBytes() {
+    long remainingBytes = getSharedBytes();
+    int unsatisfiedCount = leases.size();
+    for (int previousCount = -1; unsatisfiedCount > 0 && unsatisfiedCount != previousCount; ) {
+      fairBytes = remainingBytes / unsatisfiedCount;
+      previousCount = unsatisfiedCount;
+      remainingBytes = getSharedBytes();
+      unsatisfiedCount = 0;
+      for (Lease lease : leases) {
+        if (lease.requestedBytes <= fairBytes) {
+          remainingBytes -= lease.requestedBytes;
+        } else {
+          unsatisfiedCount++;
+        }
+      }
+    }
   }
 }

@@ -5,5 +5,5 @@ interface Channel {
   void onMessage(Header header, byte[] payload);
 
   /** Handles the release of one message that this worker sent with these header fields. */
-  void onCredit(int source, int target);
+  void onCredit(int source, int target, int bytes);
 }

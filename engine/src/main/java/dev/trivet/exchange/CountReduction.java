@@ -4,43 +4,42 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
- * Tells every task how many messages it was sent, once all senders have finished: each worker adds
- * its children's counts to its own tasks' and sends them up, and the root sends the totals down. An
- * empty array stands for all zeros.
+ * Sums arrays of counts over all workers: each worker adds its children's counts to its own and
+ * sends them up, and the root sends the totals down. An empty array stands for all zeros.
  */
 final class CountReduction {
   private static final int FAN_OUT = 16;
 
   private final Messenger messenger;
-  private final int exchangeId;
+  private final Messenger.Stream stream;
   private final int worker;
   private final WorkerTree tree;
   private final int[] children;
-  private final int[] sums;
+  private int[] sums = new int[0];
   private final Consumer<int[]> onTotals;
   private int missingCount;
 
   CountReduction(
       Attempt attempt,
       Messenger messenger,
-      int exchangeId,
-      int targetCount,
+      Messenger.Stream stream,
+      int localSourceCount,
       Consumer<int[]> onTotals) {
     this.messenger = messenger;
-    this.exchangeId = exchangeId;
+    this.stream = stream;
     this.onTotals = onTotals;
     worker = attempt.getLocalWorker();
     tree = new WorkerTree(attempt.getWorkerIds().size(), FAN_OUT);
     children = tree.getChildren(worker);
-    sums = new int[targetCount];
-    missingCount = children.length + attempt.getLocalTasks().length;
+    missingCount = children.length + localSourceCount;
   }
 
-  /** Adds the counts of one local task or one child. */
+  /** Adds the counts of one local source or one child. */
   void addCounts(int[] counts) {
     synchronized (this) {
+      sums = Arrays.copyOf(sums, Math.max(sums.length, counts.length));
       for (int target = 0; target < counts.length; target++) {
-        sums[target] += counts[target];
+        sums[target] = (int) Math.min((long) sums[target] + counts[target], Integer.MAX_VALUE);
       }
       if (--missingCount > 0) {
         return;
@@ -50,7 +49,7 @@ final class CountReduction {
     if (worker == 0) {
       publishTotals(message);
     } else {
-      messenger.sendCounts(tree.getParent(worker), exchangeId, message);
+      messenger.sendControl(tree.getParent(worker), Header.Kind.COUNTS, stream, message);
     }
   }
 
@@ -64,7 +63,7 @@ final class CountReduction {
 
   private void publishTotals(int[] totals) {
     for (int child : children) {
-      messenger.sendCounts(child, exchangeId, totals);
+      messenger.sendControl(child, Header.Kind.COUNTS, stream, totals);
     }
     onTotals.accept(totals);
   }

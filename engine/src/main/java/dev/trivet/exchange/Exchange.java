@@ -19,6 +19,4 @@ sealed interface Exchange permits PartitionedExchange, BroadcastExchange {
 
   /** Returns whether this worker has received everything and has nothing left to send. */
   boolean isComplete();
-
-  void releaseBuffers();
 }

@@ -3,6 +3,7 @@ package dev.trivet.exchange;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.Sizing;
 import dev.trivet.io.Transport;
 import dev.trivet.plan.TaskLayout;
 import java.util.ArrayList;
@@ -17,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's end of all exchanges: routes each incoming message to its fragment attempt. */
 public final class ExchangeService {
-  /** Three quarters of a node's 16 MB of buffers. The rest is for disk I/O. */
-  public static final int DEFAULT_BUFFER_BYTES = 12_000_000;
-
   private static final int MAX_CLOSED_ATTEMPT_COUNT = 4096;
   private static final long EARLY_MESSAGE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
@@ -29,19 +27,18 @@ public final class ExchangeService {
   private record EarlyArrivals(IoAccount account, List<EarlyMessage> messages) {}
 
   private final Transport transport;
-  private final BufferBudget budget;
+  private final Budgets budgets;
   private final Map<Long, FragmentExchanges> openAttempts = new ConcurrentHashMap<>();
   private final Map<Long, EarlyArrivals> earlyArrivals = new HashMap<>();
   private final SequencedSet<Long> closedAttemptIds = new LinkedHashSet<>();
 
-  public ExchangeService(Transport transport) {
-    this(transport, DEFAULT_BUFFER_BYTES);
+  public ExchangeService(Transport transport, Sizing sizing) {
+    this(transport, sizing.getExchangeBlockBudgetBytes(), sizing.getExchangeWindowBudgetBytes());
   }
 
-  /** Creates a service whose exchanges share {@code bufferBytes}. */
-  public ExchangeService(Transport transport, int bufferBytes) {
+  ExchangeService(Transport transport, long blockBudgetBytes, long windowBudgetBytes) {
     this.transport = transport;
-    budget = new BufferBudget(bufferBytes);
+    budgets = new Budgets(new BufferBudget(blockBudgetBytes), new BufferBudget(windowBudgetBytes));
     transport.addDisconnectListener(this::failAttempts);
     transport.setMessageHandler(
         new Transport.MessageHandler() {
@@ -68,7 +65,7 @@ public final class ExchangeService {
       List<ExchangeSpec> specs,
       ExchangeOptions options,
       IoAccount account) {
-    Attempt attempt = new Attempt(transport, attemptId, layout, budget, options, account);
+    Attempt attempt = new Attempt(transport, attemptId, layout, budgets, options, account);
     FragmentExchanges exchanges =
         new FragmentExchanges(attempt, specs, () -> closeAttempt(attemptId));
     EarlyArrivals arrivals;
@@ -84,6 +81,16 @@ public final class ExchangeService {
       arrivals.messages.forEach(message -> deliverMessage(exchanges, message));
     }
     return exchanges;
+  }
+
+  /** Windows fill the memory of their receivers, so the cluster's smallest budget limits them. */
+  public void setWindowBudgetBytes(long bytes) {
+    budgets.windows().setTotalBytes(bytes);
+  }
+
+  /** Returns the bytes that exchanges have leased; 0 on an idle worker. */
+  long getLeasedBytes() {
+    return budgets.blocks().getUsedBytes() + budgets.windows().getUsedBytes();
   }
 
   /** Returns the number of attempts that are open; 0 on an idle worker. */

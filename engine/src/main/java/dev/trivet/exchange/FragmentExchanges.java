@@ -81,7 +81,7 @@ public final class FragmentExchanges implements AutoCloseable {
   public void close() {
     onClose.run();
     attempt.fail(new TrivetException(SqlState.QUERY_CANCELED, "the fragment was aborted"));
-    exchanges.values().forEach(Exchange::releaseBuffers);
+    attempt.closeLeases();
   }
 
   IoAccount getAccount() {
@@ -92,9 +92,9 @@ public final class FragmentExchanges implements AutoCloseable {
     try {
       Header header = Header.decode(encodedHeader);
       int[] values = header.values();
-      if (header.kind() != Header.Kind.COUNTS) {
+      if (header.hasCredits()) {
         for (int i = 0; i < values.length; i += Messenger.CREDIT_LENGTH) {
-          getChannel(values[i]).onCredit(values[i + 1], values[i + 2]);
+          getChannel(values[i]).onCredit(values[i + 1], values[i + 2], values[i + 3]);
         }
       }
       if (header.kind() != Header.Kind.CREDITS) {

@@ -11,27 +11,14 @@ import java.util.Map;
  * two links, but share their messages with the blocks of other tasks.
  */
 final class GridRoute implements Relay.Distributor {
-  private static final int MAX_MESSAGE_BYTES = 64 << 10;
-
-  /** An edge has a buffer, a window, and its part of what waits for local receivers. */
-  private static final double MESSAGES_PER_EDGE =
-      1 + Messenger.MIN_WINDOW + 1.0 / Relay.EDGES_PER_UNREAD_MESSAGE;
-
   private final Attempt attempt;
   private final WorkerGrid grid;
-  private final BufferBudget.Share share;
   private final Map<Integer, Inbox> inboxes;
   private final Map<Integer, Integer> deliveredCounts = new HashMap<>();
   private final Relay relay;
 
-  GridRoute(
-      Attempt attempt,
-      Messenger messenger,
-      int channelId,
-      BufferBudget.Share share,
-      Map<Integer, Inbox> inboxes) {
+  GridRoute(Attempt attempt, Messenger messenger, int channelId, Map<Integer, Inbox> inboxes) {
     this.attempt = attempt;
-    this.share = share;
     this.inboxes = inboxes;
     grid = new WorkerGrid(attempt.getWorkerIds().size());
     relay =
@@ -42,17 +29,6 @@ final class GridRoute implements Relay.Distributor {
             grid.createGraph(attempt.getLocalWorker()),
             Messenger.MIN_WINDOW,
             this);
-  }
-
-  /**
-   * Returns whether an exchange has enough streams for the grid, whose every edge costs a message
-   * even without rows. All workers get the same result.
-   */
-  static boolean isWorthwhile(Attempt attempt, int targetCount) {
-    int workerCount = attempt.getWorkerIds().size();
-    long streamCount = (long) attempt.getLayout().getTaskCount() * targetCount;
-    return workerCount > 1
-        && streamCount > 2L * workerCount * new WorkerGrid(workerCount).getEdgeCount();
   }
 
   Relay getRelay() {
@@ -78,15 +54,6 @@ final class GridRoute implements Relay.Distributor {
             end - start == payload.length ? payload : Arrays.copyOfRange(payload, start, end));
       }
     }
-  }
-
-  /** The edges use the windows of the direct streams, which are empty while blocks are small. */
-  @Override
-  public int acquireMessageBytes() {
-    return Math.clamp(
-        (int) (share.acquireWindowBytes() / (grid.getEdgeCount() * MESSAGES_PER_EDGE)),
-        BufferBudget.MIN_BLOCK_BYTES,
-        MAX_MESSAGE_BYTES);
   }
 
   @Override

@@ -69,7 +69,7 @@ public final class LocalExchange {
     private int[] targets = new int[0];
 
     LaneSender(int lane) {
-      writer = new BlockWriter(layout, inboxes.length, lane, () -> blockBytes, this);
+      writer = new BlockWriter(layout, inboxes.length, lane, this);
     }
 
     @Override
@@ -99,6 +99,11 @@ public final class LocalExchange {
         }
       }
       return false;
+    }
+
+    @Override
+    public int acquireBlockBytes(int requestedBytes) {
+      return Math.min(requestedBytes, blockBytes);
     }
 
     @Override

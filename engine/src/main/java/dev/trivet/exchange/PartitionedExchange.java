@@ -1,7 +1,5 @@
 package dev.trivet.exchange;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.RowLayout;
@@ -9,123 +7,98 @@ import dev.trivet.plan.Routing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gather or hash exchange: one stream from every task to every task that can receive rows.
- *
- * <p>A block that is large enough to justify a message goes directly. If the exchange has many
- * streams, the others take a {@link GridRoute}.
+ * A gather or hash exchange. A block that is large enough to justify a message takes the {@link
+ * DirectRoute}. If the exchange has many streams, the others take a {@link GridRoute}.
  */
-final class PartitionedExchange implements Exchange, Channel {
-  /** The sending ends of one local task's streams, which its lanes share. */
-  private final class Outbox {
-    private final int task;
-    private final Signal signal = attempt.createSignal();
-    private final int[] sentCounts = new int[targetCount];
-    private final int[] creditCounts = new int[targetCount];
-    private final boolean[] awaitedTargets = new boolean[targetCount];
-    private final AtomicInteger linkQueueLength = new AtomicInteger();
-    private final AtomicInteger openLaneCount = new AtomicInteger(attempt.getLaneCount());
+final class PartitionedExchange implements Exchange {
+  /** Sizes one lane's blocks by both budgets, and chooses the route of each. */
+  private final class LaneOutput implements BlockWriter.Output {
+    private final BufferBudget.Lease lease = attempt.createLease(attempt.getBudgets().blocks());
+    private final DirectRoute.LaneOutput directOutput;
+    private final Relay.@Nullable LaneInput gridInput;
+    private int blockBytes = BlockWriter.MIN_BLOCK_BYTES;
 
-    /** Long enough to keep the link busy while this task waits for a core. */
-    private final int maxLinkQueueLength = Math.max(8 * attempt.getLaneCount(), targetCount / 3);
-
-    Outbox(int task) {
-      this.task = task;
+    LaneOutput(int task, int lane) {
+      directOutput = directRoute.getLaneOutput(task, lane);
+      gridInput = gridRelay == null ? null : gridRelay.getLaneInput(task, lane);
     }
 
-    void finishLane() {
-      if (openLaneCount.decrementAndGet() == 0) {
-        reduction.addCounts(sentCounts);
+    @Override
+    public int acquireBlockBytes(int requestedBytes) {
+      int allowedBytes =
+          (int) (lease.requestBytes((long) requestedBytes * targetCount) / targetCount);
+      return isSmall(allowedBytes) ? allowedBytes : directOutput.acquireBlockBytes(allowedBytes);
+    }
+
+    @Override
+    public void confirmBlockBytes(int newBlockBytes) {
+      blockBytes = newBlockBytes;
+      var _ = lease.trimBytes((long) blockBytes * targetCount);
+      directOutput.confirmBlockBytes(isSmall(blockBytes) ? 0 : blockBytes);
+    }
+
+    @Override
+    public void emitBlock(int target, byte[] block, boolean isLast) {
+      byte[] encoded = attempt.isLocalTask(target) ? block : attempt.encodeBlock(block, layout);
+      // Only the direct route limits the number of oversized rows.
+      if (gridInput != null
+          && isSmall(encoded.length)
+          && encoded.length <= Math.max(blockBytes, MAX_GRID_ROW_BYTES)) {
+        gridInput.addBlock(encoded);
+      } else {
+        directOutput.sendBlock(target, encoded, isLast);
       }
     }
 
-    void sendBlock(int target, byte[] block, boolean isLast) {
-      signal.await(() -> linkQueueLength.get() < maxLinkQueueLength && tryTakeCredit(target));
-      if (attempt.isLocalTask(target)) {
-        getInbox(target).add(block, () -> addCredit(target));
-        return;
-      }
-      linkQueueLength.incrementAndGet();
-      messenger.sendRows(
-          attempt.getTaskWorker(target),
-          new Messenger.Stream(spec.id(), task, target),
-          isLast && openLaneCount.get() == 1 ? sentCounts[target] : 0,
-          block,
-          this::onSent);
-    }
-
-    private synchronized boolean tryTakeCredit(int target) {
-      if (sentCounts[target] - creditCounts[target] >= share.getWindow()) {
-        awaitedTargets[target] = true;
-        return false;
-      }
-      sentCounts[target]++;
-      return true;
-    }
-
-    synchronized void addCredit(int target) {
-      creditCounts[target]++;
-      if (awaitedTargets[target]) {
-        awaitedTargets[target] = false;
-        signal.wakeAll();
+    void finish() {
+      lease.close();
+      directOutput.finish();
+      if (gridInput != null) {
+        gridInput.finish();
       }
     }
 
-    private void onSent() {
-      // Waking at half the limit lets the task send several blocks for each wakeup.
-      if (linkQueueLength.decrementAndGet() == maxLinkQueueLength / 2) {
-        signal.wakeAll();
-      }
+    private boolean isSmall(int byteCount) {
+      return gridInput != null && byteCount < minDirectBlockBytes;
     }
   }
 
+  private static final int MAX_GRID_ROW_BYTES = 2048;
+
   private final Attempt attempt;
-  private final Messenger messenger;
   private final ExchangeSpec spec;
   private final RowLayout layout;
   private final int targetCount;
   private final int minDirectBlockBytes;
-  private final BufferBudget.Share share;
-  private final CountReduction reduction;
-  private final Map<Integer, Outbox> outboxes = new HashMap<>();
   private final Map<Integer, Inbox> inboxes = new HashMap<>();
+  private final DirectRoute directRoute;
   private final @Nullable Relay gridRelay;
-  private volatile boolean countsKnown;
 
   PartitionedExchange(Attempt attempt, Messenger messenger, ExchangeSpec spec) {
     this.attempt = attempt;
-    this.messenger = messenger;
     this.spec = spec;
     layout = new RowLayout(spec.fields());
     targetCount = Router.getTargetCount(spec.routing(), attempt.getLayout());
     minDirectBlockBytes =
-        attempt.getWorkerIds().size() > Routing.MAX_MESH_WORKER_COUNT
-            ? Integer.MAX_VALUE
-            : attempt.getOptions().minDirectBlockBytes();
-    int[] localTasks = attempt.getLocalTasks();
-    share =
-        attempt
-            .getBudget()
-            .createShare(
-                attempt.getLayout().getTaskCount() * Math.min(targetCount, localTasks.length));
-    reduction = new CountReduction(attempt, messenger, spec.id(), targetCount, this::onTotals);
+        Routing.hasFullMesh(attempt.getWorkerIds().size(), attempt.getLaneCount())
+            ? attempt.getOptions().minDirectBlockBytes()
+            : Integer.MAX_VALUE;
+    directRoute = new DirectRoute(attempt, messenger, spec.id(), targetCount, inboxes);
     boolean usesGrid =
         attempt.getOptions().minDirectBlockBytes() > 0
-            && GridRoute.isWorthwhile(attempt, targetCount);
-    for (int task : localTasks) {
+            && new WorkerGrid(attempt.getWorkerIds().size())
+                .isWorthwhile((long) attempt.getLayout().getTaskCount() * targetCount);
+    for (int task : attempt.getLocalTasks()) {
       if (task < targetCount) {
         inboxes.put(
-            task, new Inbox(attempt.createSignal(), usesGrid ? 2 : 1, this::checkCompletion));
+            task,
+            new Inbox(attempt.createSignal(), usesGrid ? 2 : 1, directRoute::checkCompletion));
       }
     }
-    gridRelay =
-        usesGrid ? new GridRoute(attempt, messenger, ~spec.id(), share, inboxes).getRelay() : null;
-    for (int task : localTasks) {
-      outboxes.put(task, new Outbox(task));
-    }
+    gridRelay = usesGrid ? new GridRoute(attempt, messenger, ~spec.id(), inboxes).getRelay() : null;
   }
 
   @Override
@@ -133,63 +106,19 @@ final class PartitionedExchange implements Exchange, Channel {
     return attempt.createLanes(lane -> openSender(task, lane));
   }
 
-  private BatchSink openSender(int task, int lane) {
-    Outbox outbox = getOutbox(task);
-    Relay.LaneInput gridInput = gridRelay == null ? null : gridRelay.getLaneInput(task, lane);
-    Sender.Partitioning partitioning =
-        spec.routing() instanceof Routing.Hash hash
-            ? new Sender.Partitioning(
-                new Router(spec, hash, attempt.getLayout(), task), targetCount, task)
-            : null;
-    BlockWriter.Output output =
-        (target, block, isLast) -> {
-          byte[] encoded = attempt.isLocalTask(target) ? block : attempt.encodeBlock(block, layout);
-          if (gridInput != null && encoded.length < minDirectBlockBytes) {
-            gridInput.addBlock(encoded);
-          } else {
-            outbox.sendBlock(target, encoded, isLast);
-          }
-        };
-    return new Sender(
-        layout,
-        partitioning,
-        new BlockWriter(layout, targetCount, task, share::acquireBlockBytes, output),
-        () -> {
-          outbox.finishLane();
-          if (gridInput != null) {
-            gridInput.finish();
-          }
-        });
-  }
-
   @Override
   public List<BatchReader> openReceivers(int task) {
-    return task < targetCount
-        ? attempt.openReaders(layout, getInbox(task))
-        : attempt.createLanes(_ -> () -> null);
+    Inbox inbox = inboxes.get(task);
+    return inbox == null
+        ? attempt.createLanes(_ -> () -> null)
+        : attempt.openReaders(layout, inbox);
   }
 
   @Override
   public Map<Integer, Channel> getChannels() {
     return gridRelay == null
-        ? Map.of(spec.id(), this)
-        : Map.of(spec.id(), this, ~spec.id(), gridRelay);
-  }
-
-  @Override
-  public void onMessage(Header header, byte[] payload) {
-    if (header.kind() == Header.Kind.COUNTS) {
-      reduction.onCounts(header.source(), header.values());
-    } else {
-      int worker = attempt.getTaskWorker(header.source());
-      getInbox(header.target())
-          .add(payload, () -> messenger.returnCredit(worker, header, Messenger.MIN_WINDOW));
-    }
-  }
-
-  @Override
-  public void onCredit(int source, int target) {
-    getOutbox(source).addCredit(target);
+        ? Map.of(spec.id(), directRoute)
+        : Map.of(spec.id(), directRoute, ~spec.id(), gridRelay);
   }
 
   @Override
@@ -199,36 +128,18 @@ final class PartitionedExchange implements Exchange, Channel {
 
   @Override
   public boolean isComplete() {
-    return hasReceivedAll() && (gridRelay == null || gridRelay.isComplete());
+    return directRoute.isComplete() && (gridRelay == null || gridRelay.isComplete());
   }
 
-  @Override
-  public void releaseBuffers() {
-    share.release();
-  }
-
-  private void onTotals(int[] totals) {
-    countsKnown = true;
-    inboxes.forEach((task, inbox) -> inbox.addSourceCount(totals.length == 0 ? 0 : totals[task]));
-    checkCompletion();
-  }
-
-  private boolean hasReceivedAll() {
-    return countsKnown && inboxes.values().stream().allMatch(Inbox::hasEnded);
-  }
-
-  private void checkCompletion() {
-    if (hasReceivedAll()) {
-      share.release();
-      attempt.getCompletionSignal().wakeAll();
-    }
-  }
-
-  private Outbox getOutbox(int task) {
-    return requireNonNull(outboxes.get(task), "the sending task is on another worker");
-  }
-
-  private Inbox getInbox(int task) {
-    return requireNonNull(inboxes.get(task), "the receiving task is on another worker");
+  private BatchSink openSender(int task, int lane) {
+    Sender.Partitioning partitioning =
+        spec.routing() instanceof Routing.Hash hash
+            ? new Sender.Partitioning(
+                new Router(spec, hash, attempt.getLayout(), task), targetCount, task)
+            : null;
+    LaneOutput output = new LaneOutput(task, lane);
+    int origin = task + lane * targetCount / attempt.getLaneCount();
+    return new Sender(
+        layout, partitioning, new BlockWriter(layout, targetCount, origin, output), output::finish);
   }
 }

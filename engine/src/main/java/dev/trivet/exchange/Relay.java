@@ -2,15 +2,12 @@ package dev.trivet.exchange;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.io.Reply;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Forwards encoded {@link Blocks blocks} over a {@link RelayGraph}, and merges those for one edge
@@ -24,7 +21,10 @@ final class Relay implements Channel {
   /**
    * Local receivers may leave one message unread for this many input edges, and at least a window.
    */
-  static final int EDGES_PER_UNREAD_MESSAGE = 4;
+  private static final int EDGES_PER_UNREAD_MESSAGE = 4;
+
+  /** Limits a message to this part of the budget, which a query's many relays share. */
+  private static final int MESSAGES_PER_BUDGET = 200;
 
   /** Decides where blocks go. Its methods run under the relay's lock. */
   interface Distributor {
@@ -33,9 +33,6 @@ final class Relay implements Channel {
      * #deliverBlocks}.
      */
     void distributeBlocks(byte[] payload, List<RelayGraph.Edge> edges);
-
-    /** Returns the size at which an edge's buffer is sent, and counts as in use from then on. */
-    int acquireMessageBytes();
 
     /** Runs once, after the last call of {@link #distributeBlocks}. */
     void endDistribution();
@@ -48,12 +45,13 @@ final class Relay implements Channel {
     private List<byte[]> blocks = new ArrayList<>();
     private long byteCount;
 
-    /** Blocks while the relay has not accepted this lane's previous message. */
+    /** Blocks while the relay has no room for a full message. */
     void addBlock(byte[] block) {
       blocks.add(block);
       byteCount += block.length;
-      if (byteCount >= messageBytes) {
+      if (byteCount >= messageBytes / 2) {
         submitBlocks();
+        signal.await(() -> isDrained(input));
       }
     }
 
@@ -65,7 +63,6 @@ final class Relay implements Channel {
     }
 
     private void submitBlocks() {
-      signal.await(() -> isDrained(input));
       addArrival(input, new Arrival(blocks, signal::wakeAll), 0);
       blocks = new ArrayList<>();
       byteCount = 0;
@@ -77,50 +74,41 @@ final class Relay implements Channel {
   /** The payloads from one other worker or one local lane. */
   private static final class Input {
     final Queue<Arrival> arrivals = new ArrayDeque<>(2);
-    final List<Output> outputs = new ArrayList<>();
+    final List<RelayEdge> outputs = new ArrayList<>();
     final List<RelayGraph.Edge> edges = new ArrayList<>();
     int acceptedCount;
     int totalCount = -1;
-  }
 
-  private final class Output {
-    final RelayGraph.Edge edge;
-    final ByteArrayOutputStream buffer = new ByteArrayOutputStream(0);
-    int openInputCount;
-    int sentCount;
-    int creditCount;
-    boolean ended;
+    /** Set by a last message whose sender awaits all credits. Earlier ones may arrive after it. */
+    boolean needsAllCredits;
 
-    Output(RelayGraph.Edge edge) {
-      this.edge = edge;
-    }
-
-    boolean hasCredit() {
-      return sentCount - creditCount < window;
-    }
-
-    void addInput(Input input) {
-      openInputCount++;
-      input.outputs.add(this);
-      input.edges.add(edge);
+    void connectOutput(RelayGraph.Edge edge, RelayEdge output) {
+      output.addInput();
+      outputs.add(output);
+      edges.add(edge);
     }
   }
 
   private final Attempt attempt;
   private final Messenger messenger;
-  private final int channelId;
-  private final int window;
   private final Distributor distributor;
+  private final BufferBudget.Lease lease;
+  private final int maxMessageBytes;
+  private final int unreadMessageCount;
+
+  /** The most full messages that all lanes, edges and local receivers hold together. */
+  private final int leasedMessageCount;
+
   private final Map<Integer, List<LaneInput>> laneInputs = new HashMap<>();
   private final Map<Integer, Input> workerInputs = new HashMap<>();
-  private final Map<Integer, Output> outputs = new HashMap<>();
+  private final Map<Integer, RelayEdge> outputs = new HashMap<>();
 
   /** The inputs that have arrivals. */
   private final List<Input> waitingInputs = new ArrayList<>();
 
-  private volatile int messageBytes = BufferBudget.MIN_BLOCK_BYTES;
-  private final AtomicInteger openOutputCount = new AtomicInteger();
-  private final AtomicInteger openInputCount = new AtomicInteger();
+  private volatile int messageBytes = BlockWriter.MIN_BLOCK_BYTES;
+  private volatile boolean complete;
+  private int openInputCount;
   private long unreadBytes;
   private boolean accepting;
 
@@ -134,32 +122,70 @@ final class Relay implements Channel {
       Distributor distributor) {
     this.attempt = attempt;
     this.messenger = messenger;
-    this.channelId = channelId;
-    this.window = window;
     this.distributor = distributor;
     for (int task : attempt.getLocalTasks()) {
       laneInputs.put(task, attempt.createLanes(_ -> new LaneInput()));
     }
     graph.inputWorkers().forEach(worker -> workerInputs.put(worker, new Input()));
     for (RelayGraph.Edge edge : graph.outputs()) {
-      Output output = new Output(edge);
-      laneInputs.values().forEach(lanes -> lanes.forEach(lane -> output.addInput(lane.input)));
-      edge.inputWorkers().forEach(worker -> output.addInput(getPart(workerInputs, worker)));
+      Messenger.Stream stream =
+          new Messenger.Stream(channelId, attempt.getLocalWorker(), edge.worker());
+      RelayEdge output =
+          new RelayEdge(
+              messenger, stream, window, BufferBudget.RESERVE_BYTES / graph.outputs().size());
+      laneInputs
+          .values()
+          .forEach(lanes -> lanes.forEach(lane -> lane.input.connectOutput(edge, output)));
+      edge.inputWorkers()
+          .forEach(worker -> getPart(workerInputs, worker).connectOutput(edge, output));
       outputs.put(edge.worker(), output);
     }
-    openInputCount.set(laneInputs.size() * attempt.getLaneCount() + workerInputs.size());
-    openOutputCount.set(outputs.size());
+    int laneCount = laneInputs.size() * attempt.getLaneCount();
+    openInputCount = laneCount + workerInputs.size();
+    BufferBudget budget = attempt.getBudgets().windows();
+    lease = attempt.createLease(budget);
+    maxMessageBytes = getMaxMessageBytes(budget.getTotalBytes());
+    unreadMessageCount = getUnreadMessageCount(outputs.size(), window);
+    leasedMessageCount = getLeasedMessageCount(outputs.size(), window, laneCount);
+  }
+
+  static int getMaxMessageBytes(long budgetBytes) {
+    return Math.clamp(
+        budgetBytes / MESSAGES_PER_BUDGET,
+        BlockWriter.MIN_BLOCK_BYTES,
+        BlockWriter.MAX_BLOCK_BYTES);
+  }
+
+  /** An edge has a buffer and a window; a lane, one message that it fills and one that waits. */
+  static int getLeasedMessageCount(int edgeCount, int window, int laneCount) {
+    return edgeCount * (1 + window) + 2 * laneCount + getUnreadMessageCount(edgeCount, window) + 1;
   }
 
   LaneInput getLaneInput(int task, int lane) {
     return getPart(laneInputs, task).get(lane);
   }
 
+  /** Adapts the message size to the budget, and returns it. Call when a buffer has become full. */
+  synchronized int acquireMessageBytes() {
+    long requestedBytes = Math.min(maxMessageBytes, messageBytes * BlockWriter.GROWTH_FACTOR);
+    messageBytes =
+        (int)
+            Math.max(
+                BlockWriter.MIN_BLOCK_BYTES,
+                lease.requestBytes(requestedBytes * leasedMessageCount) / leasedMessageCount);
+    long heldBytes = unreadBytes;
+    for (RelayEdge output : outputs.values()) {
+      heldBytes += output.getHeldBytes();
+    }
+    var _ = lease.trimBytes(Math.max(heldBytes, (long) messageBytes * leasedMessageCount));
+    return messageBytes;
+  }
+
   /** For the distributor: appends whole blocks to the edge that leads to {@code worker}. */
   void forwardBlocks(int worker, byte[] payload, int offset, int length) {
-    Output output = getPart(outputs, worker);
-    output.buffer.write(payload, offset, length);
-    trySend(output);
+    RelayEdge output = getPart(outputs, worker);
+    boolean isFull = output.getBufferedBytes() + length > messageBytes;
+    output.appendBlocks(payload, offset, length, isFull ? acquireMessageBytes() : messageBytes);
   }
 
   /** For the distributor: hands whole blocks to a local receiver. */
@@ -170,27 +196,30 @@ final class Relay implements Channel {
 
   @Override
   public void onMessage(Header header, byte[] payload) {
+    Input input = getPart(workerInputs, header.source());
     addArrival(
-        getPart(workerInputs, header.source()),
-        new Arrival(
-            List.of(payload),
-            () ->
-                messenger.returnCredit(
-                    header.source(), header, Math.max(Messenger.MIN_WINDOW, window - 1))),
+        input,
+        new Arrival(List.of(payload), () -> returnCredit(input, header, payload.length)),
         header.finalCount());
   }
 
   @Override
-  public synchronized void onCredit(int source, int target) {
-    Output output = getPart(outputs, target);
-    output.creditCount++;
-    trySend(output);
+  public synchronized void onCredit(int source, int target, int bytes) {
+    getPart(outputs, target).addCredit(bytes);
     acceptArrivals();
   }
 
-  /** Returns whether every block has been delivered or sent. */
+  /** Returns whether every block has been delivered, or accepted by the next worker. */
   boolean isComplete() {
-    return openInputCount.get() == 0 && openOutputCount.get() == 0;
+    return complete;
+  }
+
+  private void returnCredit(Input input, Header header, int bytes) {
+    messenger.returnCredit(header.source(), header, bytes);
+    if (input.needsAllCredits) {
+      messenger.sendCredits(header.source());
+    }
+    input.needsAllCredits |= header.creditBatchSize() == 1;
   }
 
   private synchronized boolean isDrained(Input input) {
@@ -209,6 +238,7 @@ final class Relay implements Channel {
   private synchronized void endLaneInput(Input input) {
     input.totalCount = input.acceptedCount + input.arrivals.size();
     checkEnd(input);
+    checkCompletion();
   }
 
   private synchronized void releaseBytes(int byteCount) {
@@ -216,7 +246,7 @@ final class Relay implements Channel {
     acceptArrivals();
   }
 
-  /** Accepting a payload never makes room for another input's, so one pass is enough. */
+  /** A pass that leaves an input waiting is followed by a credit or a release, and another pass. */
   private void acceptArrivals() {
     // A discarding inbox releases a payload at once, which calls this method again.
     if (accepting) {
@@ -235,14 +265,16 @@ final class Relay implements Channel {
           return input.arrivals.isEmpty();
         });
     accepting = false;
+    checkCompletion();
   }
 
   private boolean hasRoom(Input input) {
-    if (isFull(unreadBytes / Math.max(window, workerInputs.size() / EDGES_PER_UNREAD_MESSAGE))) {
+    long bytesPerMessage = unreadBytes / unreadMessageCount;
+    if (bytesPerMessage >= messageBytes && bytesPerMessage >= acquireMessageBytes()) {
       return false;
     }
-    for (Output output : input.outputs) {
-      if (!output.hasCredit() && isFull(output.buffer.size())) {
+    for (RelayEdge output : input.outputs) {
+      if (output.isBlocked()) {
         return false;
       }
     }
@@ -250,42 +282,28 @@ final class Relay implements Channel {
   }
 
   private void checkEnd(Input input) {
-    if (input.acceptedCount != input.totalCount) {
-      return;
-    }
-    for (Output output : input.outputs) {
-      output.openInputCount--;
-      trySend(output);
-    }
-    if (openInputCount.decrementAndGet() == 0) {
-      distributor.endDistribution();
-      attempt.getCompletionSignal().wakeAll();
+    if (input.acceptedCount == input.totalCount) {
+      input.outputs.forEach(RelayEdge::endInput);
+      if (--openInputCount == 0) {
+        distributor.endDistribution();
+      }
     }
   }
 
-  private void trySend(Output output) {
-    boolean isLast = output.openInputCount == 0;
-    if (output.ended || !output.hasCredit() || !(isLast || isFull(output.buffer.size()))) {
-      return;
-    }
-    byte[] payload = output.buffer.size() == 0 ? Reply.NO_PAYLOAD : output.buffer.toByteArray();
-    output.buffer.reset();
-    output.sentCount++;
-    int worker = output.edge.worker();
-    Messenger.Stream stream = new Messenger.Stream(channelId, attempt.getLocalWorker(), worker);
-    messenger.sendRows(worker, stream, isLast ? output.sentCount : 0, payload, () -> {});
-    if (isLast) {
-      output.ended = true;
-      openOutputCount.decrementAndGet();
+  private void checkCompletion() {
+    if (!complete
+        && openInputCount == 0
+        && outputs.values().stream().allMatch(RelayEdge::isComplete)) {
+      complete = true;
       attempt.getCompletionSignal().wakeAll();
+    }
+    if (complete && unreadBytes == 0) {
+      lease.close();
     }
   }
 
-  private boolean isFull(long byteCount) {
-    if (byteCount >= messageBytes) {
-      messageBytes = distributor.acquireMessageBytes();
-    }
-    return byteCount >= messageBytes;
+  private static int getUnreadMessageCount(int edgeCount, int window) {
+    return Math.max(window, edgeCount / EDGES_PER_UNREAD_MESSAGE);
   }
 
   private static <T> T getPart(Map<Integer, T> parts, int key) {

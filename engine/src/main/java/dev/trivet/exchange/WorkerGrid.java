@@ -18,6 +18,13 @@ record WorkerGrid(int workerCount, int columnCount) {
     return columnCount - 1 + Math.ceilDiv(workerCount, columnCount) - 1;
   }
 
+  /**
+   * Returns whether an exchange has enough streams: every edge costs a message even without rows.
+   */
+  boolean isWorthwhile(long streamCount) {
+    return workerCount > 1 && streamCount > 2L * workerCount * getEdgeCount();
+  }
+
   /** Returns the worker to which {@code worker} passes a block for {@code targetWorker}. */
   int getNextWorker(int worker, int targetWorker) {
     int column = worker % columnCount;

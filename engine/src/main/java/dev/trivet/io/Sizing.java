@@ -20,6 +20,16 @@ public record Sizing(long memoryBytes, int laneCount) {
     return getBufferPoolBytes() / 2 - MIN_BUFFER_POOL_BYTES / 4;
   }
 
+  /** Returns the part of the buffer pool for the blocks that exchange senders are filling. */
+  public long getExchangeBlockBudgetBytes() {
+    return getBufferPoolBytes() - getReadAheadBytes() - getExchangeWindowBudgetBytes();
+  }
+
+  /** Returns the part for exchange messages: a stream has two, beside one open block a lane. */
+  public long getExchangeWindowBudgetBytes() {
+    return (getBufferPoolBytes() - getReadAheadBytes()) * 2 / (2 + laneCount);
+  }
+
   /** Returns the size of a scan's buffers, the unit in which it releases what it has read. */
   public int getScanBufferBytes() {
     return Math.clamp(getReadAheadBytes() / 64, 250_000, 2_000_000);

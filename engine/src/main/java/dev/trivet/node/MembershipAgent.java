@@ -3,6 +3,7 @@ package dev.trivet.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.exchange.ExchangeService;
 import dev.trivet.io.Futures;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Transport;
@@ -48,7 +49,8 @@ public final class MembershipAgent implements AutoCloseable {
   private volatile boolean closed;
 
   /** Starts sending heartbeats, so the worker's other services must be running. */
-  public MembershipAgent(Node node, RateService rateService, HistoryFile historyFile) {
+  public MembershipAgent(
+      Node node, RateService rateService, HistoryFile historyFile, ExchangeService exchanges) {
     this.node = node;
     this.rateService = rateService;
     this.historyFile = historyFile;
@@ -64,7 +66,12 @@ public final class MembershipAgent implements AutoCloseable {
     watchdog = new CarrierWatchdog(config.timing());
     heartbeats =
         new PeriodicTask("heartbeat", config.timing().heartbeatInterval(), this::sendHeartbeats);
-    transport.registerAction(SetAddresses.class, this::setAddresses);
+    transport.registerAction(
+        SetAddresses.class,
+        request -> {
+          exchanges.setWindowBudgetBytes(request.minWindowBudgetBytes());
+          setAddresses(request);
+        });
     transport.registerAction(SetCaughtUp.class, this::setCaughtUp);
     transport.register(CalibrateWorker.class, this::calibrateWorker);
     transport.addDisconnectListener(this::acceptDisconnect);
@@ -170,7 +177,7 @@ public final class MembershipAgent implements AutoCloseable {
       isCalibrated = true;
       triggerHeartbeats();
       // After calibration, whose CPU measurement the handshakes would disturb.
-      if (workerIds.size() <= Routing.MAX_MESH_WORKER_COUNT) {
+      if (Routing.hasFullMesh(workerIds.size(), description.laneCount())) {
         transport.connectMesh(workerIds);
       }
     }

@@ -46,8 +46,13 @@ public final class NodeMessages {
   /** From a worker that was told to stop, so that no query is blamed for its exit. */
   public record AnnounceShutdown(long incarnation) implements Request<Void> {}
 
-  /** Tells a worker that it belongs to the cluster, and where the other workers listen. */
-  public record SetAddresses(List<NodeAddress> addresses) implements Request<Void> {}
+  /**
+   * Tells a worker that it belongs to the cluster, and where the other workers listen.
+   *
+   * @param minWindowBudgetBytes the smallest of their budgets for exchange messages
+   */
+  public record SetAddresses(List<NodeAddress> addresses, long minWindowBudgetBytes)
+      implements Request<Void> {}
 
   /** Has a worker measure its rates: only once, unless {@code repeat} is set. */
   public record CalibrateWorker(String peerNodeId, boolean repeat) implements Request<NodeRates> {}

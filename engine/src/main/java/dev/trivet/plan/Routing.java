@@ -6,11 +6,15 @@ import java.util.List;
 /** Where an exchange sends each row. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface Routing {
-  /**
-   * Up to this many workers connect to all others. More would have tiny direct blocks, and their
-   * handshakes would time out, so they repartition only in two hops.
-   */
-  int MAX_MESH_WORKER_COUNT = 512;
+  /** A lane completes this many handshakes well within their timeout. */
+  int MAX_MESH_PEERS_PER_LANE = 512;
+
+  int MAX_MESH_WORKER_COUNT = MAX_MESH_PEERS_PER_LANE;
+
+  /** Returns whether a worker connects to all others. If not, it repartitions in two hops. */
+  static boolean hasFullMesh(int workerCount, int laneCount) {
+    return workerCount <= MAX_MESH_PEERS_PER_LANE * laneCount;
+  }
 
   /** To task 0. */
   record Gather() implements Routing {}

@@ -45,6 +45,7 @@ public final class Worker implements AutoCloseable {
                 bytes -> memoryPool.awaitReservation(bytes)::close,
                 cache,
                 cpu));
+    ExchangeService exchanges = new ExchangeService(transport, config.getSizing());
     fragments =
         node.addService(
             new FragmentService(
@@ -52,7 +53,7 @@ public final class Worker implements AutoCloseable {
                 node.getClock(),
                 node.getDisks(),
                 storage,
-                new ExchangeService(transport),
+                exchanges,
                 memoryPool,
                 cpu,
                 rates));
@@ -64,7 +65,7 @@ public final class Worker implements AutoCloseable {
                 fragments.getTemporaryBytes(),
                 memoryPool.getUsedBytes() - cacheMemory.getBytes()));
     // Last, because the first heartbeat invites requests to every other service.
-    node.addService(new MembershipAgent(node, rates, storage.getHistoryFile()));
+    node.addService(new MembershipAgent(node, rates, storage.getHistoryFile(), exchanges));
   }
 
   /** Runs the worker that the TOML file {@code arguments[0]} configures. */

@@ -38,7 +38,7 @@ final class ExchangeCluster implements AutoCloseable {
     for (int worker = 0; worker < workerCount; worker++) {
       Transport transport = network.addNode("worker-" + worker);
       transports.add(transport);
-      services.add(new ExchangeService(transport, bufferBytes));
+      services.add(new ExchangeService(transport, bufferBytes / 3, bufferBytes - bufferBytes / 3));
       taskNodeIds.addAll(Collections.nCopies(tasksPerWorker, transport.getNodeId()));
     }
     int taskCount = taskNodeIds.size();
@@ -74,6 +74,14 @@ final class ExchangeCluster implements AutoCloseable {
     return services.stream().mapToInt(ExchangeService::getOpenAttemptCount).sum();
   }
 
+  long getLeasedBytes() {
+    return services.stream().mapToLong(ExchangeService::getLeasedBytes).max().orElseThrow();
+  }
+
+  void startNextAttempt() {
+    attemptId++;
+  }
+
   FragmentExchanges openAttempt(int worker, List<ExchangeSpec> specs) {
     return services
         .get(worker)
@@ -88,7 +96,7 @@ final class ExchangeCluster implements AutoCloseable {
 
   /** Sends each task's input through all exchanges. Returns the rows that each task ends with. */
   List<List<String>> runChain(List<ExchangeSpec> specs, IntFunction<List<Batch>> taskInputs) {
-    attemptId++;
+    startNextAttempt();
     List<CompletableFuture<List<List<String>>>> workers =
         IntStream.range(0, services.size())
             .mapToObj(worker -> Futures.supplyAsync(() -> runWorker(worker, specs, taskInputs)))

@@ -35,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class ExchangeTest {
   private static final int TINY_BUFFER_BYTES = 1;
+  private static final int DEFAULT_BUFFER_BYTES = 12_000_000;
   private static final Routing ALL_GATHER = new Routing.Broadcast(Long.MAX_VALUE);
 
   @AutoClose private ExchangeCluster cluster;
@@ -42,12 +43,13 @@ class ExchangeTest {
   @AfterEach
   void checkNoAttemptLeaked() {
     assertThat(cluster.getOpenAttemptCount()).isZero();
+    assertThat(cluster.getLeasedBytes()).isZero();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4})
   void gatherDeliversRowsOfAnyWidthToTaskZero(int columnCount) {
-    cluster = new ExchangeCluster(3, 2, ExchangeService.DEFAULT_BUFFER_BYTES);
+    cluster = new ExchangeCluster(3, 2, DEFAULT_BUFFER_BYTES);
     IntFunction<List<Batch>> input =
         task -> TestRows.generateBatches(task, 3000 * task, columnCount);
     List<List<String>> tasks =
@@ -113,7 +115,7 @@ class ExchangeTest {
 
   @Test
   void anAllGatherSendsAboutOneCopyOverEachLink() {
-    cluster = new ExchangeCluster(18, 1, ExchangeService.DEFAULT_BUFFER_BYTES);
+    cluster = new ExchangeCluster(18, 1, DEFAULT_BUFFER_BYTES);
     cluster.runChain(
         List.of(createSpec(1, ALL_GATHER, 3)), task -> TestRows.generateBatches(task, 1000, 3));
     long tableBytes = 18 * 1000 * (11 + 64 + 13) / Byte.SIZE;
@@ -160,7 +162,7 @@ class ExchangeTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 4})
   void compressionDeliversTheSameRowsInFewerBytes(int columnCount) {
-    cluster = new ExchangeCluster(3, 2, ExchangeService.DEFAULT_BUFFER_BYTES);
+    cluster = new ExchangeCluster(3, 2, DEFAULT_BUFFER_BYTES);
     cluster.setMinDirectBlockBytes(2000);
     Routing routing = new Routing.Hash(List.of(), Owners.HASH_TASKS, 0, false, List.of(), false);
     List<ExchangeSpec> specs =
@@ -176,7 +178,7 @@ class ExchangeTest {
 
   @Test
   void emptyExchangesEndOnMoreWorkersThanOneTreeLevel() {
-    cluster = new ExchangeCluster(20, 1, ExchangeService.DEFAULT_BUFFER_BYTES);
+    cluster = new ExchangeCluster(20, 1, DEFAULT_BUFFER_BYTES);
     List<ExchangeSpec> specs =
         List.of(
             createSpec(1, new Routing.Gather(), 1),

@@ -223,7 +223,7 @@ class TransportTest {
   @ValueSource(booleans = {false, true})
   void watchReportsTheOnePeerOfManyThatLosesAMessage(boolean dataOnly) {
     List<String> peerIds = IntStream.range(0, 12).mapToObj(index -> "peer-" + index).toList();
-    peerIds.forEach(peerId -> new ExchangeService(network.addNode(peerId)));
+    peerIds.forEach(peerId -> new ExchangeService(network.addNode(peerId), new Sizing(0, 1)));
     client.setFault(new NetworkFault(Set.of("peer-7"), Set.of(), dataOnly, 0));
     client.setProbeInterval(Duration.ofMillis(100));
     assertThat(awaitLostPeer(peerIds)).isEqualTo("peer-7");

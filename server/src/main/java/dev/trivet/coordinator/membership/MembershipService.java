@@ -3,6 +3,7 @@ package dev.trivet.coordinator.membership;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.NodeRates;
+import dev.trivet.io.Sizing;
 import dev.trivet.io.Transport;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig;
@@ -98,7 +99,7 @@ public final class MembershipService implements AutoCloseable {
       return;
     }
     hasAdmitted = true;
-    distributeAddresses(connected.stream().map(WorkerDescription::address).toList());
+    distributeAddresses(connected);
     for (WorkerDescription worker : pending) {
       calibrating.add(worker);
       var _ =
@@ -107,12 +108,20 @@ public final class MembershipService implements AutoCloseable {
     }
   }
 
-  private void distributeAddresses(List<NodeAddress> addresses) {
+  private void distributeAddresses(List<WorkerDescription> workers) {
+    List<NodeAddress> addresses = workers.stream().map(WorkerDescription::address).toList();
+    long minWindowBudgetBytes =
+        workers.stream()
+            .map(worker -> new Sizing(worker.memoryBytes(), worker.laneCount()))
+            .mapToLong(Sizing::getExchangeWindowBudgetBytes)
+            .min()
+            .orElse(0);
     addresses.forEach(address -> transport.setAddress(address.nodeId(), address.toSocketAddress()));
     List<String> nodeIds = addresses.stream().map(NodeAddress::nodeId).toList();
     // A worker that fails here is found by the monitor, and admitted again when it returns.
     Futures.awaitQuietly(
-        transport.callAll(nodeIds, new SetAddresses(addresses)).values(), timing.failureTimeout());
+        transport.callAll(nodeIds, new SetAddresses(addresses, minWindowBudgetBytes)).values(),
+        timing.failureTimeout());
   }
 
   /** Each worker probes its link against the next one, so no link carries two probes. */

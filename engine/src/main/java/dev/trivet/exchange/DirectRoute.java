@@ -1,0 +1,230 @@
+package dev.trivet.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.exchange.StreamWindows.Admission;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Takes a partitioned exchange's blocks to their tasks in one hop, over one stream from every task
+ * to every task that can receive rows. A task's lanes share its streams.
+ *
+ * <p>A first {@link CountReduction} ends the streams. If they carried more than a reserve, a second
+ * tells the senders that all receivers are empty, so that they can release their windows.
+ */
+final class DirectRoute implements Channel {
+  private static final int END_ROUND = 0;
+  private static final int DRAIN_ROUND = 1;
+
+  /** The blocks of one local lane. Only that lane's thread sends. */
+  final class LaneOutput {
+    private final int task;
+    private final int writer;
+    private final Signal grantSignal = attempt.createSignal();
+
+    /** The messages for each target, and last their bytes, up to just above a reserve. */
+    private final int[] sentCounts = new int[targetCount + 1];
+
+    private Admission admission = Admission.BLOCKED;
+    private volatile boolean granted;
+
+    private LaneOutput(int task, int writer) {
+      this.task = task;
+      this.writer = writer;
+    }
+
+    int acquireBlockBytes(int requestedBytes) {
+      return windows.acquireBlockBytes(writer, requestedBytes);
+    }
+
+    void confirmBlockBytes(int blockBytes) {
+      windows.confirmBlockBytes(writer, blockBytes);
+    }
+
+    void sendBlock(int target, byte[] block, boolean isLast) {
+      int streamIndex = getStreamIndex(task, target);
+      signal.await(
+          () -> (admission = windows.admitBlock(streamIndex, block.length)) != Admission.BLOCKED);
+      sentCounts[target]++;
+      sentCounts[targetCount] =
+          Math.min(sentCounts[targetCount] + block.length, BufferBudget.RESERVE_BYTES + 1);
+      Messenger.Stream stream = new Messenger.Stream(channelId, task, target);
+      if (admission == Admission.UNCOVERED) {
+        sendWithGrant(stream, block);
+      } else if (attempt.isLocalTask(target)) {
+        getInbox(target).add(block, () -> windows.addCredit(streamIndex, block.length));
+      } else {
+        int creditBatchSize =
+            isLast && openLaneCount.get() == 1 ? Header.NO_CREDIT : windows.getCreditBatchSize();
+        messenger.sendRows(attempt.getTaskWorker(target), stream, 0, creditBatchSize, block);
+      }
+    }
+
+    void finish() {
+      windows.confirmBlockBytes(writer, 0);
+      openLaneCount.decrementAndGet();
+      endReduction.addCounts(sentCounts);
+    }
+
+    private void sendWithGrant(Messenger.Stream stream, byte[] block) {
+      int worker = attempt.getTaskWorker(stream.target());
+      granted = false;
+      if (worker == attempt.getLocalWorker()) {
+        reserve.requestBytes(block.length, this::onGrant);
+        grantSignal.await(() -> granted);
+        addGrantedBlock(stream.target(), block);
+      } else {
+        messenger.sendControl(
+            worker, Header.Kind.REQUEST, stream, new int[] {writer, block.length});
+        grantSignal.await(() -> granted);
+        messenger.sendRows(worker, stream, 0, Header.GRANTED, block);
+      }
+    }
+
+    private void onGrant() {
+      granted = true;
+      grantSignal.wakeAll();
+    }
+  }
+
+  private final Attempt attempt;
+  private final Messenger messenger;
+  private final int channelId;
+  private final int targetCount;
+  private final Map<Integer, Inbox> inboxes;
+  private final Signal signal;
+  private final StreamWindows windows;
+  private final ReceiveReserve reserve = new ReceiveReserve();
+  private final LaneOutput[] outputs;
+  private final AtomicInteger openLaneCount;
+  private final CountReduction endReduction;
+  private final CountReduction drainReduction;
+  private final AtomicBoolean mustReportDrain = new AtomicBoolean();
+  private volatile boolean released;
+
+  DirectRoute(
+      Attempt attempt,
+      Messenger messenger,
+      int channelId,
+      int targetCount,
+      Map<Integer, Inbox> inboxes) {
+    this.attempt = attempt;
+    this.messenger = messenger;
+    this.channelId = channelId;
+    this.targetCount = targetCount;
+    this.inboxes = inboxes;
+    signal = attempt.createSignal();
+    int[] localTasks = attempt.getLocalTasks();
+    outputs = new LaneOutput[localTasks.length * attempt.getLaneCount()];
+    for (int writer = 0; writer < outputs.length; writer++) {
+      outputs[writer] = new LaneOutput(localTasks[writer / attempt.getLaneCount()], writer);
+    }
+    openLaneCount = new AtomicInteger(outputs.length);
+    int inboundStreamCount =
+        attempt.getLayout().getTaskCount() * attempt.countMaxTasksPerWorker(targetCount);
+    windows =
+        new StreamWindows(
+            attempt, signal, inboundStreamCount, localTasks.length * targetCount, outputs.length);
+    endReduction =
+        new CountReduction(
+            attempt,
+            messenger,
+            new Messenger.Stream(channelId, attempt.getLocalWorker(), END_ROUND),
+            outputs.length,
+            this::onTotals);
+    drainReduction =
+        new CountReduction(
+            attempt,
+            messenger,
+            new Messenger.Stream(channelId, attempt.getLocalWorker(), DRAIN_ROUND),
+            1,
+            _ -> releaseWindows());
+  }
+
+  LaneOutput getLaneOutput(int task, int lane) {
+    return outputs[attempt.getLocalIndex(task) * attempt.getLaneCount() + lane];
+  }
+
+  @Override
+  public void onMessage(Header header, byte[] payload) {
+    switch (header.kind()) {
+      case COUNTS ->
+          (header.target() == END_ROUND ? endReduction : drainReduction)
+              .onCounts(header.source(), header.values());
+      case REQUEST -> reserve.requestBytes(header.values()[1], () -> sendGrant(header));
+      case GRANT -> outputs[header.values()[0]].onGrant();
+      default -> onRows(header, payload);
+    }
+  }
+
+  @Override
+  public void onCredit(int source, int target, int bytes) {
+    windows.addCredit(getStreamIndex(source, target), bytes);
+  }
+
+  /** Call when one of the inboxes has ended. */
+  void checkCompletion() {
+    if (hasReceivedAll()) {
+      if (mustReportDrain.getAndSet(false)) {
+        drainReduction.addCounts(new int[0]);
+      }
+      attempt.getCompletionSignal().wakeAll();
+    }
+  }
+
+  boolean isComplete() {
+    return released && hasReceivedAll();
+  }
+
+  private void releaseWindows() {
+    windows.close();
+    released = true;
+    attempt.getCompletionSignal().wakeAll();
+  }
+
+  private void onRows(Header header, byte[] payload) {
+    if (header.creditBatchSize() == Header.GRANTED) {
+      addGrantedBlock(header.target(), payload);
+    } else {
+      int worker = attempt.getTaskWorker(header.source());
+      getInbox(header.target())
+          .add(payload, () -> messenger.returnCredit(worker, header, payload.length));
+    }
+  }
+
+  private void addGrantedBlock(int task, byte[] block) {
+    getInbox(task).add(block, () -> reserve.releaseBytes(block.length));
+  }
+
+  private void sendGrant(Header request) {
+    messenger.sendControl(
+        attempt.getTaskWorker(request.source()),
+        Header.Kind.GRANT,
+        new Messenger.Stream(channelId, request.source(), request.target()),
+        request.values());
+  }
+
+  private void onTotals(int[] totals) {
+    if (totals.length > 0 && totals[targetCount] > BufferBudget.RESERVE_BYTES) {
+      mustReportDrain.set(true);
+    } else {
+      releaseWindows();
+    }
+    inboxes.forEach((task, inbox) -> inbox.addSourceCount(totals.length == 0 ? 0 : totals[task]));
+    checkCompletion();
+  }
+
+  private boolean hasReceivedAll() {
+    return inboxes.values().stream().allMatch(Inbox::hasEnded);
+  }
+
+  private int getStreamIndex(int task, int target) {
+    return attempt.getLocalIndex(task) * targetCount + target;
+  }
+
+  private Inbox getInbox(int task) {
+    return requireNonNull(inboxes.get(task), "the receiving task is on another worker");
+  }
+}

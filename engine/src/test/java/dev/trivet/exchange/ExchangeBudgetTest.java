@@ -1,0 +1,114 @@
+package dev.trivet.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.BytesVector;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Domain;
+import dev.trivet.columnar.Field;
+import dev.trivet.io.Sizing;
+import dev.trivet.plan.Routing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+class ExchangeBudgetTest {
+  private static final int BUDGET_BYTES = 3_000_000;
+  private static final int WORKER_COUNT = 8;
+  private static final int BYTES_PER_LANE = 1_200_000;
+  private static final List<ExchangeSpec> SPECS =
+      List.of(
+          new ExchangeSpec(
+              1, List.of(new Field(DataType.TEXT, Domain.ANY)), new Routing.Gather(), new int[0]));
+
+  private final AtomicLong acceptedBytes = new AtomicLong();
+  private final List<Thread> senders = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource({"1000, 12", "600000, 3"})
+  void stalledExchangesStayWithinTheBudgetAndEndInAnyOrder(int rowBytes, int attemptCount)
+      throws InterruptedException {
+    try (ExchangeCluster cluster = new ExchangeCluster(WORKER_COUNT, 1, BUDGET_BYTES)) {
+      List<List<FragmentExchanges>> attempts = new ArrayList<>();
+      for (int i = 0; i < attemptCount; i++) {
+        attempts.add(startAttempt(cluster, rowBytes));
+        waitUntilSendersStall();
+      }
+      long reserveBytes =
+          (long) attemptCount * Math.max(rowBytes + 100, BufferBudget.RESERVE_BYTES);
+      assertThat(cluster.getTransport(0).getLink().getReceiveBucket().getUsage().bytes())
+          .isLessThan(BUDGET_BYTES * 2 / 3 + reserveBytes);
+      assertThat(cluster.getLeasedBytes()).isBetween(BUDGET_BYTES / 2L, (long) BUDGET_BYTES);
+      int laneCount = IntStream.range(0, WORKER_COUNT).map(ExchangeCluster::getLaneCount).sum();
+      for (List<FragmentExchanges> workers : attempts.reversed()) {
+        assertThat(countRows(workers.getFirst().openReceivers(1, 0).getFirst()))
+            .isEqualTo(laneCount * BYTES_PER_LANE / rowBytes);
+        workers.forEach(FragmentExchanges::finish);
+      }
+      assertThat(cluster.getLeasedBytes()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "48000000000, 16, 240, 100000, 1",
+    "48000000000, 16, 1000, 30000, 1",
+    "48000000, 1, 240, 7000, 1",
+    "48000000, 1, 1000, 16000, 2"
+  })
+  void routesFollowTheNodeSize(
+      long memoryBytes, int laneCount, int workerCount, int minMessageBytes, int expectedHopCount) {
+    RoutePrediction route =
+        RoutePrediction.predictRepartition(
+            new Sizing(memoryBytes, laneCount), workerCount, workerCount, 4096);
+    assertThat(route.messageBytes()).isGreaterThan(minMessageBytes);
+    assertThat(route.hopCount()).isEqualTo(expectedHopCount);
+  }
+
+  private List<FragmentExchanges> startAttempt(ExchangeCluster cluster, int rowBytes) {
+    cluster.startNextAttempt();
+    Batch row = new Batch(1, new BytesVector(new byte[rowBytes], new int[] {0, rowBytes}, null));
+    List<FragmentExchanges> workers = new ArrayList<>();
+    for (int worker = 0; worker < WORKER_COUNT; worker++) {
+      workers.add(cluster.openAttempt(worker, SPECS));
+      for (BatchSink sender : workers.getLast().openSenders(1, worker)) {
+        senders.add(
+            Thread.startVirtualThread(
+                () -> {
+                  for (int i = 0; i < BYTES_PER_LANE / rowBytes; i++) {
+                    sender.accept(row);
+                    acceptedBytes.addAndGet(rowBytes);
+                  }
+                  sender.finish();
+                }));
+      }
+    }
+    return workers;
+  }
+
+  /** Returning early only makes the test less demanding. */
+  private void waitUntilSendersStall() throws InterruptedException {
+    long previousBytes;
+    do {
+      previousBytes = acceptedBytes.get();
+      Thread.sleep(20);
+    } while (acceptedBytes.get() != previousBytes
+        || senders.stream().anyMatch(thread -> thread.getState() == Thread.State.RUNNABLE));
+  }
+
+  private static int countRows(BatchReader reader) {
+    int rowCount = 0;
+    for (Batch batch = reader.read(); batch != null; batch = reader.read()) {
+      rowCount += batch.rowCount();
+    }
+    return rowCount;
+  }
+}
