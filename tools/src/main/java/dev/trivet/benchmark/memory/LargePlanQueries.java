@@ -4,7 +4,7 @@ import static dev.trivet.benchmark.memory.LargeTables.KEY_COUNT;
 import static dev.trivet.benchmark.memory.LargeTables.NOTE_LENGTH;
 import static dev.trivet.benchmark.memory.LargeTables.WIDE_COLUMN_COUNT;
 import static dev.trivet.benchmark.memory.LargeTables.WIDE_ROW_COUNT;
-import static dev.trivet.benchmark.memory.LargeTables.joinTerms;
+import static dev.trivet.benchmark.memory.LargeTables.repeatTerm;
 import static dev.trivet.benchmark.memory.LargeTables.sumIntegers;
 
 /** Queries with many expressions, columns or operators. */
@@ -122,7 +122,7 @@ final class LargePlanQueries {
   }
 
   private Query countCubeRows(int keyCount) {
-    String keys = joinTerms(keyCount, ", ", i -> "substr(note, " + i + ", 1)");
+    String keys = repeatTerm(keyCount, "substr(note, #, 1)", ", ");
     return new Query(
         "SELECT sum(c) FROM (SELECT count(*) c" + numbers + " GROUP BY CUBE (" + keys + ")) t",
         rowCount << keyCount);
@@ -139,8 +139,7 @@ final class LargePlanQueries {
         count * (sumIntegers(KEY_COUNT - 1) << DOUBLING_COUNT) + KEY_COUNT * sumIntegers(count));
   }
 
-  /** Returns {@link #count} copies of {@code term}, each with its number in place of {@code #}. */
   private String repeat(String term, String separator) {
-    return joinTerms(count, separator, i -> term.replace("#", Integer.toString(i)));
+    return repeatTerm(count, term, separator);
   }
 }

@@ -3,7 +3,6 @@ package dev.trivet.benchmark.memory;
 import dev.trivet.benchmark.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -29,7 +28,7 @@ final class LargeTables {
     createTable(connection, "labels", "i - 1 k, md5(i::text) AS name", KEY_COUNT);
     createTable(connection, "documents", "i - 1 k, " + body, KEY_COUNT);
     createTable(connection, "articles", "i id, " + body, ARTICLE_COUNT);
-    String columns = joinTerms(WIDE_COLUMN_COUNT, ", ", i -> "i + %1$d c%1$d".formatted(i));
+    String columns = repeatTerm(WIDE_COLUMN_COUNT, "i + # c#", ", ");
     createTable(connection, "wide", "i id, " + columns, WIDE_ROW_COUNT);
   }
 
@@ -38,9 +37,11 @@ final class LargeTables {
     return count * (count + 1) / 2;
   }
 
-  /** Returns the terms for the integers from 1 to {@code count}. */
-  static String joinTerms(int count, String separator, IntFunction<String> term) {
-    return IntStream.rangeClosed(1, count).mapToObj(term).collect(Collectors.joining(separator));
+  /** Returns {@code count} copies of {@code term}, each with its number in place of {@code #}. */
+  static String repeatTerm(int count, String term, String separator) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(number -> term.replace("#", Integer.toString(number)))
+        .collect(Collectors.joining(separator));
   }
 
   private static void createTable(Connection connection, String name, String columns, int rowCount)

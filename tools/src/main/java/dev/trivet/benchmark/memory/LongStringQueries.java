@@ -3,7 +3,7 @@ package dev.trivet.benchmark.memory;
 import static dev.trivet.benchmark.memory.LargeTables.ARTICLE_COUNT;
 import static dev.trivet.benchmark.memory.LargeTables.BODY_LENGTH;
 import static dev.trivet.benchmark.memory.LargeTables.NOTE_LENGTH;
-import static dev.trivet.benchmark.memory.LargeTables.joinTerms;
+import static dev.trivet.benchmark.memory.LargeTables.repeatTerm;
 
 /** Queries that pass the long strings of any source through any operator. */
 final class LongStringQueries {
@@ -116,8 +116,8 @@ final class LongStringQueries {
       case COLUMNS ->
           "SELECT %s FROM (SELECT DISTINCT id, %s FROM s WHERE id <= 2) t"
               .formatted(
-                  joinTerms(columnCount, ", ", i -> "sum(octet_length(c%d) - 4)".formatted(i)),
-                  joinTerms(columnCount, ", ", i -> "body || '%1$04d' c%1$d".formatted(i)));
+                  repeatTerm(columnCount, "sum(octet_length(c#) - length('#'))", ", "),
+                  repeatTerm(columnCount, "body || '#' c#", ", "));
       case RESULT, LOAD -> "SELECT body FROM s";
     };
   }

@@ -37,11 +37,12 @@ class LargeStatementTest {
     return Stream.of(
         LargeStatement.ofSql(
             "a top-N over a join with long strings",
-            "SELECT body FROM numbers JOIN documents USING (k) WHERE id <= 30000 ORDER BY note LIMIT 5",
+            "SELECT body FROM numbers JOIN documents USING (k) ORDER BY note LIMIT 5",
             5L * LargeTables.BODY_LENGTH),
-        LargePlanQueries.create(LargePlanQueries.Kind.CONJUNCTIONS, 20_000, 3000),
-        LargePlanQueries.create(LargePlanQueries.Kind.CASE_BRANCHES, 20_000, 3000),
-        LargePlanQueries.create(LargePlanQueries.Kind.DISTINCT_AGGREGATES, 200, 1000),
+        createQuery(
+            "count(*) FILTER (WHERE %s)", 20_000, "(id + # > # AND k - # = 98)", " OR ", 25),
+        createQuery("sum(CASE %s END)", 20_000, "WHEN k - # = 98 THEN #", " ", 25),
+        createQuery("%s", 200, "count(DISTINCT k % 2 + #)", ", ", 400),
         LongStringQueries.create(Source.FUNCTION, Operator.SORT, 4_000_000, 300_000_000),
         LongStringQueries.create(Source.CONSTANT, Operator.TOP, 500_000, 2_000_000_000),
         SessionObjects.create(SessionObjects.Kind.OPEN_COPY, 1, 9_000_000).withSessionCount(40));
@@ -75,6 +76,20 @@ class LargeStatementTest {
   void generatedStatementsStopNoNodeAndNoOtherSession() throws SQLException {
     assertThat(runCheck(LargeStatementGenerator::generateStatement, 30).succeededCount())
         .isGreaterThan(20);
+  }
+
+  /**
+   * Returns a query over full batches, with {@code count} terms that each have their number for
+   * {@code #}.
+   */
+  private static LargeStatement createQuery(
+      String selectList, int count, String term, String separator, long expectedSum) {
+    return LargeStatement.ofSql(
+        term,
+        "SELECT "
+            + selectList.formatted(LargeTables.repeatTerm(count, term, separator))
+            + " FROM (SELECT id, k FROM numbers ORDER BY id LIMIT 2500) t",
+        expectedSum);
   }
 
   private static Report runCheck(IntFunction<LargeStatement> generator, int count)
