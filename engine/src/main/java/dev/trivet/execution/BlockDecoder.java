@@ -24,7 +24,10 @@ public final class BlockDecoder implements BatchReader {
   private final List<DataType> types;
   private final BlockQueue blocks;
   private int blockLength;
-  private long chargedBytes;
+
+  /** Starts at what the owner of a reader reserves. */
+  private long chargedBytes = SpillFile.BUFFER_BYTES;
+
   private ByteInput input = new ByteInput(new byte[0], 0);
 
   /**
@@ -72,7 +75,7 @@ public final class BlockDecoder implements BatchReader {
     }
     Batch batch = BatchCodec.decode(types, input);
     // One batch is in use at a time, so only a larger one than before adds to the account.
-    long bytes = blockLength + types.size() * (VECTOR_BYTES + (long) batch.rowCount() * Long.BYTES);
+    long bytes = types.size() * (VECTOR_BYTES + (long) batch.rowCount() * Long.BYTES);
     if (bytes > chargedBytes) {
       HeapAccount.chargeObject(this, bytes - chargedBytes);
       chargedBytes = bytes;

@@ -98,7 +98,7 @@ public final class ExternalSorter implements AutoCloseable {
     mergeRunsDownTo(1);
     memory.close();
     SpillFile file = runs.getFirst();
-    return () -> new SpilledRowCursor(file, context);
+    return SpilledRowCursor.createFactory(file, context);
   }
 
   @Override

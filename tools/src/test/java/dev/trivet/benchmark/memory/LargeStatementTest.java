@@ -39,10 +39,9 @@ class LargeStatementTest {
             "a top-N over a join with long strings",
             "SELECT body FROM numbers JOIN documents USING (k) ORDER BY note LIMIT 5",
             5L * LargeTables.BODY_LENGTH),
-        createQuery(
-            "count(*) FILTER (WHERE %s)", 20_000, "(id + # > # AND k - # = 98)", " OR ", 25),
+        createQuery("count(*) FILTER (WHERE %s)", 20_000, "(id > -# AND k - # = 98)", " OR ", 25),
         createQuery("sum(CASE %s END)", 20_000, "WHEN k - # = 98 THEN #", " ", 25),
-        createQuery("%s", 200, "count(DISTINCT k % 2 + #)", ", ", 400),
+        createQuery("%s", 250, "count(DISTINCT k % 2 + #)", ", ", 500),
         LongStringQueries.create(Source.FUNCTION, Operator.SORT, 4_000_000, 300_000_000),
         LongStringQueries.create(Source.CONSTANT, Operator.TOP, 500_000, 2_000_000_000),
         SessionObjects.create(SessionObjects.Kind.OPEN_COPY, 1, 9_000_000).withSessionCount(40));
