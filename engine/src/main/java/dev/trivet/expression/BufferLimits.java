@@ -16,7 +16,12 @@ record BufferLimits(int rowCount, int stringBytes) {
   /** Bound by a {@link BatchSlicer} while it evaluates a slice. */
   static final ScopedValue<BufferLimits> CURRENT = ScopedValue.newInstance();
 
-  private static final int TOTAL_BYTES = 4 << 20;
+  private static final int VALUE_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 64, 4 << 20, 32 << 20);
+  private static final int STRING_BYTES = 4 << 20;
+
+  /** Such a buffer is no larger than its evaluator, and fewer rows would not amortize a call. */
+  private static final int MIN_ROW_COUNT = 64;
 
   /** For callers that bound their batches themselves. */
   private static final BufferLimits UNLIMITED =
@@ -33,8 +38,8 @@ record BufferLimits(int rowCount, int stringBytes) {
     ExpressionSize size = ExpressionSize.of(expressions);
     long rowBytes = Math.max(1, size.getTermCount()) * ExpressionSize.ROW_BYTES_PER_TERM;
     return new BufferLimits(
-        (int) Math.max(1, TOTAL_BYTES / rowBytes),
-        (int) (TOTAL_BYTES / Math.max(2, size.getStringBufferCount())));
+        (int) Math.max(MIN_ROW_COUNT, VALUE_BYTES / rowBytes),
+        (int) (STRING_BYTES / Math.max(2, size.getStringBufferCount())));
   }
 
   static BufferLimits getCurrent() {

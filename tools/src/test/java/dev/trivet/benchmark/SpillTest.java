@@ -37,13 +37,14 @@ class SpillTest {
                 SELECT payload, max(payload) OVER (ORDER BY id ROWS 300000 PRECEDING) AS peak FROM x1) w
               WHERE payload = peak"""),
           new Query(
+              "string_agg",
+              "SELECT max(s) FROM (SELECT string_agg(id::text, ',' ORDER BY id) AS s FROM x1 GROUP BY id % 100) g"),
+          new Query(
               "percentile",
               "SELECT percentile_disc(0.25) WITHIN GROUP (ORDER BY payload) FROM x1"));
 
-  private static final List<String> OVERSIZED_RESULTS =
-      List.of(
-          "SELECT max(s) FROM (SELECT string_agg(id::text, ',') OVER (ORDER BY id ROWS 999 PRECEDING) AS s FROM x1) w",
-          "SELECT max(s) FROM (SELECT string_agg(id::text, ',') AS s FROM x1 GROUP BY id % 100) g");
+  private static final String OVERSIZED_FRAMES =
+      "SELECT max(s) FROM (SELECT string_agg(id::text, ',') OVER (ORDER BY id ROWS 999 PRECEDING) AS s FROM x1) w";
 
   @Test
   void operatorsFinishWithinMemoryBytes(@TempDir Path directory) throws IOException, SQLException {
@@ -71,11 +72,8 @@ class SpillTest {
               .isEmpty();
         }
       }
-      for (String sql : OVERSIZED_RESULTS) {
-        assertThatThrownBy(() -> Answer.fetch(connection, sql))
-            .as(sql)
-            .hasMessageContaining("out of memory");
-      }
+      assertThatThrownBy(() -> Answer.fetch(connection, OVERSIZED_FRAMES))
+          .hasMessageContaining("out of memory");
     }
   }
 }
