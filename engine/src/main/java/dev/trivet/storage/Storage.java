@@ -98,12 +98,6 @@ public final class Storage implements AutoCloseable {
     return openSingleScan(request);
   }
 
-  /** Like the other {@code openScan}, for one lane. */
-  public BatchReader openScan(
-      ScanRequest request, ScanCounters counters, CompletableFuture<Void> diskLag) {
-    return openScan(request, 1, request::filters, counters, diskLag).getFirst();
-  }
-
   /**
    * Starts reading at once, without blocking, and returns a reader for each lane. Together they
    * emit each row once. A section that this worker lacks or finds corrupt is read from another

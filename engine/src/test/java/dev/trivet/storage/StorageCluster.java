@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 final class StorageCluster implements AutoCloseable {
   static final int BUCKET_COUNT = 4;
 
-  /** The cost of a seek once a test throttles a disk. */
+  /** The cost of a seek on node b, once a test throttles its disks. */
   static final int SEEK_BYTES = 100_000;
 
   static final List<String> NODE_IDS = List.of("a", "b", "c");
@@ -113,7 +113,7 @@ final class StorageCluster implements AutoCloseable {
                         directory.resolve(nodeId + name),
                         Clock.getSystemClock(),
                         TokenBucket.UNLIMITED,
-                        SEEK_BYTES))
+                        nodeId.equals("b") ? SEEK_BYTES : 0))
             .toList();
     Transport transport = new Transport(TransportConfig.forLoopback(nodeId, SECRET));
     Sizing sizing = sizings.getOrDefault(nodeId, new Sizing(MEMORY_BYTES, 1));
