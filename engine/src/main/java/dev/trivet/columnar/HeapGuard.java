@@ -49,9 +49,14 @@ final class HeapGuard {
               .max()
               .orElse(HEAP_BYTES));
 
-  private static final long COLLECTION_BYTES = CAPACITY_BYTES - MARGIN_BYTES / 13;
+  private static final long OLD_COLLECTION_BYTES = CAPACITY_BYTES - MARGIN_BYTES / 13;
 
-  /** The distance to {@link #COLLECTION_BYTES} bounds the frequency of collections. */
+  /**
+   * Higher, since it also counts the buffers in the young generation, most of which are garbage.
+   */
+  private static final long COLLECTION_BYTES = HEAP_BYTES - MARGIN_BYTES / 4 * 3;
+
+  /** The distance to {@link #OLD_COLLECTION_BYTES} bounds the frequency of collections. */
   private static final long MAX_LIVE_BYTES = CAPACITY_BYTES - MARGIN_BYTES / 8 * 3;
 
   private static final Set<HeapAccount> LARGE_ACCOUNTS =
@@ -93,11 +98,12 @@ final class HeapGuard {
     if (collectionMarker.refersTo(null)) {
       markCollection();
     }
-    long usedBytes = YOUNG_BYTES.get();
+    long usedBytes = bytes;
     for (MemoryPoolMXBean pool : OLD_GENERATION) {
       usedBytes += pool.getUsage().getUsed();
     }
-    return usedBytes + bytes > COLLECTION_BYTES && isGuarded(bytes, HeapAccount::getHeldBytes);
+    return (usedBytes > OLD_COLLECTION_BYTES || usedBytes + YOUNG_BYTES.get() > COLLECTION_BYTES)
+        && isGuarded(bytes, HeapAccount::getHeldBytes);
   }
 
   private static boolean isGuarded(long bytes, ToLongFunction<HeapAccount> accountBytes) {
