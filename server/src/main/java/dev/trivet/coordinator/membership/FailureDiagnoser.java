@@ -9,7 +9,6 @@ import dev.trivet.io.Transport;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeMessages.AnnounceShutdown;
 import dev.trivet.node.NodeMessages.Ping;
-import dev.trivet.node.NodeState;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -94,25 +94,25 @@ public final class FailureDiagnoser {
    * request. A worker that is only silent, or has only lost a connection, is not among them.
    */
   public List<String> findCrashedWorkers(Collection<WorkerStatus> workers) {
-    Set<String> downIds = new HashSet<>();
-    Set<Long> currentIncarnations = new HashSet<>();
-    for (WorkerStatus current : membership.getWorkers()) {
-      currentIncarnations.add(current.incarnation());
-      if (current.state() == NodeState.DOWN) {
-        downIds.add(current.getNodeId());
-      }
-    }
-    downIds.retainAll(workers.stream().map(WorkerStatus::getNodeId).toList());
-    List<String> refusingIds = pingWorkers(downIds, Future.State.FAILED);
-    return workers.stream()
-        .filter(worker -> !stoppedIncarnations.contains(worker.incarnation()))
-        .filter(
-            worker ->
-                refusingIds.contains(worker.getNodeId())
-                    || !currentIncarnations.contains(worker.incarnation()))
+    List<WorkerStatus> disconnected =
+        workers.stream()
+            .filter(
+                worker ->
+                    !stoppedIncarnations.contains(worker.incarnation()) && !isConnected(worker))
+            .toList();
+    // The ping is refused, or reaches a new process. Heartbeats would show that only later.
+    Set<String> nodeIds =
+        disconnected.stream().map(WorkerStatus::getNodeId).collect(Collectors.toSet());
+    List<String> responsiveIds = pingWorkers(nodeIds, Future::isDone);
+    return disconnected.stream()
+        .filter(worker -> responsiveIds.contains(worker.getNodeId()) && !isConnected(worker))
         .map(WorkerStatus::getNodeId)
         .sorted()
         .toList();
+  }
+
+  private boolean isConnected(WorkerStatus worker) {
+    return transport.getPeerIncarnation(worker.getNodeId()) == worker.incarnation();
   }
 
   /** The first reply decides, so that a frozen coordinator delays nothing. */
@@ -133,16 +133,16 @@ public final class FailureDiagnoser {
   private List<String> findOtherWorkers(FindOtherWorkers request) {
     Set<String> otherIds = new HashSet<>(getUpIds());
     otherIds.removeAll(request.knownIds());
-    return pingWorkers(otherIds, Future.State.SUCCESS);
+    return pingWorkers(otherIds, ping -> ping.state() == Future.State.SUCCESS);
   }
 
-  /** Returns the workers whose ping reaches {@code expectedState} within the timeout. */
-  private List<String> pingWorkers(Set<String> nodeIds, Future.State expectedState) {
+  /** Returns the workers whose ping satisfies {@code condition} within the timeout. */
+  private List<String> pingWorkers(Set<String> nodeIds, Predicate<Future<?>> condition) {
     Map<String, CompletableFuture<Boolean>> pings = transport.callAll(nodeIds, new Ping());
     try {
       Futures.awaitQuietly(pings.values(), pingTimeout);
       return pings.entrySet().stream()
-          .filter(ping -> ping.getValue().state() == expectedState)
+          .filter(ping -> condition.test(ping.getValue()))
           .map(Map.Entry::getKey)
           .toList();
     } finally {
