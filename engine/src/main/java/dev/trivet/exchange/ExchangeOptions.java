@@ -10,8 +10,4 @@ package dev.trivet.exchange;
  * @param laneCount the senders and the receivers of each of this worker's tasks
  */
 public record ExchangeOptions(
-    int batchRowCount, int minDirectBlockBytes, boolean compressesBlocks, int laneCount) {
-  public ExchangeOptions(int batchRowCount, int minDirectBlockBytes, boolean compressesBlocks) {
-    this(batchRowCount, minDirectBlockBytes, compressesBlocks, 1);
-  }
-}
+    int batchRowCount, int minDirectBlockBytes, boolean compressesBlocks, int laneCount) {}

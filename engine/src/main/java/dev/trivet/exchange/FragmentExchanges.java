@@ -54,14 +54,6 @@ public final class FragmentExchanges implements AutoCloseable {
     return getExchange(exchangeId).openReceivers(task);
   }
 
-  public BatchSink openSender(int exchangeId, int task) {
-    return openSenders(exchangeId, task).getFirst();
-  }
-
-  public BatchReader openReceiver(int exchangeId, int task) {
-    return openReceivers(exchangeId, task).getFirst();
-  }
-
   /**
    * Ends normally, after all local senders have finished: discards unread rows, and waits until no
    * other worker depends on this one for rows, credits or relaying.

@@ -12,11 +12,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,8 +38,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   private final boolean dialed;
   private final Future<?> handshakeTimeout;
   private final byte[] nonce = new byte[NONCE_BYTES];
-  private final Queue<Frame> outboundFrames = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean flushScheduled = new AtomicBoolean();
+  private final SendQueue sendQueue;
   private byte[] remoteNonce = Reply.NO_PAYLOAD;
   private @Nullable Peer peer;
   private Frame.@Nullable Type expectedHandshake;
@@ -55,6 +51,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     this.channel = channel;
     this.codec = codec;
     this.peer = peer;
+    sendQueue = new SendQueue(channel, network.getLink(), task -> network.execute(channel, task));
     dialed = peer != null;
     expectedHandshake = dialed ? Frame.Type.CHALLENGE : Frame.Type.HELLO;
     RANDOM.nextBytes(nonce);
@@ -71,12 +68,12 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     return dialed;
   }
 
-  /** Queues a frame. Frames that are queued together share one system call. */
-  void write(Frame frame) {
-    outboundFrames.add(frame);
-    if (!flushScheduled.getAndSet(true)) {
-      network.execute(channel, this::flushFrames);
-    }
+  void write(SendQueue.Entry entry) {
+    sendQueue.addFrame(entry);
+  }
+
+  void write(Frame controlFrame) {
+    write(new SendQueue.Entry(controlFrame));
   }
 
   void close() {
@@ -89,7 +86,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       Tls tls = network.getConfig().tls();
       if (tls != null) {
         write(new Frame(Frame.Type.START_TLS, 0));
-        flushFrames();
+        sendQueue.flushFrames();
         startTls(tls.getServerContext().newHandler(channel.alloc()));
       }
       write(new Frame(Frame.Type.CHALLENGE, Transport.PROTOCOL_VERSION, nonce, Reply.NO_PAYLOAD));
@@ -114,7 +111,15 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   }
 
   @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      sendQueue.onWritable();
+    }
+  }
+
+  @Override
   public void channelInactive(ChannelHandlerContext context) {
+    sendQueue.onClose();
     handshakeTimeout.cancel(false);
     if (peer != null && !retired) {
       boolean rejected = expectedHandshake == Frame.Type.WELCOME;
@@ -130,14 +135,6 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
       LOG.warn("closing the connection to {}: {}", channel.remoteAddress(), error.toString());
     }
     closeWithReason(String.valueOf(error.getMessage()));
-  }
-
-  private void flushFrames() {
-    flushScheduled.set(false);
-    for (Frame frame = outboundFrames.poll(); frame != null; frame = outboundFrames.poll()) {
-      var _ = channel.write(FrameCodec.encode(frame, channel.alloc()), channel.voidPromise());
-    }
-    channel.flush();
   }
 
   private void closeWithReason(String reason) {

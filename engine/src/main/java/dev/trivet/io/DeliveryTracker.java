@@ -30,6 +30,7 @@ final class DeliveryTracker {
   private int silentTicks;
   private int unansweredTicks;
   private int shortReplyCount;
+  private int probedDataFrameCount;
   private boolean awaitingReply;
   private boolean hasUnconfirmedPayloadReply;
   private long lastMessageNanos = Long.MIN_VALUE;
@@ -60,6 +61,10 @@ final class DeliveryTracker {
     confirmFrames(peerReceivedCounts);
     awaitingReply = false;
     unansweredTicks = 0;
+    // A probe overtakes the data in a SendQueue, so a path that still delivers data is only slow.
+    int dataFrameCount = (int) (confirmedCounts >>> Integer.SIZE);
+    shortReplyCount = dataFrameCount == probedDataFrameCount ? shortReplyCount : 0;
+    probedDataFrameCount = dataFrameCount;
     shortReplyCount = coversCounts(confirmedCounts, markedCounts) ? 0 : shortReplyCount + 1;
   }
 

@@ -2,15 +2,15 @@ package dev.trivet.io;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The I/O of one query or load on one node: its counters, and its priority on every bucket. */
 public final class IoAccount {
   private final long id;
-  private final Map<TokenBucket, Usage> usages = new ConcurrentHashMap<>(4);
   private final Map<DiskQueue, Usage> diskUsages = new ConcurrentHashMap<>(4);
   private volatile Priority priority = Priority.URGENT;
+  private Usage sent = Usage.NONE;
+  private Usage received = Usage.NONE;
   private @Nullable IoAccount mergeTarget;
 
   /** Creates an account that no peer refers to. */
@@ -44,12 +44,12 @@ public final class IoAccount {
     return diskUsages.values().stream().mapToLong(Usage::bytes).sum();
   }
 
-  public long getSentBytes() {
-    return getBytes(TokenBucket.Resource.LINK_SEND);
+  public synchronized long getSentBytes() {
+    return sent.bytes();
   }
 
-  public long getReceivedBytes() {
-    return getBytes(TokenBucket.Resource.LINK_RECEIVE);
+  public synchronized long getReceivedBytes() {
+    return received.bytes();
   }
 
   /** Returns how long the busiest disk worked for this account. */
@@ -58,20 +58,22 @@ public final class IoAccount {
   }
 
   /** Returns how long a throttled link was sending for this account. */
-  public double getSendBusySeconds() {
-    return getBusySeconds(TokenBucket.Resource.LINK_SEND);
+  public synchronized double getSendBusySeconds() {
+    return sent.busySeconds();
   }
 
   /** Returns how long the busier direction of a throttled link worked for this account. */
-  public double getLinkBusySeconds() {
-    return Math.max(getSendBusySeconds(), getBusySeconds(TokenBucket.Resource.LINK_RECEIVE));
+  public synchronized double getLinkBusySeconds() {
+    return Math.max(getSendBusySeconds(), received.busySeconds());
   }
 
   /** Moves the past and future usage of this account to {@code target}. */
   public synchronized void mergeInto(IoAccount target) {
     mergeTarget = target;
-    usages.forEach(target::addUsage);
-    usages.clear();
+    target.addLinkUsage(TokenBucket.Direction.SEND, sent);
+    target.addLinkUsage(TokenBucket.Direction.RECEIVE, received);
+    sent = Usage.NONE;
+    received = Usage.NONE;
     diskUsages.forEach(target::addDiskUsage);
     diskUsages.clear();
   }
@@ -84,25 +86,13 @@ public final class IoAccount {
     }
   }
 
-  synchronized void addUsage(TokenBucket bucket, Usage usage) {
-    if (mergeTarget == null) {
-      usages.merge(bucket, usage, Usage::add);
+  synchronized void addLinkUsage(TokenBucket.Direction direction, Usage usage) {
+    if (mergeTarget != null) {
+      mergeTarget.addLinkUsage(direction, usage);
+    } else if (direction == TokenBucket.Direction.SEND) {
+      sent = sent.add(usage);
     } else {
-      mergeTarget.addUsage(bucket, usage);
+      received = received.add(usage);
     }
-  }
-
-  private long getBytes(TokenBucket.Resource resource) {
-    return streamUsages(resource).mapToLong(Usage::bytes).sum();
-  }
-
-  private double getBusySeconds(TokenBucket.Resource resource) {
-    return streamUsages(resource).mapToDouble(Usage::busySeconds).max().orElse(0);
-  }
-
-  private Stream<Usage> streamUsages(TokenBucket.Resource resource) {
-    return usages.entrySet().stream()
-        .filter(entry -> entry.getKey().getResource() == resource)
-        .map(Map.Entry::getValue);
   }
 }

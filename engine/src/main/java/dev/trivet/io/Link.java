@@ -2,21 +2,42 @@ package dev.trivet.io;
 
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's full-duplex network interface. */
 public final class Link {
+  /** The limit of the kernel's automatic size. */
+  static final int MAX_SOCKET_BUFFER_BYTES = 4 << 20;
+
+  private static final int MIN_SOCKET_BUFFER_BYTES = 64 << 10;
+
+  /** A socket keeps the link busy for this long while its event loop waits for a core. */
+  private static final double SOCKET_BUFFER_SECONDS = 0.01;
+
+  /** Over a shorter time, what the buffers accept overstates what the link carries. */
+  private static final double MIN_THROUGHPUT_SECONDS = 1;
+
   private final Clock clock;
+  private final BacklogMeter backlogMeter;
   private final TokenBucket sendBucket;
   private final TokenBucket receiveBucket;
   private final LongAdder controlBytes = new LongAdder();
   private final LongAdder sentFrameCount = new LongAdder();
+  private volatile double measuredBytesPerSecond = Double.POSITIVE_INFINITY;
+  private volatile double roundTripSeconds;
+  private Usage busyUsage = Usage.NONE;
+  private Usage sampledUsage = Usage.NONE;
+  private long throughputStartNanos;
+  private long throughputStartBytes;
 
   /** Creates a link with the rate of each direction, or {@link TokenBucket#UNLIMITED}. */
   public Link(Clock clock, long bytesPerSecond) {
     this.clock = clock;
-    sendBucket = new TokenBucket(TokenBucket.Resource.LINK_SEND, clock, bytesPerSecond, 0);
-    receiveBucket = new TokenBucket(TokenBucket.Resource.LINK_RECEIVE, clock, bytesPerSecond, 0);
+    backlogMeter = new BacklogMeter(clock);
+    throughputStartNanos = clock.getNanoTime();
+    sendBucket = new TokenBucket(TokenBucket.Direction.SEND, clock, bytesPerSecond);
+    receiveBucket = new TokenBucket(TokenBucket.Direction.RECEIVE, clock, bytesPerSecond);
   }
 
   public void setRate(long bytesPerSecond) {
@@ -42,9 +63,47 @@ public final class Link {
     return sendBucket.getUsage().add(receiveBucket.getUsage());
   }
 
+  /** Returns the totals of the periods in which the link was the limit, for tracking its rate. */
+  public synchronized Usage sampleBusyUsage() {
+    Usage total = getUsage();
+    Usage reported = total.subtract(sampledUsage);
+    sampledUsage = total;
+    Usage saturated = backlogMeter.takeUsage();
+    Usage excess = takeExcessThroughput();
+    busyUsage =
+        busyUsage.add(
+            Stream.of(saturated, reported)
+                .filter(usage -> usage.busySeconds() > 0)
+                .findFirst()
+                .orElse(excess));
+    return busyUsage;
+  }
+
+  /** Sets the rate from which socket buffers and the event loop's pauses follow. */
+  public void setMeasuredRate(double bytesPerSecond) {
+    measuredBytesPerSecond = bytesPerSecond;
+  }
+
   /** Returns the bytes sent without a charge: plans, heartbeats, credits. */
   public long getControlBytes() {
     return controlBytes.sum();
+  }
+
+  double getMeasuredRate() {
+    return measuredBytesPerSecond;
+  }
+
+  void setRoundTripSeconds(double seconds) {
+    roundTripSeconds = seconds;
+  }
+
+  int getSocketBufferBytes() {
+    double bytes = measuredBytesPerSecond * (SOCKET_BUFFER_SECONDS + 2 * roundTripSeconds);
+    return Math.clamp((long) bytes, MIN_SOCKET_BUFFER_BYTES, MAX_SOCKET_BUFFER_BYTES);
+  }
+
+  BacklogMeter getBacklogMeter() {
+    return backlogMeter;
   }
 
   long getSentFrameCount() {
@@ -71,5 +130,18 @@ public final class Link {
     if (!frame.hasPayload()) {
       controlBytes.add(frame.getWireBytes());
     }
+  }
+
+  /** A link that has become faster may never be saturated again, but exceeds its measured rate. */
+  private Usage takeExcessThroughput() {
+    long sentBytes = backlogMeter.getWrittenBytes();
+    Usage sent =
+        new Usage(sentBytes - throughputStartBytes, clock.getSecondsSince(throughputStartNanos));
+    if (sent.busySeconds() < MIN_THROUGHPUT_SECONDS) {
+      return Usage.NONE;
+    }
+    throughputStartNanos = clock.getNanoTime();
+    throughputStartBytes = sentBytes;
+    return sent.bytes() > measuredBytesPerSecond * sent.busySeconds() ? sent : Usage.NONE;
   }
 }

@@ -56,7 +56,7 @@ final class Network implements AutoCloseable {
     wire = new FaultyWire(link.getClock());
     EventLoop firstLoop = eventLoops.next();
     link.setTimerExecutor(firstLoop);
-    moderator = new WakeupModerator(firstLoop, link.getReceiveBucket());
+    moderator = new WakeupModerator(firstLoop, link);
     prober = new DeliveryProber(this, peers.values(), firstLoop);
     addDisconnectListener(prober::reportLoss);
     prober.scheduleTick();
@@ -85,6 +85,10 @@ final class Network implements AutoCloseable {
 
   void setFault(NetworkFault fault) {
     wire.setFault(fault);
+  }
+
+  Link getLink() {
+    return link;
   }
 
   DeliveryProber getProber() {
@@ -161,7 +165,7 @@ final class Network implements AutoCloseable {
         account,
         () -> {
           peer.getDeliveries().countSentFrame(frame);
-          writeFrame(peer, frame);
+          writeFrame(peer, new SendQueue.Entry(frame, account));
           onSent.run();
         });
   }
@@ -198,9 +202,13 @@ final class Network implements AutoCloseable {
   }
 
   /** Writes a frame without charging or counting it. */
-  void writeFrame(Peer peer, Frame frame) {
-    link.countSentFrame(frame);
-    wire.passFrame(peer, frame, true, () -> peer.write(frame));
+  void writeFrame(Peer peer, Frame controlFrame) {
+    writeFrame(peer, new SendQueue.Entry(controlFrame));
+  }
+
+  private void writeFrame(Peer peer, SendQueue.Entry entry) {
+    link.countSentFrame(entry.frame());
+    wire.passFrame(peer, entry.frame(), true, () -> peer.write(entry));
   }
 
   private void dispatchFrame(Peer peer, Frame frame) {
@@ -219,7 +227,7 @@ final class Network implements AutoCloseable {
   private void chargeFrame(
       TokenBucket bucket, Peer peer, Frame frame, IoAccount account, Runnable onCompletion) {
     if (frame.hasPayload() && !peer.getNodeId().equals(config.nodeId())) {
-      bucket.submit(account, frame.getWireBytes(), null, onCompletion);
+      bucket.submit(account, frame.getWireBytes(), onCompletion);
     } else {
       onCompletion.run();
     }

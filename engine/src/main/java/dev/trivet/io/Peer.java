@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * When a connection breaks, the session fails for good, and later traffic starts a new one.
  *
  * <p>If both nodes dial at once, the one with the greater identifier retires the connection that it
- * dialed. Frames can overtake each other then, as they also can in the token buckets.
+ * dialed. Frames can overtake each other then, as they also can in the link's queues.
  */
 final class Peer {
   private final String nodeId;
@@ -24,7 +24,7 @@ final class Peer {
   private final long sessionId = ThreadLocalRandom.current().nextLong() | 1;
   private final Map<Long, CompletableFuture<Frame>> pendingCalls = new ConcurrentHashMap<>();
   private final List<Connection> connections = new ArrayList<>(2);
-  private final List<Frame> backlog = new ArrayList<>();
+  private final List<SendQueue.Entry> backlog = new ArrayList<>();
   private final DeliveryTracker deliveries = new DeliveryTracker();
   private long remoteSessionId;
   private volatile long incarnation;
@@ -94,11 +94,11 @@ final class Peer {
   }
 
   /** Sends a frame, holds it until a connection is ready, or drops it if the session failed. */
-  synchronized void write(Frame frame) {
+  synchronized void write(SendQueue.Entry entry) {
     if (!connections.isEmpty()) {
-      connections.getFirst().write(frame);
+      connections.getFirst().write(entry);
     } else if (failure == null) {
-      backlog.add(frame);
+      backlog.add(entry);
     }
   }
 

@@ -2,28 +2,13 @@ package dev.trivet.io;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
-/**
- * Measures a node's rates with about a second of real work.
- *
- * <p>A link's rate is the bytes that it moved over the time that it was busy. Elapsed time would
- * understate it whenever the host is short of CPU.
- */
+/** Measures a node's rates with about a second of real work. */
 public final class RateCalibrator {
-  private static final int MIN_REQUEST_BYTES = 64 << 10;
-  private static final int MAX_REQUEST_BYTES = 1 << 20;
-  private static final int MAX_REQUEST_COUNT = 6;
-  private static final double TRANSFER_SECONDS = 0.1;
   private static final long CPU_INTERVAL_MILLIS = 500;
-  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(20);
-
-  /** Carries a payload that the peer discards. */
-  record Probe() implements Request<Void> {}
 
   private final Transport transport;
   private final List<Disk> disks;
@@ -36,7 +21,7 @@ public final class RateCalibrator {
     this.disks = disks;
     this.clock = clock;
     this.laneCount = laneCount;
-    transport.registerAction(Probe.class, _ -> {});
+    transport.registerAction(LinkCalibrator.Probe.class, _ -> {});
   }
 
   /**
@@ -60,34 +45,7 @@ public final class RateCalibrator {
   }
 
   public double measureLinkRate(String peerNodeId) {
-    Futures.await(transport.call(peerNodeId, new Probe()), PEER_TIMEOUT);
-    IoAccount account = new IoAccount();
-    double bestRate =
-        repeatTransfers(
-            bytes ->
-                Futures.await(
-                    transport.call(peerNodeId, new Probe(), new byte[bytes], account),
-                    PEER_TIMEOUT));
-    // Only a link that queues reports busy time. Any other is timed by its best round trip.
-    double busySeconds = account.getSendBusySeconds();
-    return busySeconds > 0 ? account.getSentBytes() / busySeconds : bestRate;
-  }
-
-  /** Runs transfers of growing size for a short time, and returns the best elapsed-time rate. */
-  private double repeatTransfers(IntConsumer transfer) {
-    long startNanos = clock.getNanoTime();
-    double bestRate = 0;
-    for (int i = 0; i < MAX_REQUEST_COUNT; i++) {
-      int bytes = Math.min(MAX_REQUEST_BYTES, MIN_REQUEST_BYTES << i);
-      long transferStartNanos = clock.getNanoTime();
-      transfer.accept(bytes);
-      bestRate =
-          Math.max(bestRate, bytes / Math.max(clock.getSecondsSince(transferStartNanos), 1e-6));
-      if (clock.getSecondsSince(startNanos) > TRANSFER_SECONDS) {
-        break;
-      }
-    }
-    return bestRate;
+    return new LinkCalibrator(transport, clock, peerNodeId).calibrateLink();
   }
 
   /** Returns the cores that the process obtains while one thread for each lane spins. */

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A device that serves one request at a time at a fixed rate.
+ * The throttle of one direction of a link, which serves one request at a time at a fixed rate.
  *
  * <p>Service happens in virtual time: a request starts when its predecessor ends, but no earlier
  * than {@link #BURST_NANOS} before it arrived. A late timer therefore delays completions and costs
@@ -21,57 +21,38 @@ public final class TokenBucket {
   /** Under a backlog, one wakeup completes several requests. */
   private static final long BACKLOG_TIMER_NANOS = 4_000_000;
 
-  /** The time of a smaller disk request is mostly that of its seek. */
-  private static final int MIN_BULK_BYTES = 16 << 10;
+  private static final int MIN_QUANTUM_BYTES = 16 << 10;
 
   /** A longer request is served in parts, so that it cannot delay a more urgent one for long. */
   private static final double QUANTUM_SECONDS = 0.032;
 
-  enum Resource {
-    DISK,
-    LINK_SEND,
-    LINK_RECEIVE
+  enum Direction {
+    SEND,
+    RECEIVE
   }
 
-  /** The start of a disk request. */
-  record Position(String fileName, long offset) {
-    Position advanceBy(long bytes) {
-      return new Position(fileName, offset + bytes);
-    }
-  }
-
-  private record Entry(
-      IoAccount account,
-      long bytes,
-      @Nullable Position position,
-      long arrivalNanos,
-      Runnable onCompletion) {
+  private record Entry(IoAccount account, long bytes, long arrivalNanos, Runnable onCompletion) {
     Entry takePrefix(long prefixBytes) {
-      return new Entry(account, prefixBytes, position, arrivalNanos, () -> {});
+      return new Entry(account, prefixBytes, arrivalNanos, () -> {});
     }
 
     Entry dropPrefix(long prefixBytes) {
-      Position start = position == null ? null : position.advanceBy(prefixBytes);
-      return new Entry(account, bytes - prefixBytes, start, arrivalNanos, onCompletion);
+      return new Entry(account, bytes - prefixBytes, arrivalNanos, onCompletion);
     }
   }
 
-  private final Resource resource;
+  private final Direction direction;
   private volatile Clock clock;
-  private final long seekBytes;
   private final RequestQueue<Entry> queue = new RequestQueue<>();
   private long bytesPerSecond;
   private boolean enabled = true;
   private long busyUntilNanos;
   private @Nullable Entry inService;
-  private @Nullable Position headPosition;
   private Usage usage = Usage.NONE;
-  private Usage bulkUsage = Usage.NONE;
 
-  TokenBucket(Resource resource, Clock clock, long bytesPerSecond, long seekBytes) {
-    this.resource = resource;
+  TokenBucket(Direction direction, Clock clock, long bytesPerSecond) {
+    this.direction = direction;
     this.clock = clock;
-    this.seekBytes = seekBytes;
     this.bytesPerSecond = checkRate(bytesPerSecond);
     busyUntilNanos = clock.getNanoTime() - BURST_NANOS;
   }
@@ -91,11 +72,6 @@ public final class TokenBucket {
     return usage;
   }
 
-  /** Returns the totals of the requests that are large enough to show the sequential rate. */
-  public synchronized Usage getBulkUsage() {
-    return bulkUsage;
-  }
-
   /** Moves the timers to {@code newClock}, which must tell the same time. */
   synchronized void setClock(Clock newClock) {
     clock = newClock;
@@ -104,18 +80,9 @@ public final class TokenBucket {
     }
   }
 
-  /** Returns how long {@code bytes} take; 0 without a throttle. */
-  synchronized long getServiceNanos(long bytes) {
-    return isThrottled() ? Math.round(bytes * 1e9 / bytesPerSecond) : 0;
-  }
-
-  Resource getResource() {
-    return resource;
-  }
-
   /** Queues a request. {@code onCompletion} runs on this thread or a timer and must not block. */
-  void submit(IoAccount account, long bytes, @Nullable Position position, Runnable onCompletion) {
-    Entry entry = new Entry(account, bytes, position, clock.getNanoTime(), onCompletion);
+  void submit(IoAccount account, long bytes, Runnable onCompletion) {
+    Entry entry = new Entry(account, bytes, clock.getNanoTime(), onCompletion);
     synchronized (this) {
       if (inService != null) {
         queue.addLast(account, entry);
@@ -132,18 +99,6 @@ public final class TokenBucket {
     onCompletion.run();
   }
 
-  /** Drops what has not started of the request that was submitted with {@code onCompletion}. */
-  synchronized void cancel(IoAccount account, Runnable onCompletion) {
-    queue.removeIf(account, entry -> entry.onCompletion.equals(onCompletion));
-  }
-
-  /** Counts the real duration of an operation as busy time, unless a throttle determines that. */
-  synchronized void addRealTime(IoAccount account, long bytes, double seconds) {
-    if (!isThrottled()) {
-      addUsage(account, bytes, new Usage(0, seconds));
-    }
-  }
-
   private boolean isThrottled() {
     return enabled && bytesPerSecond != UNLIMITED;
   }
@@ -152,30 +107,19 @@ public final class TokenBucket {
   private Entry startService(Entry request) {
     long quantumBytes =
         isThrottled()
-            ? Math.max(MIN_BULK_BYTES, (long) (QUANTUM_SECONDS * bytesPerSecond))
+            ? Math.max(MIN_QUANTUM_BYTES, (long) (QUANTUM_SECONDS * bytesPerSecond))
             : request.bytes;
     Entry entry = request;
     if (request.bytes > quantumBytes) {
       entry = request.takePrefix(quantumBytes);
       queue.addFirst(request.account, request.dropPrefix(quantumBytes));
     }
-    long chargedBytes = entry.bytes;
-    if (entry.position != null) {
-      chargedBytes += entry.position.equals(headPosition) ? 0 : seekBytes;
-      headPosition = entry.position.advanceBy(entry.bytes);
-    }
-    long serviceNanos = getServiceNanos(chargedBytes);
+    long serviceNanos = isThrottled() ? Math.round(entry.bytes * 1e9 / bytesPerSecond) : 0;
     busyUntilNanos = Math.max(busyUntilNanos, entry.arrivalNanos - BURST_NANOS) + serviceNanos;
-    addUsage(entry.account, entry.bytes, new Usage(entry.bytes, serviceNanos / 1e9));
-    return entry;
-  }
-
-  private void addUsage(IoAccount account, long requestBytes, Usage increment) {
-    if (requestBytes >= MIN_BULK_BYTES) {
-      bulkUsage = bulkUsage.add(increment);
-    }
+    Usage increment = new Usage(entry.bytes, serviceNanos / 1e9);
     usage = usage.add(increment);
-    account.addUsage(this, increment);
+    entry.account.addLinkUsage(direction, increment);
+    return entry;
   }
 
   private void scheduleTimer(long nowNanos) {
@@ -204,7 +148,7 @@ public final class TokenBucket {
       return null;
     }
     Entry started = startService(next);
-    queue.chargeFlow(started.account, started.bytes + seekBytes);
+    queue.chargeFlow(started.account, started.bytes);
     return started;
   }
 

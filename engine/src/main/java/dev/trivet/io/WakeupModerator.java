@@ -10,6 +10,7 @@ import java.util.concurrent.locks.LockSupport;
  * then handles several messages at once. Sparse traffic and fast links never see a pause.
  */
 final class WakeupModerator {
+  private static final long MIN_PAUSE_NANOS = 1_000_000;
   private static final long MAX_PAUSE_NANOS = 8_000_000;
 
   /** A pause lets about this much data queue up, far less than the streams' windows. */
@@ -19,14 +20,14 @@ final class WakeupModerator {
   private static final int MIN_STREAM_FRAME_COUNT = 16;
 
   private final EventLoop eventLoop;
-  private final TokenBucket bucket;
+  private final Link link;
   private long lastFrameNanos;
   private int frameCount;
   private boolean pauseScheduled;
 
-  WakeupModerator(EventLoop eventLoop, TokenBucket bucket) {
+  WakeupModerator(EventLoop eventLoop, Link link) {
     this.eventLoop = eventLoop;
-    this.bucket = bucket;
+    this.link = link;
   }
 
   /** Call on the event loop for each data frame that it reads. */
@@ -35,8 +36,9 @@ final class WakeupModerator {
     frameCount = nowNanos - lastFrameNanos < 2 * MAX_PAUSE_NANOS ? frameCount + 1 : 0;
     lastFrameNanos = nowNanos;
     if (frameCount >= MIN_STREAM_FRAME_COUNT && !pauseScheduled) {
-      long pauseNanos = Math.min(MAX_PAUSE_NANOS, bucket.getServiceNanos(BYTES_PER_PAUSE));
-      if (pauseNanos > 0) {
+      long pauseNanos =
+          Math.min(MAX_PAUSE_NANOS, (long) (BYTES_PER_PAUSE * 1e9 / link.getMeasuredRate()));
+      if (pauseNanos >= MIN_PAUSE_NANOS) {
         pauseScheduled = true;
         ((SingleThreadEventLoop) eventLoop).executeAfterEventLoopIteration(() -> pause(pauseNanos));
       }

@@ -30,7 +30,12 @@ public final class RateService {
   /** Includes the work since the last call. Returns null until the worker has been calibrated. */
   public @Nullable NodeRates updateRates() {
     RateTracker current = tracker;
-    return current == null ? fixedRates : current.updateRates();
+    if (current == null) {
+      return fixedRates;
+    }
+    NodeRates rates = current.updateRates();
+    node.getTransport().getLink().setMeasuredRate(rates.linkBytesPerSecond());
+    return rates;
   }
 
   synchronized void calibrate(String peerNodeId) {
@@ -39,7 +44,7 @@ public final class RateService {
           new RateTracker(
               calibrator.measureRates(peerNodeId),
               node.getDisks(),
-              node.getTransport().getLink()::getUsage,
+              node.getTransport().getLink()::sampleBusyUsage,
               cpuMeter::read);
     }
   }

@@ -9,8 +9,6 @@ public sealed interface Routing {
   /** A lane completes this many handshakes well within their timeout. */
   int MAX_MESH_PEERS_PER_LANE = 512;
 
-  int MAX_MESH_WORKER_COUNT = MAX_MESH_PEERS_PER_LANE;
-
   /** Returns whether a worker connects to all others. If not, it repartitions in two hops. */
   static boolean hasFullMesh(int workerCount, int laneCount) {
     return workerCount <= MAX_MESH_PEERS_PER_LANE * laneCount;

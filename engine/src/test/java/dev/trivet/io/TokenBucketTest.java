@@ -49,10 +49,10 @@ class TokenBucketTest {
     List<String> order = new ArrayList<>();
     IoAccount first = createAccount(new Priority(RANKED, 1));
     IoAccount second = createAccount(new Priority(RANKED, 2));
-    bucket.submit(second, RATE, null, () -> order.add("long"));
-    bucket.submit(second, 1000, null, () -> order.add("after long"));
+    bucket.submit(second, RATE, () -> order.add("long"));
+    bucket.submit(second, 1000, () -> order.add("after long"));
     clock.advance(Duration.ofMillis(100));
-    bucket.submit(first, 1000, null, () -> order.add("urgent"));
+    bucket.submit(first, 1000, () -> order.add("urgent"));
     clock.advance(Duration.ofMillis(40));
     assertThat(order).containsExactly("urgent");
     clock.advance(Duration.ofSeconds(1));
@@ -95,7 +95,7 @@ class TokenBucketTest {
 
   private void assertShares(List<Priority> priorities, List<Double> expectedShares) {
     List<IoAccount> accounts = priorities.stream().map(TokenBucketTest::createAccount).toList();
-    accounts.forEach(competitor -> bucket.submit(competitor, 20 * RATE, null, () -> {}));
+    accounts.forEach(competitor -> bucket.submit(competitor, 20 * RATE, () -> {}));
     clock.advance(Duration.ofSeconds(10));
     for (int i = 0; i < accounts.size(); i++) {
       assertThat(accounts.get(i).getSentBytes() / (10.0 * RATE))
@@ -111,7 +111,7 @@ class TokenBucketTest {
 
   private void submitRequests(long count, long requestBytes) {
     for (long i = 0; i < count; i++) {
-      bucket.submit(account, requestBytes, null, () -> completedBytes += requestBytes);
+      bucket.submit(account, requestBytes, () -> completedBytes += requestBytes);
     }
   }
 }

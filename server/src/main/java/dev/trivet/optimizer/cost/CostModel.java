@@ -2,12 +2,16 @@ package dev.trivet.optimizer.cost;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.exchange.RoutePrediction;
+import dev.trivet.io.Sizing;
+import dev.trivet.node.ExecutionOptions;
 import dev.trivet.optimizer.ClusterResources;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.optimizer.estimate.RowSize;
-import dev.trivet.plan.Routing;
 import dev.trivet.plan.Routing.Owners;
 import dev.trivet.plan.TaskLayout;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
@@ -26,7 +30,6 @@ public final class CostModel {
 
   private static final double UNEVEN_DISK_RATIO = 1.1;
   private static final double QUERY_LATENCY_SECONDS = 0.03;
-  private static final double BYTES_PER_MESSAGE = 32 * 1024;
   private static final double RECEIVER_NANOS_PER_ROW = 100;
 
   private final TaskLayout layout;
@@ -35,6 +38,8 @@ public final class CostModel {
   private final double totalCpuCores;
   private final double cpuTimeFactor;
   private final double memoryLimitBytes;
+  private final Sizing smallestWorker;
+  private final int broadcastMessageBytes;
   private final Tasks scanTasks;
   private final Tasks hashTasks;
   private final Tasks everyWorker;
@@ -47,6 +52,11 @@ public final class CostModel {
     memoryLimitBytes =
         USABLE_MEMORY_FRACTION
             * resources.workers().stream().mapToDouble(Worker::memoryBytes).min().orElseThrow();
+    Worker smallest =
+        Collections.min(resources.workers(), Comparator.comparingLong(Worker::memoryBytes));
+    smallestWorker = new Sizing(smallest.memoryBytes(), smallest.laneCount());
+    broadcastMessageBytes =
+        RoutePrediction.predictBroadcast(smallestWorker, workers.size()).messageBytes();
     scanTasks = createTasks(Owners.SCAN_TASKS, layout.getTaskCount(), layout.scanTasks());
     hashTasks = createTasks(Owners.HASH_TASKS, layout.getTaskCount(), layout.hashTasks());
     everyWorker =
@@ -183,9 +193,9 @@ public final class CostModel {
 
   /** Returns the work of a repartitioning that grows with its rows. */
   public Work getRepartitionWork(RowSize rows, Tasks senders, Tasks receivers) {
-    int hopCount = receivers.taskCount() > getMaxDirectReceiverCount() ? 2 : 1;
-    double remoteBytes = hopCount * rows.getEncodedBytes() * (1 - 1.0 / workers.size());
-    double messageNanos = remoteBytes / BYTES_PER_MESSAGE * CpuCosts.MESSAGE_NANOS / 2;
+    RoutePrediction route = predictRoute(receivers.taskCount());
+    double remoteBytes = route.hopCount() * rows.getEncodedBytes() * (1 - 1.0 / workers.size());
+    double messageNanos = remoteBytes / route.messageBytes() * CpuCosts.MESSAGE_NANOS / 2;
     double cpuNanos =
         (CpuCosts.getSendNanos(rows) + messageNanos) * senders.cpuFactor()
             + (CpuCosts.getTransferNanos(rows) + messageNanos) * receivers.cpuFactor();
@@ -220,7 +230,7 @@ public final class CostModel {
     double remoteBytes = rows.getEncodedBytes() * (1 - 1.0 / workers.size());
     double linkSeconds = remoteBytes * everyWorker.linkSecondsPerByte();
     double messageCount =
-        2 + Math.min(workers.size(), remoteBytes / 1024) + remoteBytes / BYTES_PER_MESSAGE;
+        2 + Math.min(workers.size(), remoteBytes / 1024) + remoteBytes / broadcastMessageBytes;
     Work cpuWork =
         everyWorker.getCpuWork(
             CpuCosts.getTransferNanos(rows) + messageCount * CpuCosts.MESSAGE_NANOS);
@@ -241,9 +251,17 @@ public final class CostModel {
    * Returns the receivers beyond which all rows take the grid: twice a worker's neighbors in it.
    */
   private double getMaxDirectReceiverCount() {
-    return workers.size() <= Routing.MAX_MESH_WORKER_COUNT
+    return predictRoute(workers.size()).hopCount() == 1
         ? Double.POSITIVE_INFINITY
         : 4 * Math.sqrt(workers.size());
+  }
+
+  private RoutePrediction predictRoute(int targetCount) {
+    return RoutePrediction.predictRepartition(
+        smallestWorker,
+        workers.size(),
+        targetCount,
+        ExecutionOptions.DEFAULT_MIN_DIRECT_BLOCK_BYTES);
   }
 
   private Tasks getFirstTasks(int taskCount) {
