@@ -34,6 +34,8 @@ final class ExpressionDomains {
       case Constant constant -> inferConstant(constant);
       case Cast cast -> inferCast(cast);
       case Call call when ARITHMETIC.contains(call.function()) -> inferArithmetic(call);
+      case Call call when call.function().equals("||") && call.type().equals(DataType.TEXT) ->
+          inferConcatenation(call);
       case Case choice -> {
         List<Expression> results = new ArrayList<>(choice.results());
         results.add(choice.otherwise());
@@ -83,6 +85,26 @@ final class ExpressionDomains {
       return input;
     }
     return toDomain(cast.type(), input.nullable(), getBounds(source, input));
+  }
+
+  private Domain inferConcatenation(Call call) {
+    Domain left = infer(call.arguments().getFirst());
+    Domain right = infer(call.arguments().getLast());
+    List<Bytes> prefixes = left.values();
+    List<Bytes> suffixes = right.values();
+    if (prefixes == null
+        || suffixes == null
+        || prefixes.size() * suffixes.size() > Domain.MAX_VALUE_COUNT) {
+      return Domain.ANY;
+    }
+    return Domain.ofValues(
+        left.nullable() || right.nullable(),
+        prefixes.stream()
+            .flatMap(
+                prefix -> suffixes.stream().map(suffix -> Bytes.of(prefix.toString() + suffix)))
+            .distinct()
+            .sorted()
+            .toList());
   }
 
   private Domain inferArithmetic(Call call) {

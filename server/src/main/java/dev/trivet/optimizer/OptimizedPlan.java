@@ -3,6 +3,7 @@ package dev.trivet.optimizer;
 import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.plan.QueryPlan;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,11 @@ public record OptimizedPlan(
      */
     @Nullable OptimizedPlan revise(RunState state);
 
-    /** Returns the plan to start again with after a join has exceeded its broadcast's limit. */
-    OptimizedPlan replanLargeBroadcast(int joinId);
+    /**
+     * Returns the plan to go on with after a join has exceeded its broadcast's limit. It keeps
+     * fragments like {@link #revise}.
+     */
+    OptimizedPlan replanLargeBroadcast(int joinId, Set<Integer> committedIds);
 
     /** Returns a plan that assumes no lookup key to be unique, or null if this one does not. */
     @Nullable OptimizedPlan replanWithoutLateLookups();

@@ -22,6 +22,8 @@ import dev.trivet.optimizer.search.GlobalWindows;
 import dev.trivet.optimizer.search.LateMaterialization;
 import dev.trivet.optimizer.search.PlanSearch;
 import dev.trivet.optimizer.search.SearchContext;
+import dev.trivet.optimizer.search.SemiJoinReduction;
+import dev.trivet.optimizer.search.TopRejoin;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.PlanNode;
@@ -36,6 +38,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The entry point: from the binder's logical plan to a distributed plan. */
@@ -45,8 +48,8 @@ public final class Optimizer {
    */
   private static final Work TYPICAL_DEMAND = new Work(1, 0.5, 0.5, 0.5);
 
-  /** A plan that may have to be abandoned must be clearly faster. */
-  private static final double MAX_LATE_TIME_FRACTION = 0.95;
+  /** A plan that repeats work, or that may have to be abandoned, must be clearly faster. */
+  private static final double MAX_PROPOSAL_TIME_FRACTION = 0.95;
 
   /** A new plan must save this part of the remaining time, since both times are predictions. */
   private static final double MIN_REVISION_GAIN = 0.1;
@@ -73,6 +76,9 @@ public final class Optimizer {
    * The form of a top-N join that fetches wide columns last; null if there is none or it failed.
    */
   private @Nullable PlanNode lateRoot;
+
+  /** The other forms of {@link #root}, which compete with it by cost. */
+  private final Map<Optimization, PlanNode> proposedRoots = new TreeMap<>();
 
   /** The node shares that the search prices with. */
   private TaskLayout searchLayout;
@@ -111,11 +117,25 @@ public final class Optimizer {
             .max()
             .orElse(0);
     searchLayout = assignTasks(TYPICAL_DEMAND);
-    PlanNode proposal =
-        settings.strategy() == Strategy.BALANCED && settings.allows(Optimization.LATE_LOOKUPS)
-            ? LateMaterialization.propose(root, estimator, allocator)
-            : null;
-    lateRoot = proposal == null ? null : ColumnPruner.prune(proposal, resultColumns);
+    proposedRoots.computeIfAbsent(
+        Optimization.SEMI_JOIN_REDUCTION,
+        key ->
+            proposeRoot(
+                key,
+                () -> SemiJoinReduction.propose(root, estimator, allocator, settings.forces(key))));
+    proposedRoots.computeIfAbsent(
+        Optimization.LATE_LOOKUPS,
+        key -> proposeRoot(key, () -> TopRejoin.propose(root, estimator, allocator)));
+    lateRoot =
+        proposeRoot(
+            Optimization.LATE_LOOKUPS,
+            () -> LateMaterialization.propose(root, estimator, allocator));
+  }
+
+  private @Nullable PlanNode proposeRoot(
+      Optimization optimization, Supplier<@Nullable PlanNode> proposer) {
+    PlanNode proposal = settings.allows(optimization) ? proposer.get() : null;
+    return proposal == null ? null : ColumnPruner.prune(proposal, resultColumns);
   }
 
   /**
@@ -162,11 +182,8 @@ public final class Optimizer {
       long startNanos,
       Function<PlanNode, PlanSearch.Result> searcher,
       Function<PlanSearch.Result, QueryPlan> finisher) {
-    PlanSearch.Result plain = searcher.apply(root);
-    PlanSearch.Result late = lateRoot == null ? plain : searcher.apply(lateRoot);
-    boolean isLate =
-        late.prediction().seconds() < MAX_LATE_TIME_FRACTION * plain.prediction().seconds();
-    PlanSearch.Result result = isLate ? late : plain;
+    Choice choice = chooseRoot(searcher);
+    PlanSearch.Result result = choice.result();
     QueryPlan plan = finisher.apply(result);
     double planningSeconds = (System.nanoTime() - startNanos) / 1e9;
     return new OptimizedPlan(
@@ -175,7 +192,24 @@ public final class Optimizer {
         settings,
         planningSeconds,
         this::predictAlternatives,
-        new ChosenPlan(result, plan.layout(), isLate));
+        new ChosenPlan(result, plan.layout(), choice.isLate()));
+  }
+
+  private record Choice(PlanSearch.Result result, boolean isLate) {}
+
+  private Choice chooseRoot(Function<PlanNode, PlanSearch.Result> searcher) {
+    PlanSearch.Result best = searcher.apply(root);
+    for (Map.Entry<Optimization, PlanNode> proposed : proposedRoots.entrySet()) {
+      PlanSearch.Result result = searcher.apply(proposed.getValue());
+      best = settings.forces(proposed.getKey()) || isClearlyFaster(result, best) ? result : best;
+    }
+    PlanSearch.Result late = lateRoot == null ? best : searcher.apply(lateRoot);
+    return isClearlyFaster(late, best) ? new Choice(late, true) : new Choice(best, false);
+  }
+
+  private static boolean isClearlyFaster(PlanSearch.Result proposed, PlanSearch.Result best) {
+    return proposed.prediction().seconds()
+        < MAX_PROPOSAL_TIME_FRACTION * best.prediction().seconds();
   }
 
   private final class ChosenPlan implements OptimizedPlan.Replanner {
@@ -191,11 +225,13 @@ public final class Optimizer {
 
     @Override
     public @Nullable OptimizedPlan revise(RunState state) {
+      if (!settings.allows(Optimization.REPLANNING) || revisionCount == MAX_REVISION_COUNT) {
+        return null;
+      }
+      boolean isForced = settings.forces(Optimization.REPLANNING);
       List<RowCountCorrection> corrections =
-          settings.allows(Optimization.REPLANNING) && revisionCount < MAX_REVISION_COUNT
-              ? result.trace().findCorrections(state.fragmentId(), state.observations())
-              : List.of();
-      if (corrections.isEmpty()) {
+          result.trace().findCorrections(state.fragmentId(), state.observations());
+      if (corrections.isEmpty() && !isForced) {
         return null;
       }
       estimator.addCorrections(corrections);
@@ -203,7 +239,10 @@ public final class Optimizer {
       // On a busy or slow cluster, elapsed time overstates what is done.
       double remainingSeconds =
           seconds - Math.min(state.runningSeconds(), state.scannedFraction() * seconds);
-      double maxSeconds = (1 - MIN_REVISION_GAIN) * remainingSeconds - REVISION_SECONDS;
+      double maxSeconds =
+          isForced
+              ? Double.POSITIVE_INFINITY
+              : (1 - MIN_REVISION_GAIN) * remainingSeconds - REVISION_SECONDS;
       OptimizedPlan revised = maxSeconds > 0 ? planRemainder(state.committedIds()) : null;
 
       if (revised == null || revised.prediction().seconds() > maxSeconds) {
@@ -214,10 +253,10 @@ public final class Optimizer {
     }
 
     @Override
-    public OptimizedPlan replanLargeBroadcast(int joinId) {
+    public OptimizedPlan replanLargeBroadcast(int joinId, Set<Integer> committedIds) {
       estimator.addCorrections(List.of(requireNonNull(result.corrections().get(joinId))));
       correctionCount++;
-      return choosePlan(System.nanoTime());
+      return planRemainder(committedIds);
     }
 
     @Override
@@ -310,7 +349,11 @@ public final class Optimizer {
     Map<Strategy, Prediction> predictions = new TreeMap<>();
     for (Strategy strategy : Strategy.values()) {
       if (strategy != settings.strategy()) {
-        predictions.put(strategy, search(root, settings.withStrategy(strategy)).prediction());
+        predictions.put(
+            strategy,
+            chooseRoot(logical -> search(logical, settings.withStrategy(strategy)))
+                .result()
+                .prediction());
       }
     }
     return predictions;

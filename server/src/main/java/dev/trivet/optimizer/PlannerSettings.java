@@ -13,6 +13,8 @@ import java.util.stream.Collectors;
 /**
  * The {@code trivet.*} session settings that restrict the plan search.
  *
+ * @param forcedOptimizations those that apply even where they are predicted to lose, so that tests
+ *     reach them on small tables
  * @param diskRateFactor the search assumes this many times the measured disk rates, which shows the
  *     plan for other hardware. Node shares still follow the measured rates.
  * @param linkRateFactor the same for links
@@ -28,6 +30,7 @@ public record PlannerSettings(
     Switch runtimeFilters,
     MirrorOutputs mirrorOutputs,
     Set<Optimization> disabledOptimizations,
+    Set<Optimization> forcedOptimizations,
     double diskRateFactor,
     double linkRateFactor,
     Switch loadAwarePlanning,
@@ -38,6 +41,7 @@ public record PlannerSettings(
   private static final String RUNTIME_FILTERS = "trivet.runtime_filters";
   private static final String MIRROR_OUTPUTS = "trivet.mirror_outputs";
   private static final String DISABLED_OPTIMIZATIONS = "trivet.disabled_optimizations";
+  private static final String FORCED_OPTIMIZATIONS = "trivet.forced_optimizations";
   private static final String DISK_RATE_FACTOR = "trivet.disk_rate_factor";
   private static final String LINK_RATE_FACTOR = "trivet.link_rate_factor";
   private static final String LOAD_AWARE_PLANNING = "trivet.load_aware_planning";
@@ -53,6 +57,7 @@ public record PlannerSettings(
           RUNTIME_FILTERS,
           MIRROR_OUTPUTS,
           DISABLED_OPTIMIZATIONS,
+          FORCED_OPTIMIZATIONS,
           DISK_RATE_FACTOR,
           LINK_RATE_FACTOR,
           LOAD_AWARE_PLANNING,
@@ -65,6 +70,7 @@ public record PlannerSettings(
           NodeShares.MEASURED,
           Switch.ON,
           MirrorOutputs.AUTO,
+          Set.of(),
           Set.of(),
           1,
           1,
@@ -132,8 +138,14 @@ public record PlannerSettings(
     REPLICA_READS,
     /** Dropping the probe rows that cannot be among the first rows of a limited sort. */
     TOP_THRESHOLDS,
+    /** Computing only those groups of a subquery that its join can match. */
+    SEMI_JOIN_REDUCTION,
     EAGER_AGGREGATION,
     LATE_LOOKUPS
+  }
+
+  public boolean forces(Optimization optimization) {
+    return forcedOptimizations.contains(optimization);
   }
 
   /** Returns whether the search may use {@code optimization}. */
@@ -156,7 +168,17 @@ public record PlannerSettings(
         name.equals(MIRROR_OUTPUTS)
             ? parseValue(name, value, MirrorOutputs.values())
             : mirrorOutputs,
-        name.equals(DISABLED_OPTIMIZATIONS) ? parseOptimizations(value) : disabledOptimizations,
+        name.equals(DISABLED_OPTIMIZATIONS)
+            ? parseOptimizations(name, value, Optimization.values())
+            : disabledOptimizations,
+        name.equals(FORCED_OPTIMIZATIONS)
+            ? parseOptimizations(
+                name,
+                value,
+                Optimization.REPLANNING,
+                Optimization.SEMI_JOIN_REDUCTION,
+                Optimization.LATE_LOOKUPS)
+            : forcedOptimizations,
         name.equals(DISK_RATE_FACTOR) ? parseRateFactor(name, value) : diskRateFactor,
         name.equals(LINK_RATE_FACTOR) ? parseRateFactor(name, value) : linkRateFactor,
         name.equals(LOAD_AWARE_PLANNING)
@@ -204,11 +226,8 @@ public record PlannerSettings(
       case NODE_SHARES -> formatValue(nodeShares);
       case RUNTIME_FILTERS -> formatValue(runtimeFilters);
       case MIRROR_OUTPUTS -> formatValue(mirrorOutputs);
-      case DISABLED_OPTIMIZATIONS ->
-          disabledOptimizations.stream()
-              .sorted()
-              .map(PlannerSettings::formatValue)
-              .collect(Collectors.joining(", "));
+      case DISABLED_OPTIMIZATIONS -> formatOptimizations(disabledOptimizations);
+      case FORCED_OPTIMIZATIONS -> formatOptimizations(forcedOptimizations);
       case DISK_RATE_FACTOR -> Double.toString(diskRateFactor);
       case LINK_RATE_FACTOR -> Double.toString(linkRateFactor);
       case LOAD_AWARE_PLANNING -> formatValue(loadAwarePlanning);
@@ -220,10 +239,18 @@ public record PlannerSettings(
     };
   }
 
-  private static Set<Optimization> parseOptimizations(String value) {
+  private static String formatOptimizations(Set<Optimization> optimizations) {
+    return optimizations.stream()
+        .sorted()
+        .map(PlannerSettings::formatValue)
+        .collect(Collectors.joining(", "));
+  }
+
+  private static Set<Optimization> parseOptimizations(
+      String name, String value, Optimization... choices) {
     return Arrays.stream(value.split(","))
         .filter(item -> !item.isBlank())
-        .map(item -> parseValue(DISABLED_OPTIMIZATIONS, item.strip(), Optimization.values()))
+        .map(item -> parseValue(name, item.strip(), choices))
         .collect(Collectors.toUnmodifiableSet());
   }
 

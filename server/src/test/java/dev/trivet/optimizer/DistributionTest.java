@@ -16,6 +16,7 @@ import dev.trivet.plan.Routing;
 import dev.trivet.plan.Routing.Owners;
 import dev.trivet.plan.RuntimeFilter;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class DistributionTest {
@@ -176,7 +177,7 @@ class DistributionTest {
   void doesNotFilterByANullSafeKeyOrForAnOuterJoin() {
     for (String join :
         List.of(
-            "JOIN promotions p ON s.promotion_id IS NOT DISTINCT FROM p.promotion_id",
+            "JOIN promotions p ON s.promotion_id IS NOT DISTINCT FROM nullif(p.promotion_id, 0)",
             "LEFT JOIN promotions p ON s.promotion_id = p.promotion_id")) {
       OptimizedPlan plan =
           KEYED.plan("SELECT count(p.media) FROM sales s " + join + " AND p.supplier_funded");
@@ -225,7 +226,7 @@ class DistributionTest {
             "SELECT sum(quantity * unit_cost) FROM sales JOIN lots USING (lot_id) WHERE is_recalled");
     Join join = findNodes(plan, Join.class).getFirst();
     assertThat(join.isReplicated()).isTrue();
-    OptimizedPlan revised = plan.replanner().replanLargeBroadcast(join.id());
+    OptimizedPlan revised = plan.replanner().replanLargeBroadcast(join.id(), Set.of());
     assertThat(findNodes(revised, Join.class))
         .singleElement()
         .matches(other -> !other.isReplicated());

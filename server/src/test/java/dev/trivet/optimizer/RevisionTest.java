@@ -52,6 +52,24 @@ class RevisionTest {
     assertThat(findBuild(observeLots(LOT_COUNT / 2, 0)).isLowerBound()).isFalse();
   }
 
+  @Test
+  void doesNotMultiplyTheErrorsOfOverlappingJoins() {
+    OptimizedPlan plan =
+        TestPlanner.SILTMARK
+            .withSetting("forced_optimizations", "replanning")
+            .plan(
+                "SELECT 1 FROM sales s JOIN stores USING (store_id) JOIN products p USING (product_id) JOIN lots USING (lot_id) JOIN baskets USING (basket_id) WHERE region = 'West' AND category_id = 7 AND is_recalled AND channel = 'Pickup'");
+    // The filters are fully correlated, so every join has the same rows in every order.
+    for (int revision = 0; revision < 4; revision++) {
+      List<Observation> observations =
+          TestPlanner.findNodes(plan, Join.class).stream()
+              .map(join -> new Observation(join.id(), Part.JOIN_OUTPUT, 5e7, false))
+              .toList();
+      plan = plan.replanner().revise(new RunState(0, observations, 0, 0, Set.of()));
+      assertThat(plan.prediction().rowCounts().values()).allMatch(rowCount -> rowCount < 4e8);
+    }
+  }
+
   /** Only the scan of lots, the last of the plan's two, has started. */
   private List<Observation> observeLots(long readRowCount, long passedRowCount) {
     List<PlanNode> nodes = Plans.findNodes(fragment.root(), PlanNode.class);

@@ -124,6 +124,12 @@ class StrategyTest {
   }
 
   private static List<Segment> planSegments(String strategy) {
-    return SCARCE_MEMORY.withSetting("strategy", strategy).planQuery(2).prediction().segments();
+    return SCARCE_MEMORY
+        .withSetting("strategy", strategy)
+        // An eager aggregate would split the join graph, and each part has the shape on its own.
+        .withSetting("disabled_optimizations", "eager_aggregation")
+        .planQuery(2)
+        .prediction()
+        .segments();
   }
 }

@@ -60,7 +60,7 @@ class ReplanningTest {
 
   @Test
   void stopsReplicatingAnUnderestimatedBuildSide() throws SQLException {
-    // The equality holds for every group, and is estimated to hold for one.
+    // The equality holds for every group, and is estimated to hold for a tenth.
     String sql =
         """
         SELECT count(*) FROM events JOIN (

@@ -23,6 +23,14 @@ final class SqlFileTest {
   private static final List<PlanShape> SHAPES =
       List.of(
           new PlanShape("balanced", "auto", "on", 0, 2048),
+          new PlanShape("balanced", "auto", "on", 0, 7, "semi_join_reduction, late_lookups"),
+          new PlanShape(
+              "materialize_all",
+              "auto",
+              "on",
+              0,
+              2048,
+              "replanning, semi_join_reduction, late_lookups"),
           new PlanShape("balanced", "repartition", "off", 1, 1),
           new PlanShape("left_deep", "auto", "off", 1, 2),
           new PlanShape("left_deep", "repartition", "on", 0, 5),
@@ -37,16 +45,27 @@ final class SqlFileTest {
 
   /** A {@code memoryBytes} of 1 forces every operator to spill, and 0 is the default grant. */
   private record PlanShape(
-      String strategy, String distribution, String filters, long memoryBytes, int batchRowCount) {
+      String strategy,
+      String distribution,
+      String filters,
+      long memoryBytes,
+      int batchRowCount,
+      String forcedOptimizations) {
+    PlanShape(
+        String strategy, String distribution, String filters, long memoryBytes, int batchRowCount) {
+      this(strategy, distribution, filters, memoryBytes, batchRowCount, "");
+    }
+
     Connection connect() throws SQLException {
       Connection connection = cluster.connect();
       String settings =
           """
           SET trivet.strategy = %s; SET trivet.join_distribution = %s; SET trivet.runtime_filters = %s;
           SET trivet.query_memory_bytes = %d; SET trivet.batch_row_count = %d;
-          SET statement_timeout = '60s'; SET TIME ZONE 'UTC'
+          SET trivet.forced_optimizations = '%s'; SET statement_timeout = '60s'; SET TIME ZONE 'UTC'
           """
-              .formatted(strategy, distribution, filters, memoryBytes, batchRowCount);
+              .formatted(
+                  strategy, distribution, filters, memoryBytes, batchRowCount, forcedOptimizations);
       assertThat(SqlFile.execute(connection, settings)).isEmpty();
       return connection;
     }

@@ -101,11 +101,12 @@ final class DistributedQuery {
         case RunOutcome.Succeeded() -> {
           return new QueryResult(spool, plan, publishStatistics(spool.getRowCount()));
         }
-        case RunOutcome.Revised(OptimizedPlan revised) -> continueWithRevision(revised);
-        case RunOutcome.BroadcastExceeded(int joinId) -> {
-          recordReplanning("the replicated build side of join " + joinId + " exceeds its limit");
-          restartWithRevision(plan.replanner().replanLargeBroadcast(joinId));
-        }
+        case RunOutcome.Revised(OptimizedPlan revised) ->
+            continueWithRevision(revised, "the plan's row counts differ from their estimates");
+        case RunOutcome.BroadcastExceeded(int joinId) ->
+            continueWithRevision(
+                execution.replanLargeBroadcast(joinId),
+                "the replicated build side of join " + joinId + " exceeds its limit");
         case RunOutcome.NodeFailed(NodeFailure failure) -> handleNodeFailure(failure);
         case RunOutcome.QueryFailed(TrivetException error) -> handleQueryError(error);
       }
@@ -191,8 +192,8 @@ final class DistributedQuery {
     }
   }
 
-  private void continueWithRevision(OptimizedPlan plan) {
-    recordReplanning("the plan's row counts differ from their estimates");
+  private void continueWithRevision(OptimizedPlan plan, String reason) {
+    recordReplanning(reason);
     if (!execution.tryContinueWith(plan)) {
       restartWithRevision(plan);
     }

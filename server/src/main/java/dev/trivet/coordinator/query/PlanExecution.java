@@ -108,6 +108,10 @@ final class PlanExecution {
     return scheduler.tryResume();
   }
 
+  OptimizedPlan replanLargeBroadcast(int joinId) {
+    return optimized.replanner().replanLargeBroadcast(joinId, scheduler.getCommittedFragmentIds());
+  }
+
   /** Switches to a plan that reads the committed outputs. Returns false if there are none. */
   boolean tryContinueWith(OptimizedPlan plan) {
     if (scheduler.getCommittedFragmentIds().isEmpty()) {

@@ -18,6 +18,12 @@ public record Cost(Past past, Work fixedWork, Work streamWork, double heldBytes,
   private static final double FRAGMENT_LATENCY_SECONDS = 0.03;
 
   /**
+   * Builds start together and share each resource, so a longer chain of phases does not hide this
+   * part of a shorter one.
+   */
+  private static final double CONTENTION_FRACTION = 0.25;
+
+  /**
    * The finished fragments, and the finished phases of the current one.
    *
    * @param phaseSeconds the time of those phases, without their latency
@@ -47,10 +53,13 @@ public record Cost(Past past, Work fixedWork, Work streamWork, double heldBytes,
 
     private Past combine(Past other) {
       Work work = phaseWork.add(other.phaseWork);
+      double overlappedSeconds =
+          Math.max(Math.max(phaseSeconds, other.phaseSeconds), work.getElapsedSeconds());
       return new Past(
           fragmentSeconds + other.fragmentSeconds,
           Math.max(fragmentPeakBytes, other.fragmentPeakBytes),
-          Math.max(Math.max(phaseSeconds, other.phaseSeconds), work.getElapsedSeconds()),
+          overlappedSeconds
+              + CONTENTION_FRACTION * (phaseSeconds + other.phaseSeconds - overlappedSeconds),
           Math.max(phaseDepth, other.phaseDepth),
           work);
     }
@@ -114,6 +123,16 @@ public record Cost(Past past, Work fixedWork, Work streamWork, double heldBytes,
         past.combine(other.past),
         fixedWork.add(other.getOpenWork()),
         streamWork,
+        heldBytes + other.heldBytes,
+        peakBytes + other.peakBytes);
+  }
+
+  /** Appends the rows of {@code other}, so that a runtime filter reduces the stages of both. */
+  public Cost concatenate(Cost other) {
+    return new Cost(
+        past.combine(other.past),
+        fixedWork.add(other.fixedWork),
+        streamWork.add(other.streamWork),
         heldBytes + other.heldBytes,
         peakBytes + other.peakBytes);
   }

@@ -1,5 +1,8 @@
 package dev.trivet.optimizer.estimate;
 
+import dev.trivet.plan.Column;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +46,10 @@ public record ColumnEstimate(
   /** A value of a long column and the fraction of the rows that have it. */
   public record FrequentValue(long value, double fraction) {}
 
-  /** Columns with the same origin have at most {@code rowCount} distinct combinations. */
-  public record Origin(int id, double rowCount) {}
+  /**
+   * A scan's column. The columns of one scan have at most {@code rowCount} distinct combinations.
+   */
+  public record Origin(ScanEstimator scan, Column column, double rowCount) {}
 
   /** Returns the estimate of a computed column. */
   static ColumnEstimate ofDistinctCount(double distinctCount) {
@@ -94,7 +99,7 @@ public record ColumnEstimate(
         range,
         averageLength,
         frequentValues,
-        origin == null ? null : new Origin(origin.id, origin.rowCount * factor));
+        origin == null ? null : new Origin(origin.scan, origin.column, origin.rowCount * factor));
   }
 
   ColumnEstimate withNullFraction(double fraction) {
@@ -106,5 +111,83 @@ public record ColumnEstimate(
   ColumnEstimate withoutFrequentValues() {
     return new ColumnEstimate(
         distinctCount, keySpaceSize, nullFraction, range, averageLength, List.of(), origin);
+  }
+
+  /**
+   * Returns whether no statistic describes the values, so that the distinct count is only an upper
+   * bound.
+   */
+  boolean isComputed() {
+    return origin == null && range == null;
+  }
+
+  /** Returns the estimate of a one-to-one function of this column. */
+  ColumnEstimate mapValues() {
+    return new ColumnEstimate(
+        distinctCount,
+        keySpaceSize,
+        nullFraction,
+        null,
+        Math.max(DEFAULT_LENGTH, averageLength),
+        List.of(),
+        null);
+  }
+
+  ColumnEstimate withAverageLength(double length) {
+    return new ColumnEstimate(
+        distinctCount, keySpaceSize, nullFraction, range, length, frequentValues, origin);
+  }
+
+  /** Returns the estimate of the row numbers in partitions of {@code partitionRowCount} rows. */
+  static ColumnEstimate ofRanks(double partitionRowCount) {
+    return new ColumnEstimate(
+        partitionRowCount,
+        partitionRowCount,
+        0,
+        new Range(1, partitionRowCount),
+        0,
+        List.of(),
+        null);
+  }
+
+  /** Assumes that the alternatives draw from the same values, unless they are all constants. */
+  static ColumnEstimate mergeAlternatives(List<ColumnEstimate> alternatives) {
+    if (alternatives.size() == 1) {
+      return alternatives.getFirst();
+    }
+    ColumnEstimate largest =
+        Collections.max(alternatives, Comparator.comparingDouble(ColumnEstimate::distinctCount));
+    double distinctCount = Math.max(largest.distinctCount, alternatives.size());
+    return new ColumnEstimate(
+        distinctCount,
+        Math.max(distinctCount, largest.keySpaceSize),
+        largest.nullFraction,
+        null,
+        largest.averageLength,
+        List.of(),
+        null);
+  }
+
+  /**
+   * Returns the key space within the range. Filters on two tables' dates often select the same
+   * range of their key.
+   */
+  double countKeysInRange() {
+    return range == null
+        ? keySpaceSize
+        : Math.min(keySpaceSize, Math.max(distinctCount, range.getLength()));
+  }
+
+  /**
+   * Returns this column for a join with another use of the same rows, in which every remaining
+   * value has a match.
+   */
+  ColumnEstimate withRemainingKeys() {
+    return new ColumnEstimate(
+        distinctCount, distinctCount, nullFraction, range, averageLength, frequentValues, origin);
+  }
+
+  double countGroups() {
+    return distinctCount + (nullFraction > 0 ? 1 : 0);
   }
 }

@@ -1,9 +1,14 @@
 package dev.trivet.optimizer.estimate;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.plan.Column;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * What is expected of one relation.
@@ -45,34 +50,57 @@ public record Estimate(
   public RowSize getSize(List<Column> selected) {
     double bits = 0;
     double stringBytes = 0;
+    int stringCount = 0;
     for (Column column : selected) {
       Integer columnBits = packedBits.get(column);
       if (columnBits != null || column.type().isLong()) {
         bits += columnBits == null ? Long.SIZE : columnBits;
       } else {
         stringBytes += getColumn(column).averageLength() + STRING_LENGTH_BYTES;
+        stringCount++;
       }
     }
-    return new RowSize(rowCount, selected.size(), bits, stringBytes);
+    return new RowSize(rowCount, selected.size(), bits, stringBytes, stringCount);
   }
 
   /** Returns how many combinations of values {@code keys} could take if there were enough rows. */
   public double countKeyCombinations(List<Column> keys) {
     double combinationCount = 1;
-    Map<ColumnEstimate.Origin, Double> countsByOrigin = new HashMap<>();
+    Map<ScanEstimator, List<ColumnEstimate>> columnsByScan = new LinkedHashMap<>();
     for (Column key : keys) {
       ColumnEstimate column = getColumn(key);
-      double count = column.distinctCount() + (column.nullFraction() > 0 ? 1 : 0);
       if (column.origin() == null) {
-        combinationCount *= count;
+        combinationCount *= column.countGroups();
       } else {
-        countsByOrigin.merge(column.origin(), count, (first, second) -> first * second);
+        columnsByScan.computeIfAbsent(column.origin().scan(), _ -> new ArrayList<>()).add(column);
       }
     }
-    for (Map.Entry<ColumnEstimate.Origin, Double> entry : countsByOrigin.entrySet()) {
-      combinationCount *= Math.min(entry.getValue(), entry.getKey().rowCount());
+    for (List<ColumnEstimate> scanColumns : columnsByScan.values()) {
+      combinationCount *= countScanCombinations(scanColumns);
     }
     return Math.min(combinationCount, Estimator.MAX_ROW_COUNT);
+  }
+
+  private static double countScanCombinations(List<ColumnEstimate> scanColumns) {
+    List<ColumnEstimate.Origin> origins =
+        scanColumns.stream().map(column -> requireNonNull(column.origin())).toList();
+    double count =
+        Math.min(
+            origins.getFirst().rowCount(),
+            scanColumns.stream()
+                .mapToDouble(ColumnEstimate::countGroups)
+                .reduce(1, (first, second) -> first * second));
+    return origins.size() == 1
+        ? count
+        : Math.min(
+            count,
+            origins
+                .getFirst()
+                .scan()
+                .countSampledCombinations(
+                    origins.stream()
+                        .map(ColumnEstimate.Origin::column)
+                        .collect(Collectors.toSet())));
   }
 
   /**

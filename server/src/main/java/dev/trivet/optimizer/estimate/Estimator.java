@@ -8,9 +8,11 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.io.TimeSlice;
+import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Expand;
@@ -22,8 +24,8 @@ import dev.trivet.plan.PlanNode.TopFilter;
 import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
-import java.util.Collections;
-import java.util.Comparator;
+import dev.trivet.plan.PlanNode.Window;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -41,6 +43,11 @@ public final class Estimator {
   private final List<RowCountFactor> factors;
   private final FrequentKeys frequentKeys = new FrequentKeys(this);
   private final Map<Set<PlanNode>, RowCountCorrection> corrections = new LinkedHashMap<>();
+
+  /** For a column that copies another, or the first branch of a union, that other column. */
+  private final Map<Column, Expression> sourceColumns = new HashMap<>();
+
+  private final List<Reduction> reductions = new ArrayList<>();
   private final Map<Long, Batch> samples = new HashMap<>();
   private final IdentityHashMap<PlanNode, Estimate> estimates = new IdentityHashMap<>();
   private final IdentityHashMap<Scan, ScanEstimator> scans = new IdentityHashMap<>();
@@ -66,6 +73,11 @@ public final class Estimator {
     joins.clear();
   }
 
+  /** Applies {@code reduction} to the join graphs that have not been estimated yet. */
+  public void addReduction(Reduction reduction) {
+    reductions.add(reduction);
+  }
+
   /** Returns the current estimator of the graph that {@code earlier} estimates. */
   public JoinEstimator findCounterpart(JoinEstimator earlier) {
     return getJoinEstimator(requireNonNull(joinRoots.get(earlier)));
@@ -84,6 +96,14 @@ public final class Estimator {
   /** Returns the estimated size of the output of {@code node}. */
   public RowSize estimateSize(PlanNode node) {
     return estimate(node).getSize(node.outputs());
+  }
+
+  /**
+   * Like {@link Estimate#countKeyCombinations} for outputs of {@code node}, but tighter for unions
+   * and grouping sets.
+   */
+  public double countKeyCombinations(PlanNode node, List<Column> keys) {
+    return GroupEstimator.countKeyCombinations(node, keys, this);
   }
 
   public FrequentKeys getFrequentKeys() {
@@ -108,7 +128,7 @@ public final class Estimator {
           new JoinEstimator(
               graph,
               graph.inputs().stream().map(input -> estimate(input.node())).toList(),
-              new JoinCorrections(graph, factors, corrections.values()),
+              new JoinCorrections(graph, factors, reductions, corrections.values()),
               this::countSampledValues);
       joins.put(root, estimator);
       joinRoots.put(estimator, root);
@@ -130,7 +150,8 @@ public final class Estimator {
           project(estimate(project.input()), project.outputs(), List.of(project.expressions()));
       case Expand expand ->
           project(estimate(expand.input()), expand.outputs(), expand.projections());
-      case Aggregate aggregate -> estimateAggregate(aggregate);
+      case Aggregate aggregate -> GroupEstimator.estimateAggregate(aggregate, this);
+      case Window window -> GroupEstimator.estimateWindow(window, estimate(window.input()));
       case Union union -> estimateUnion(union);
       case Sort sort -> {
         Estimate input = estimate(sort.input());
@@ -157,8 +178,9 @@ public final class Estimator {
   }
 
   private double countSampledValues(Expression expression) {
+    Expression stored = Expressions.substitute(expression, sourceColumns);
     return scans.values().stream()
-        .mapToDouble(scan -> scan.countSampledValues(expression))
+        .mapToDouble(scan -> scan.countSampledValues(stored))
         .reduce(Double.POSITIVE_INFINITY, Math::min);
   }
 
@@ -183,7 +205,8 @@ public final class Estimator {
   private Estimate estimateFilter(Filter filter) {
     Estimate input = estimate(filter.input());
     double selectivity =
-        new Selectivity(input::getColumn, this::countSampledValues).estimate(filter.predicate());
+        new Selectivity(input::getColumn, this::countSampledValues)
+            .estimateFilter(filter.predicate());
     return new Estimate(
         input.rowCount() * selectivity, input.unfilteredRowCount(), input.columns());
   }
@@ -201,26 +224,12 @@ public final class Estimator {
               .distinct()
               .map(selectivity::describe)
               .toList();
-      columns.put(outputs.get(index), mergeAlternatives(alternatives));
+      columns.put(outputs.get(index), ColumnEstimate.mergeAlternatives(alternatives));
+      recordSource(outputs.get(index), projections.getFirst().get(index));
     }
     return new Estimate(
         input.rowCount() * projections.size(),
         input.unfilteredRowCount() * projections.size(),
-        columns);
-  }
-
-  private Estimate estimateAggregate(Aggregate aggregate) {
-    Estimate input = estimate(aggregate.input());
-    double groupCount = Math.min(input.rowCount(), input.countKeyCombinations(aggregate.keys()));
-    double keySpaceSize = 1;
-    Map<Column, ColumnEstimate> columns = new HashMap<>();
-    for (Column key : aggregate.keys()) {
-      columns.put(key, input.getColumn(key).withoutFrequentValues());
-      keySpaceSize *= input.getColumn(key).keySpaceSize();
-    }
-    return new Estimate(
-        groupCount,
-        Math.max(groupCount, Math.min(keySpaceSize, input.unfilteredRowCount())),
         columns);
   }
 
@@ -230,11 +239,13 @@ public final class Estimator {
       int outputIndex = index;
       columns.put(
           union.outputs().get(index),
-          mergeAlternatives(
+          ColumnEstimate.mergeAlternatives(
               union.children().stream()
                   .map(child -> estimate(child).getColumn(child.outputs().get(outputIndex)))
                   .toList()));
     }
+    PlanNodes.mapByIndex(union.outputs(), union.children().getFirst().outputs())
+        .forEach(this::recordSource);
     List<Estimate> inputs = union.children().stream().map(this::estimate).toList();
     return new Estimate(
         inputs.stream().mapToDouble(Estimate::rowCount).sum(),
@@ -242,21 +253,9 @@ public final class Estimator {
         columns);
   }
 
-  /** Assumes that the alternatives draw from the same values, unless they are all constants. */
-  private static ColumnEstimate mergeAlternatives(List<ColumnEstimate> alternatives) {
-    if (alternatives.size() == 1) {
-      return alternatives.getFirst();
+  private void recordSource(Column column, Expression value) {
+    if (value instanceof Column source) {
+      sourceColumns.put(column, sourceColumns.getOrDefault(source, source));
     }
-    ColumnEstimate largest =
-        Collections.max(alternatives, Comparator.comparingDouble(ColumnEstimate::distinctCount));
-    double distinctCount = Math.max(largest.distinctCount(), alternatives.size());
-    return new ColumnEstimate(
-        distinctCount,
-        Math.max(distinctCount, largest.keySpaceSize()),
-        largest.nullFraction(),
-        null,
-        largest.averageLength(),
-        List.of(),
-        null);
   }
 }

@@ -8,13 +8,22 @@ import dev.trivet.columnar.Vector;
 import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.io.Futures;
+import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Filter;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
+import dev.trivet.plan.PlanNode.Shared;
+import dev.trivet.plan.PlanNode.Union;
+import dev.trivet.plan.PlanNode.Window;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -70,11 +79,43 @@ public final class FrequentKeys {
         inputKeys = mapped;
       }
     }
-    return largestInput != 0
-            && graph.inputs().get(Long.numberOfTrailingZeros(largestInput)).node()
-                instanceof Scan scan
-        ? results.computeIfAbsent(new Request(inputKeys, nullSafe), key -> sampleKeys(scan, key))
-        : List.of();
+    return largestInput == 0
+        ? List.of()
+        : findInSource(graph.getNodes(largestInput).getFirst(), inputKeys, nullSafe);
+  }
+
+  /**
+   * Follows {@code keys} to the scan that supplies them, through the operators that keep
+   * duplicates.
+   */
+  private List<FrequentKey> findInSource(PlanNode node, List<Expression> keys, boolean nullSafe) {
+    return switch (node) {
+      case Scan scan ->
+          results.computeIfAbsent(new Request(keys, nullSafe), key -> sampleKeys(scan, key));
+      case Project project ->
+          findInSource(
+              project.input(),
+              PlanNodes.substituteAll(
+                  keys, PlanNodes.mapByIndex(project.outputs(), project.expressions())),
+              nullSafe);
+      case Union union -> {
+        PlanNode largest =
+            Collections.max(
+                union.children(),
+                Comparator.comparingDouble(child -> estimator.estimate(child).rowCount()));
+        yield findInSource(
+            largest,
+            PlanNodes.substituteAll(keys, PlanNodes.mapByIndex(union.outputs(), largest.outputs())),
+            nullSafe);
+      }
+      case Filter _, Window _, Shared _, Join _ ->
+          node.children().stream()
+              .filter(child -> child.outputs().containsAll(PlanNodes.findColumns(keys)))
+              .findFirst()
+              .map(child -> findInSource(child, keys, nullSafe))
+              .orElse(List.of());
+      default -> List.of();
+    };
   }
 
   /** Returns expressions over one input that equal {@code keys}, or null if it has none. */

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.DoubleUnaryOperator;
@@ -15,7 +17,8 @@ import java.util.stream.IntStream;
 
 /**
  * The session's factors and a run's corrections, for the input sets of one join graph. The error of
- * a set is assumed to carry over to every set that includes it.
+ * a set carries over to every set that includes it. Errors of overlapping sets may have one cause,
+ * so they never multiply.
  */
 final class JoinCorrections {
   /** Replaces the estimate of the set {@code mask}, whose last join is between {@code keyMask}. */
@@ -25,16 +28,35 @@ final class JoinCorrections {
 
   private final JoinGraph graph;
   private final List<Change> changes = new ArrayList<>();
-  private final List<Factor> factors = new ArrayList<>();
+
+  /** Factors that are known before any run. They all multiply. */
+  private final List<Factor> fixedFactors = new ArrayList<>();
+
+  /** For each set, its corrected over its estimated rows. */
+  private final Map<Long, Double> errors = new LinkedHashMap<>();
+
   private final Set<Long> measuredMasks = new HashSet<>();
 
   JoinCorrections(
-      JoinGraph graph, List<RowCountFactor> settings, Collection<RowCountCorrection> corrections) {
+      JoinGraph graph,
+      List<RowCountFactor> settings,
+      List<Reduction> reductions,
+      Collection<RowCountCorrection> corrections) {
     this.graph = graph;
     for (RowCountFactor setting : settings) {
       long mask = findMask(setting.tableNames(), (name, bit) -> scansTable(bit, name));
-      addChange(mask, mask, rowCount -> rowCount * setting.factor());
+      if (Long.bitCount(mask) > 1) {
+        fixedFactors.add(new Factor(mask, setting.factor()));
+      } else {
+        addChange(mask, mask, rowCount -> rowCount * setting.factor());
+      }
     }
+    reductions.stream()
+        .filter(reduction -> reduction.appliesTo(graph))
+        .forEach(
+            reduction ->
+                fixedFactors.add(
+                    new Factor(graph.getMask(reduction.joinedColumns()), reduction.factor())));
     corrections.stream()
         .sorted(Comparator.comparingInt(correction -> correction.inputs().size()))
         .forEach(this::addCorrection);
@@ -53,19 +75,50 @@ final class JoinCorrections {
     return corrected;
   }
 
-  /** Computes the factors of joins, given the estimates that follow from the corrected inputs. */
+  /** Computes the errors of joins, given the estimates that follow from the corrected inputs. */
   void computeFactors(LongToDoubleFunction rowCounts, List<Estimate> inputs) {
     for (Change change : changes) {
       if (Long.bitCount(change.mask) > 1) {
+        double knownError = combineErrors(change.mask);
         double rowCount = rowCounts.applyAsDouble(change.mask) * getFactor(change.mask);
-        double factor = change.rowCount.applyAsDouble(rowCount) / rowCount;
+        double correctedRowCount = change.rowCount.applyAsDouble(rowCount);
+        double factor = Math.max(1, correctedRowCount) / Math.max(1, rowCount);
         if (factor > 1) {
-          // The last join's condition is blamed, so that no other order repeats the excess.
-          factors.add(new Factor(change.keyMask, factor));
+          addExcess(change.keyMask, factor, correctedRowCount, rowCounts, inputs);
         } else if (factor < 1) {
           addShortfall(change.mask, factor, rowCounts, inputs);
         }
+        if (factor != 1 || isMeasured(change.mask)) {
+          errors.put(change.mask, knownError * correctedRowCount / rowCount);
+        }
       }
+    }
+  }
+
+  /**
+   * Blames excess rows on the inputs of the last join's keys, so that no other order repeats the
+   * error. The cause may also be correlated filters on other inputs, so the blame ends at the rows
+   * that were counted or that a key join can have.
+   */
+  private void addExcess(
+      long keyMask,
+      double factor,
+      double countedRowCount,
+      LongToDoubleFunction rowCounts,
+      List<Estimate> inputs) {
+    double maxRowCount = countedRowCount;
+    for (long rest = keyMask; rest != 0; rest &= rest - 1) {
+      maxRowCount = Math.max(maxRowCount, inputs.get(Long.numberOfTrailingZeros(rest)).rowCount());
+    }
+    blameSet(
+        keyMask,
+        Math.clamp(
+            maxRowCount / (rowCounts.applyAsDouble(keyMask) * getFactor(keyMask)), 1, factor));
+  }
+
+  private void blameSet(long mask, double factor) {
+    if (Long.bitCount(mask) > 1 && factor != 1 && !isMeasured(mask)) {
+      errors.put(mask, combineErrors(mask) * factor);
     }
   }
 
@@ -83,8 +136,7 @@ final class JoinCorrections {
       blamed =
           JoinGraph.contains(mask, pair) && value < blamed.value ? new Factor(pair, value) : blamed;
     }
-    factors.add(blamed);
-    factors.add(new Factor(mask, factor / blamed.value));
+    blameSet(blamed.mask, blamed.value);
   }
 
   /** Returns the rows of the join of {@code pair} if its key were unique in the smaller table. */
@@ -113,9 +165,39 @@ final class JoinCorrections {
   }
 
   double getFactor(long mask) {
-    double product = 1;
-    for (Factor factor : factors) {
+    double product = combineErrors(mask);
+    for (Factor factor : fixedFactors) {
       product *= JoinGraph.contains(mask, factor.mask) ? factor.value : 1;
+    }
+    return product;
+  }
+
+  /**
+   * Multiplies the errors of the maximal corrected subsets of {@code mask}. Of overlapping ones
+   * that err in the same direction, only the largest error counts.
+   */
+  private double combineErrors(long mask) {
+    if (errors.isEmpty()) {
+      return 1;
+    }
+    List<Factor> subsets =
+        errors.entrySet().stream()
+            .filter(entry -> JoinGraph.contains(mask, entry.getKey()))
+            .map(entry -> new Factor(entry.getKey(), entry.getValue()))
+            .sorted(Comparator.comparingDouble(error -> -Math.abs(Math.log(error.value))))
+            .toList();
+    double product = 1;
+    long[] coveredMasks = new long[2];
+    for (Factor error : subsets) {
+      int direction = error.value > 1 ? 1 : 0;
+      if ((coveredMasks[direction] & error.mask) == 0
+          && subsets.stream()
+              .noneMatch(
+                  other ->
+                      other.mask != error.mask && JoinGraph.contains(other.mask, error.mask))) {
+        coveredMasks[direction] |= error.mask;
+        product *= error.value;
+      }
     }
     return product;
   }

@@ -3,6 +3,10 @@ package dev.trivet.optimizer.estimate;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Filter;
+import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.Shared;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -13,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates the join of any set of a graph's inputs. The row count is a product of one factor per
@@ -110,10 +115,19 @@ public final class JoinEstimator {
     }
     double largestInput = 0;
     for (long rest = mask; rest != 0; rest &= rest - 1) {
+      int index = Long.numberOfTrailingZeros(rest);
+      Estimate input = inputs.get(index);
+      boolean isGuessed =
+          !corrections.isMeasured(1L << index) && endsInFilter(graph.inputs().get(index).node());
       largestInput =
-          Math.max(largestInput, inputs.get(Long.numberOfTrailingZeros(rest)).rowCount());
+          Math.max(largestInput, isGuessed ? input.unfilteredRowCount() : input.rowCount());
     }
     return Math.max(rowCount, Math.min(largestInput, PESSIMISTIC_FACTOR * rowCount));
+  }
+
+  /** No sample has tested a filter that is not part of a scan. */
+  private static boolean endsInFilter(PlanNode node) {
+    return node instanceof Project project ? endsInFilter(project.input()) : node instanceof Filter;
   }
 
   private double multiplyFactors(long mask) {
@@ -137,7 +151,7 @@ public final class JoinEstimator {
               ? Math.log(conditionFactors[index])
               : 0;
     }
-    return Math.clamp(Math.exp(logRowCount), 1, Estimator.MAX_ROW_COUNT);
+    return Math.clamp(Math.exp(logRowCount), 1 / Estimator.MAX_ROW_COUNT, Estimator.MAX_ROW_COUNT);
   }
 
   /**
@@ -181,6 +195,15 @@ public final class JoinEstimator {
                       member,
                       describe(member).limitDistinctCount(distinctCount).withNullFraction(0)));
     }
+    for (int index = 0; index < inputs.size(); index++) {
+      for (Predicates.Equality key : graph.findSemiJoinKeys(1L << index)) {
+        if (key.left() instanceof Column column) {
+          columns.computeIfPresent(
+              column,
+              (_, estimate) -> estimate.limitDistinctCount(describe(key.right()).distinctCount()));
+        }
+      }
+    }
     double rowCount = estimateRowCount(graph.getFullMask());
     double largestInput =
         inputs.stream().mapToDouble(Estimate::unfilteredRowCount).max().orElseThrow();
@@ -192,7 +215,11 @@ public final class JoinEstimator {
    * two inputs may pass nearly all of them. Too low an estimate costs more than too high a one.
    */
   private double estimateConditionFactor(JoinGraph.Condition condition) {
-    double fraction = selectivity.estimate(condition.predicate());
+    boolean isKey = condition.operands() != null && Long.bitCount(condition.mask()) > 1;
+    double fraction =
+        isKey
+            ? selectivity.estimate(condition.predicate())
+            : selectivity.estimateFilter(condition.predicate());
     boolean comparesInputs =
         Long.bitCount(condition.mask()) > 1
             && condition.predicate() instanceof Expression.Call call
@@ -211,7 +238,23 @@ public final class JoinEstimator {
       if (range != null && !member.equals(referencing)) {
         columns.put(member, getInput(member).getColumn(member).restrictKeySpace(range));
       }
+      Integer sharedId = findSharedId(graph.getNodes(graph.getMask(member)).getFirst());
+      if (sharedId != null
+          && graph.getNodes(keyClass.mask()).stream()
+                  .filter(node -> sharedId.equals(findSharedId(node)))
+                  .count()
+              > 1) {
+        columns.put(member, getInput(member).getColumn(member).withRemainingKeys());
+      }
     }
+  }
+
+  private static @Nullable Integer findSharedId(PlanNode node) {
+    return switch (node) {
+      case Shared shared -> shared.id();
+      case Filter _, Project _ -> findSharedId(node.children().getFirst());
+      default -> null;
+    };
   }
 
   private Estimate getInput(Column column) {
@@ -225,8 +268,8 @@ public final class JoinEstimator {
     for (Column member : keyClass.members()) {
       if ((graph.getMask(member) & mask) != 0) {
         ColumnEstimate column = describe(member);
-        logSelectivity += Math.log((1 - column.nullFraction()) / column.keySpaceSize());
-        smallestKeySpace = Math.min(smallestKeySpace, column.keySpaceSize());
+        logSelectivity += Math.log((1 - column.nullFraction()) / column.countKeysInRange());
+        smallestKeySpace = Math.min(smallestKeySpace, column.countKeysInRange());
       }
     }
     return logSelectivity + Math.log(smallestKeySpace);
@@ -244,16 +287,10 @@ public final class JoinEstimator {
   }
 
   private double computeCompositeKeyFactor(int first, int second) {
-    List<Predicates.Equality> keys = new ArrayList<>();
-    for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
-      if (JoinGraph.contains(keyClass.mask(), (1L << first) | (1L << second))) {
-        keys.add(
-            new Predicates.Equality(
-                findMember(keyClass, first), findMember(keyClass, second), false));
-      }
-    }
     return computeCompositeKeyFactor(
-        keys, inputs.get(first).unfilteredRowCount(), inputs.get(second).unfilteredRowCount());
+        graph.findInnerKeys(1L << first, 1L << second),
+        inputs.get(first).unfilteredRowCount(),
+        inputs.get(second).unfilteredRowCount());
   }
 
   /**
@@ -285,13 +322,6 @@ public final class JoinEstimator {
     return Math.max(1, independentKeySpace / Math.max(referencedRowCount, largestKey));
   }
 
-  private Column findMember(JoinGraph.KeyClass keyClass, int index) {
-    return keyClass.members().stream()
-        .filter(member -> graph.getMask(member) == 1L << index)
-        .findFirst()
-        .orElseThrow();
-  }
-
   /** Returns what joining an input multiplies the row count by, before keys and conditions. */
   private double computeInputFactor(int index) {
     JoinGraph.DependentJoin join = graph.inputs().get(index).dependentJoin();
@@ -321,10 +351,7 @@ public final class JoinEstimator {
     double coveredFraction = 1;
     for (JoinGraph.Condition condition : join.conditions()) {
       countPerRow *= selectivity.estimate(condition.predicate());
-      Predicates.Equality key =
-          condition.operands() == null
-              ? null
-              : condition.operands().orient(join.requiredMask(), 1L << index);
+      Predicates.Equality key = condition.findKey(join.requiredMask(), 1L << index);
       if (key != null) {
         keys.add(key);
         ColumnEstimate left = describe(key.left());
@@ -342,8 +369,9 @@ public final class JoinEstimator {
             .mapToDouble(other -> inputs.get(other).unfilteredRowCount())
             .max()
             .orElse(1);
-    countPerRow *= computeCompositeKeyFactor(keys, leftRowCount, input.unfilteredRowCount());
-    return new Matches(countPerRow, Math.min(coveredFraction, countPerRow));
+    double keyFactor = computeCompositeKeyFactor(keys, leftRowCount, input.unfilteredRowCount());
+    return new Matches(
+        keyFactor * countPerRow, Math.min(1, keyFactor * Math.min(coveredFraction, countPerRow)));
   }
 
   private void markUnmatchedRows(Map<Column, ColumnEstimate> columns) {

@@ -2,6 +2,7 @@ package dev.trivet.optimizer.estimate;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
@@ -12,9 +13,11 @@ import dev.trivet.plan.PlanNode.Join;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,14 +50,22 @@ public record JoinGraph(
   public record KeyClass(List<Column> members, long mask) {}
 
   /** A conjunct that can be evaluated once the inputs in {@code mask} are joined. */
-  public record Condition(Expression predicate, long mask, @Nullable KeyOperands operands) {}
+  public record Condition(Expression predicate, long mask, @Nullable KeyOperands operands) {
+    /**
+     * Returns the equality of an operand over {@code firstMask} and one over {@code secondMask}, or
+     * null.
+     */
+    public Predicates.@Nullable Equality findKey(long firstMask, long secondMask) {
+      return operands == null ? null : operands.orient(firstMask, secondMask);
+    }
+  }
 
   /** The operands of an equality, each with the inputs that it reads. */
   public record KeyOperands(Predicates.Equality equality, long leftMask, long rightMask) {
     /**
      * Returns the equality with the operand over {@code mask} first, or null if it is no key there.
      */
-    public Predicates.@Nullable Equality orient(long mask, long otherMask) {
+    private Predicates.@Nullable Equality orient(long mask, long otherMask) {
       if (contains(mask, leftMask) && contains(otherMask, rightMask)) {
         return equality;
       }
@@ -71,6 +82,15 @@ public record JoinGraph(
    */
   public static boolean isRoot(PlanNode node) {
     return node instanceof Join || JoinGraphBuilder.canFlatten(node);
+  }
+
+  /**
+   * Returns whether {@code node} is the root of a graph that can take {@code inputCount} more
+   * inputs.
+   */
+  public static boolean canExtend(PlanNode node, int inputCount) {
+    return JoinGraphBuilder.canFlatten(node)
+        && JoinGraphBuilder.countInputs(node) + inputCount <= Long.SIZE;
   }
 
   public static boolean contains(long mask, long subset) {
@@ -92,10 +112,7 @@ public record JoinGraph(
   @Nullable Column findEqualColumn(Column column, long inputMask) {
     for (KeyClass keyClass : keyClasses) {
       if (contains(keyClass.mask(), inputMask) && keyClass.members().contains(column)) {
-        return keyClass.members().stream()
-            .filter(member -> getMask(member) == inputMask)
-            .findFirst()
-            .orElseThrow();
+        return findMember(keyClass, inputMask);
       }
     }
     return getMask(column) == inputMask ? column : null;
@@ -165,5 +182,69 @@ public record JoinGraph(
   /** Returns whether the plan for the inputs in {@code mask} has evaluated {@code condition}. */
   public boolean isEvaluated(Condition condition, long mask) {
     return contains(mask, condition.mask()) && Long.bitCount(mask) > 1;
+  }
+
+  /**
+   * Returns the keys of the input {@code inputMask}, with its own operand last, if it is
+   * semi-joined.
+   */
+  public List<Predicates.Equality> findSemiJoinKeys(long inputMask) {
+    DependentJoin join = findDependentJoin(inputMask);
+    return join == null || join.type() != JoinType.SEMI
+        ? List.of()
+        : findKeys(join.conditions(), join.requiredMask(), inputMask);
+  }
+
+  /**
+   * Returns the keys among {@code conditions}, each with its operand over {@code firstMask} first.
+   */
+  public static List<Predicates.Equality> findKeys(
+      List<Condition> conditions, long firstMask, long secondMask) {
+    return conditions.stream()
+        .map(condition -> condition.findKey(firstMask, secondMask))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  public boolean hasVolatileCondition() {
+    return Stream.concat(
+            conditions.stream(),
+            inputs.stream()
+                .map(Input::dependentJoin)
+                .filter(Objects::nonNull)
+                .flatMap(join -> join.conditions().stream()))
+        .anyMatch(condition -> ExpressionProperties.isVolatile(condition.predicate()));
+  }
+
+  /**
+   * Returns this graph with {@code node}, which has the same outputs, as its input {@code index}.
+   */
+  public JoinGraph withInput(int index, PlanNode node) {
+    List<Input> replaced = new ArrayList<>(inputs);
+    replaced.set(index, new Input(node, inputs.get(index).dependentJoin()));
+    return new JoinGraph(replaced, keyClasses, conditions, outputExpressions, inputIndexes);
+  }
+
+  /**
+   * Returns the keys of the inner join of two sets, each with its operand over {@code firstMask}
+   * first.
+   */
+  public List<Predicates.Equality> findInnerKeys(long firstMask, long secondMask) {
+    List<Predicates.Equality> keys = new ArrayList<>(findKeys(conditions, firstMask, secondMask));
+    for (KeyClass keyClass : keyClasses) {
+      if ((keyClass.mask() & firstMask) != 0 && (keyClass.mask() & secondMask) != 0) {
+        keys.add(
+            new Predicates.Equality(
+                findMember(keyClass, firstMask), findMember(keyClass, secondMask), false));
+      }
+    }
+    return keys;
+  }
+
+  private Column findMember(KeyClass keyClass, long mask) {
+    return keyClass.members().stream()
+        .filter(member -> contains(mask, getMask(member)))
+        .findFirst()
+        .orElseThrow();
   }
 }

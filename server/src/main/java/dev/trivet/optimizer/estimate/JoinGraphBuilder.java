@@ -45,7 +45,7 @@ final class JoinGraphBuilder {
   }
 
   /** Returns at least the number of inputs that flattening {@code node} gives. */
-  private static int countInputs(PlanNode node) {
+  static int countInputs(PlanNode node) {
     return switch (node) {
       case Join join ->
           countInputs(join.left())

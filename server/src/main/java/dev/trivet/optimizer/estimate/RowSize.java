@@ -5,8 +5,17 @@ package dev.trivet.optimizer.estimate;
  *
  * @param packedBits the bits of a row's packed words
  * @param stringBytes the bytes of a row's unpacked strings, with their lengths
+ * @param stringCount the unpacked strings of a row
  */
-public record RowSize(double rowCount, int columnCount, double packedBits, double stringBytes) {
+public record RowSize(
+    double rowCount, int columnCount, double packedBits, double stringBytes, int stringCount) {
+  /**
+   * A table with strings keeps a hash of each row's key, and an offset and a row index for each
+   * string.
+   */
+  private static final double TABLE_HASH_BITS = 33;
+
+  private static final double TABLE_OVERHEAD_BYTES_PER_STRING = 7;
   private static final double TABLE_OVERHEAD_BYTES_PER_ROW = 5;
 
   /** Returns the bytes of all rows in an exchange or a file. */
@@ -16,9 +25,11 @@ public record RowSize(double rowCount, int columnCount, double packedBits, doubl
 
   /** Returns the bytes of a hash table of all rows. */
   public double getTableBytes() {
+    double wordBits = packedBits + (stringCount > 0 ? TABLE_HASH_BITS : 0);
     return rowCount
-        * (Math.ceil(packedBits / Long.SIZE) * Long.BYTES
+        * (Math.ceil(wordBits / Long.SIZE) * Long.BYTES
             + stringBytes
+            + stringCount * TABLE_OVERHEAD_BYTES_PER_STRING
             + TABLE_OVERHEAD_BYTES_PER_ROW);
   }
 
@@ -28,6 +39,6 @@ public record RowSize(double rowCount, int columnCount, double packedBits, doubl
   }
 
   public RowSize withRowCount(double newRowCount) {
-    return new RowSize(newRowCount, columnCount, packedBits, stringBytes);
+    return new RowSize(newRowCount, columnCount, packedBits, stringBytes, stringCount);
   }
 }

@@ -26,6 +26,7 @@ import dev.trivet.storage.ColumnStatistics;
 import dev.trivet.storage.TableLayout;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,6 +57,7 @@ public final class ScanEstimator {
   private final List<Expression> conjuncts;
   private final Map<Column, ColumnEstimate> unfiltered = new HashMap<>();
   private final Map<Expression, Double> selectivities = new HashMap<>();
+  private final Map<Set<Column>, Double> combinationCounts = new HashMap<>();
   private final Map<Expression, Double> sampledCounts = new HashMap<>();
 
   ScanEstimator(Scan scan, Table table, Batch tableSample) {
@@ -152,6 +154,23 @@ public final class ScanEstimator {
     }
   }
 
+  /**
+   * Returns the combinations that {@code keys} could have in the table, given how they depend on
+   * each other.
+   */
+  double countSampledCombinations(Set<Column> keys) {
+    return combinationCounts.computeIfAbsent(
+        keys,
+        _ -> {
+          List<Double> counts =
+              keys.stream().map(key -> requireNonNull(unfiltered.get(key)).countGroups()).toList();
+          return Math.max(
+              Collections.max(counts),
+              counts.stream().reduce(1.0, (first, second) -> first * second)
+                  / SampleCorrelation.computeFactor(sample, columns, List.copyOf(keys)));
+        });
+  }
+
   /** Returns the sample rows that pass the filter, with the scan's columns; all if it fails. */
   Batch getMatchingSampleRows() {
     int[] matches = selectSampleRows(scan.filter());
@@ -170,8 +189,12 @@ public final class ScanEstimator {
       selectivity = (double) matches.length / sample.rowCount();
       matchingRows = new BatchGatherer(columns.size()).filter(sample, matches, matches.length);
     } else if (matches != null) {
+      // Even a few matches disprove a product of correlated conjuncts that is far below their
+      // share.
+      double rowFraction = 1.0 / Math.max(1, sample.rowCount());
       selectivity =
-          Math.min(selectivity, (double) MIN_MATCH_COUNT / Math.max(1, sample.rowCount()));
+          Math.clamp(
+              selectivity, 0.5 * matches.length * rowFraction, MIN_MATCH_COUNT * rowFraction);
     }
     double rowCount = Math.max(1, getTableRowCount() * selectivity);
     Map<Column, ColumnEstimate> estimates = new HashMap<>();
@@ -213,9 +236,12 @@ public final class ScanEstimator {
     ColumnEstimate stored = requireNonNull(unfiltered.get(column));
     List<Expression> ownConjuncts = findConjunctsOn(column);
     double ownSelectivity = multiplySelectivities(ownConjuncts);
+    boolean keepsAllValues = ownConjuncts.stream().allMatch(ScanEstimator::isNotNullTest);
+    double valueFraction =
+        keepsAllValues ? 1 : ownSelectivity / Math.max(ownSelectivity, 1 - stored.nullFraction());
     double keySpaceSize =
         Math.max(
-            1, Math.min(stored.distinctCount() * ownSelectivity, countListedValues(ownConjuncts)));
+            1, Math.min(stored.distinctCount() * valueFraction, countListedValues(ownConjuncts)));
     double keptFraction = Math.min(1, rowCount / (getTableRowCount() * ownSelectivity));
     double rowsPerValue = Math.max(1, getTableRowCount() / stored.distinctCount());
     double distinctCount = keySpaceSize * (1 - Math.pow(1 - keptFraction, rowsPerValue));
@@ -227,14 +253,25 @@ public final class ScanEstimator {
       range =
           findRange(column, range, matchingRows == null ? selectByRarestConjuncts() : matchingRows);
     }
+    if (range != null && rowsPerValue >= MIN_ROWS_PER_SAMPLED_VALUE) {
+      // A filter on the day leaves few years.
+      distinctCount = Math.min(distinctCount, range.getLength());
+    }
     return new ColumnEstimate(
         Math.max(1, distinctCount),
         keySpaceSize,
         ownConjuncts.isEmpty() ? stored.nullFraction() : 0,
         range,
         stored.averageLength(),
-        ownConjuncts.isEmpty() ? stored.frequentValues() : List.of(),
-        new ColumnEstimate.Origin(columns.getFirst().id(), rowCount));
+        keepsAllValues ? stored.frequentValues() : List.of(),
+        new ColumnEstimate.Origin(this, column, rowCount));
+  }
+
+  private static boolean isNotNullTest(Expression conjunct) {
+    return conjunct instanceof Call not
+        && not.function().equals("not")
+        && not.arguments().getFirst() instanceof Call test
+        && test.function().equals("is_null");
   }
 
   private static double countListedValues(List<Expression> ownConjuncts) {

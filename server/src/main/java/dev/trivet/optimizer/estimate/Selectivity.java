@@ -7,10 +7,15 @@ import dev.trivet.plan.Expression.And;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Case;
 import dev.trivet.plan.Expression.Cast;
+import dev.trivet.plan.Expression.Coalesce;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expression.InList;
 import dev.trivet.plan.Expression.Or;
 import dev.trivet.plan.Expressions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +28,12 @@ final class Selectivity {
   private static final double PATTERN_SELECTIVITY = 0.1;
   private static final double UNKNOWN_SELECTIVITY = 0.5;
 
+  /**
+   * Computed values such as counts and differences repeat far more than their distinct counts
+   * suggest.
+   */
+  private static final double MIN_GUESSED_SELECTIVITY = 0.1;
+
   private final Function<Column, ColumnEstimate> columns;
 
   /** Gives the distinct values of an expression that a sample shows to have few; else infinity. */
@@ -32,6 +43,35 @@ final class Selectivity {
       Function<Column, ColumnEstimate> columns, ToDoubleFunction<Expression> sampledCounts) {
     this.columns = columns;
     this.sampledCounts = sampledCounts;
+  }
+
+  /**
+   * Estimates a predicate that is no join key. Its conjuncts may be correlated, so only the most
+   * selective one counts in full, and each further one with half the exponent of the previous.
+   */
+  double estimateFilter(Expression predicate) {
+    double product = 1;
+    double exponent = 1;
+    for (double fraction :
+        Expressions.splitConjuncts(predicate).stream()
+            .mapToDouble(this::estimateConjunct)
+            .sorted()
+            .toArray()) {
+      product *= Math.pow(fraction, exponent);
+      exponent /= 2;
+    }
+    return product;
+  }
+
+  private double estimateConjunct(Expression conjunct) {
+    Set<Column> read = Expressions.findColumns(conjunct);
+    boolean isGuess =
+        read.size() > 1
+            || read.stream().map(columns).anyMatch(ColumnEstimate::isComputed)
+            || (conjunct instanceof Call call
+                && !call.arguments().stream()
+                    .allMatch(operand -> operand instanceof Column || operand instanceof Constant));
+    return Math.max(isGuess ? MIN_GUESSED_SELECTIVITY : 0, estimate(conjunct));
   }
 
   double estimate(Expression predicate) {
@@ -55,7 +95,12 @@ final class Selectivity {
   ColumnEstimate describe(Expression expression) {
     return switch (expression) {
       case Column column -> columns.apply(column);
-      case Cast cast -> ColumnEstimate.ofDistinctCount(describe(cast.argument()).distinctCount());
+      case Cast cast when sampledCounts.applyAsDouble(cast) == Double.POSITIVE_INFINITY ->
+          describe(cast.argument()).mapValues();
+      case Coalesce coalesce ->
+          ColumnEstimate.mergeAlternatives(
+                  coalesce.arguments().stream().map(this::describe).toList())
+              .withNullFraction(0);
       case Case choice ->
           ColumnEstimate.ofDistinctCount(
               describe(choice.otherwise()).distinctCount()
@@ -63,18 +108,27 @@ final class Selectivity {
                       .mapToDouble(result -> describe(result).distinctCount())
                       .sum());
       default ->
-          ColumnEstimate.ofDistinctCount(
-              expression.type().equals(DataType.BOOLEAN) ? 2 : countInputCombinations(expression));
+          expression.type().equals(DataType.BOOLEAN)
+              ? ColumnEstimate.ofDistinctCount(2)
+              : describeFunction(expression);
     };
   }
 
-  private double countInputCombinations(Expression expression) {
-    double count = 1;
-    for (Column column : Expressions.findColumns(expression)) {
-      count *= columns.apply(column).distinctCount();
-    }
-    return Math.min(
-        Math.min(count, sampledCounts.applyAsDouble(expression)), Estimator.MAX_ROW_COUNT);
+  /** A function has at most as many values as its arguments have combinations. */
+  private ColumnEstimate describeFunction(Expression expression) {
+    Map<Column, ColumnEstimate> arguments = new HashMap<>();
+    Expressions.findColumns(expression)
+        .forEach(column -> arguments.put(column, columns.apply(column)));
+    double combinationCount =
+        new Estimate(Estimator.MAX_ROW_COUNT, Estimator.MAX_ROW_COUNT, arguments)
+            .countKeyCombinations(List.copyOf(arguments.keySet()));
+    ColumnEstimate result =
+        ColumnEstimate.ofDistinctCount(
+            Math.min(combinationCount, sampledCounts.applyAsDouble(expression)));
+    return result.withAverageLength(
+        arguments.values().stream()
+            .mapToDouble(ColumnEstimate::averageLength)
+            .reduce(result.averageLength(), Math::max));
   }
 
   private double estimateCall(Call call) {
@@ -84,7 +138,9 @@ final class Selectivity {
       case "<", "<=" -> estimateLessThan(call.arguments().getFirst(), call.arguments().getLast());
       case ">", ">=" -> estimateLessThan(call.arguments().getLast(), call.arguments().getFirst());
       case "not" -> Math.max(PATTERN_SELECTIVITY, 1 - estimate(call.arguments().getFirst()));
-      case "is_null" -> describe(call.arguments().getFirst()).nullFraction();
+      // Above an outer join, the NULL fraction is itself an estimate.
+      case "is_null" ->
+          Math.max(MIN_GUESSED_SELECTIVITY, describe(call.arguments().getFirst()).nullFraction());
       case "like", "ilike" -> PATTERN_SELECTIVITY;
       default -> UNKNOWN_SELECTIVITY;
     };

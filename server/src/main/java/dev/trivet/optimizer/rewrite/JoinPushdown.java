@@ -2,6 +2,7 @@ package dev.trivet.optimizer.rewrite;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.plan.Column;
+import dev.trivet.plan.Domains;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Constant;
@@ -31,6 +32,7 @@ final class JoinPushdown {
     rightColumns = Set.copyOf(join.right().outputs());
     above = new ArrayList<>(conjuncts);
     condition = Predicates.normalize(List.of(join.residual()));
+    condition.replaceAll(this::simplifyNullSafeKey);
   }
 
   /** Returns a plan for the rows of {@code join} that satisfy the normalized {@code conjuncts}. */
@@ -70,8 +72,10 @@ final class JoinPushdown {
       List<Expression> facts = collectFacts();
       if (!type.keepsUnmatchedLeft()) {
         moveCondition(facts, leftColumns, toLeft);
+        rejectNullGroups(join.left(), toLeft);
       }
       moveCondition(facts, rightColumns, toRight);
+      rejectNullGroups(join.right(), toRight);
     }
     // The conjuncts that stay here still reject the NULL-extended rows of outer joins below.
     List<Expression> requiredOfLeft =
@@ -103,5 +107,38 @@ final class JoinPushdown {
         target.add(Predicates.projectDisjunction(disjunction, columns));
       }
     }
+  }
+
+  /** The group of a NULL key matches nothing, and is often the largest by far. */
+  private void rejectNullGroups(PlanNode input, List<Expression> target) {
+    for (Expression conjunct : condition) {
+      for (Column key : Predicates.findEqualColumns(conjunct)) {
+        if (GroupingKeys.isGroupingKey(input, key) && isNullable(key)) {
+          target.add(
+              new Call(
+                  "not",
+                  List.of(new Call("is_null", List.of(key), DataType.BOOLEAN)),
+                  DataType.BOOLEAN));
+        }
+      }
+    }
+  }
+
+  /**
+   * Only {@code =} is transitive in the join graph and gets runtime filters. As a conjunct, NULL is
+   * as good as false.
+   */
+  private Expression simplifyNullSafeKey(Expression conjunct) {
+    return Predicates.findEquality(conjunct)
+                instanceof Predicates.Equality(Column left, Column right, boolean nullSafe)
+            && nullSafe
+            && !(isNullable(left) && isNullable(right))
+        ? Predicates.createEquality(left, right)
+        : conjunct;
+  }
+
+  private boolean isNullable(Column column) {
+    PlanNode input = leftColumns.contains(column) ? join.left() : join.right();
+    return Domains.getFields(input).get(column.findIndex(input.outputs())).domain().nullable();
   }
 }

@@ -1,8 +1,10 @@
 package dev.trivet.optimizer.rewrite;
 
+import dev.trivet.columnar.DataType;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
+import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
@@ -23,6 +25,7 @@ import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Window;
 import dev.trivet.plan.SortKey;
+import dev.trivet.sql.planner.ColumnRenamer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -189,5 +192,27 @@ public final class PlanNodes {
         filter,
         scan.runtimeFilters(),
         scan.outputs());
+  }
+
+  public static List<Expression> substituteAll(
+      List<? extends Expression> expressions, Map<Column, Expression> definitions) {
+    return expressions.stream()
+        .map(expression -> Expressions.substitute(expression, definitions))
+        .toList();
+  }
+
+  /** Marks {@code input} to be computed once, under an identifier that the binder never gives. */
+  public static Shared createShared(PlanNode input, ColumnAllocator allocator) {
+    // No other identifier is below -1, and column identifiers are unique.
+    return new Shared(-2 - allocator.allocate("shared", DataType.BIGINT).id(), input);
+  }
+
+  /** Returns a logical plan like {@code plan}, with a new column in place of each. */
+  public static PlanNode copyPlan(PlanNode plan, ColumnAllocator allocator) {
+    Map<Column, Column> copies = new HashMap<>();
+    return ColumnRenamer.rename(
+        plan,
+        column ->
+            copies.computeIfAbsent(column, _ -> allocator.allocate(column.name(), column.type())));
   }
 }

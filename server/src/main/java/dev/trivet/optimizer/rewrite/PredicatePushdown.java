@@ -69,7 +69,7 @@ final class PredicatePushdown {
         PlanNodes.mapByIndex(project.outputs(), project.expressions());
     definitions.values().removeIf(ExpressionProperties::isVolatile);
     List<Expression> movable =
-        substituteAll(extractMovable(conjuncts, definitions.keySet()), definitions);
+        PlanNodes.substituteAll(extractMovable(conjuncts, definitions.keySet()), definitions);
     return PlanNodes.createFilter(
         PlanNodes.replaceInput(project, push(project.input(), movable)), conjuncts);
   }
@@ -80,7 +80,8 @@ final class PredicatePushdown {
         child ->
             push(
                 child,
-                substituteAll(conjuncts, PlanNodes.mapByIndex(union.outputs(), child.outputs()))));
+                PlanNodes.substituteAll(
+                    conjuncts, PlanNodes.mapByIndex(union.outputs(), child.outputs()))));
   }
 
   /**
@@ -92,12 +93,5 @@ final class PredicatePushdown {
         keys.isEmpty() ? List.of() : extractMovable(conjuncts, Set.copyOf(keys));
     return PlanNodes.createFilter(
         PlanNodes.replaceInput(node, push(node.input(), movable)), conjuncts);
-  }
-
-  private static List<Expression> substituteAll(
-      List<Expression> conjuncts, Map<Column, Expression> definitions) {
-    return conjuncts.stream()
-        .map(conjunct -> Expressions.substitute(conjunct, definitions))
-        .toList();
   }
 }

@@ -1,7 +1,6 @@
 package dev.trivet.optimizer.search;
 
 import dev.trivet.execution.aggregation.SplitAggregates;
-import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
 import dev.trivet.optimizer.cost.Tasks;
@@ -29,6 +28,7 @@ final class AggregatePlanner {
   private final CostModel model;
   private final Aggregate aggregate;
   private final Estimate input;
+  private final double keyCombinationCount;
   private final RowSize outputSize;
   private final @Nullable SplitAggregates split;
   private final Frontier results;
@@ -38,6 +38,8 @@ final class AggregatePlanner {
     this.aggregate = aggregate;
     model = context.model();
     input = context.estimator().estimate(aggregate.input());
+    keyCombinationCount =
+        context.estimator().countKeyCombinations(aggregate.input(), aggregate.keys());
     outputSize = context.estimator().estimateSize(aggregate);
     split = SplitAggregates.split(aggregate.calls(), context.allocator());
     results = new Frontier(context);
@@ -127,8 +129,7 @@ final class AggregatePlanner {
     }
     int taskCount = candidate.getTasks().taskCount();
     double taskRowCount = candidate.size().rowCount() / taskCount;
-    double taskGroupCount =
-        Estimate.countDistinctDraws(input.countKeyCombinations(aggregate.keys()), taskRowCount);
+    double taskGroupCount = Estimate.countDistinctDraws(keyCombinationCount, taskRowCount);
     if (hasComputedKey()) {
       // Its distinct count is only an upper bound, and a partial step that does not reduce bypasses
       // itself.
@@ -181,18 +182,8 @@ final class AggregatePlanner {
     if (distribution.bucketLocal()) {
       double cpuNanos =
           getAggregationNanos(candidate.size(), outputSize, model.getBucketCount(), calls);
-      double workerBytes =
-          outputSize.getTableBytes()
-              / model.getBucketCount()
-              * tasks.taskCount()
-              * tasks.memoryFactor();
-      Cost cost = candidate.cost().addStage(tasks.getCpuWork(cpuNanos), workerBytes);
-      return new Candidate(
-          new Step.Operator(candidate, factory, true),
-          outputSize,
-          distribution,
-          cost,
-          candidate.sourceIds());
+      return candidate.addBucketOperator(
+          factory, outputSize, cpuNanos, outputSize.getTableBytes(), model);
     }
     double cpuNanos = getAggregationNanos(candidate.size(), outputSize, tasks.taskCount(), calls);
     double stateBytes =

@@ -59,6 +59,27 @@ record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, 
         new BitSet());
   }
 
+  /**
+   * Adds an operator that runs once for each bucket, and holds that bucket's part of {@code
+   * stateBytes}.
+   */
+  Candidate addBucketOperator(
+      UnaryOperator<PlanNode> factory,
+      RowSize outputSize,
+      double cpuNanos,
+      double stateBytes,
+      CostModel model) {
+    Tasks tasks = getTasks();
+    double workerBytes =
+        stateBytes / model.getBucketCount() * tasks.taskCount() * tasks.memoryFactor();
+    return new Candidate(
+        new Step.Operator(this, factory, true),
+        outputSize,
+        distribution,
+        cost.addStage(tasks.getCpuWork(cpuNanos), workerBytes),
+        sourceIds);
+  }
+
   /** Sends the rows to {@code target} by {@code routing}. */
   Candidate addExchange(Routing routing, Distribution target, CostModel model) {
     Work work = model.getRepartitionWork(size, getTasks(), target.tasks());

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes a join whose build rows lie beside the scan that its probe rows come from. Its runtime
- * filter needs no broadcast, and drops rows before the exchanges between that scan and the join.
+ * filter needs no broadcast, and drops rows before the stages between that scan and the join.
  */
 final class ColocatedFilter {
   private ColocatedFilter() {}
@@ -17,7 +17,6 @@ final class ColocatedFilter {
   static boolean isAvailable(JoinProblem problem, Candidate probe, Candidate build) {
     if (problem.matchFraction() > RuntimeFilterPlacer.MAX_MATCH_FRACTION
         || problem.type().keepsUnmatchedLeft()
-        || !(probe.step() instanceof Step.Transfer)
         || build.getTasks().owners() != Owners.SCAN_TASKS) {
       return false;
     }

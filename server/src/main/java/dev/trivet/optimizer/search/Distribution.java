@@ -2,6 +2,7 @@ package dev.trivet.optimizer.search;
 
 import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -79,5 +80,25 @@ record Distribution(Tasks tasks, List<BitSet> keys, boolean nullsScattered, bool
         && (isSingle() || keys.equals(other.keys))
         && (!nullsScattered || other.nullsScattered)
         && (bucketLocal || !other.bucketLocal);
+  }
+
+  /**
+   * Returns the ids of the {@code outputs} that every projection copies from one of {@code
+   * inputIds}.
+   */
+  static BitSet findCopies(
+      BitSet inputIds, List<Column> outputs, List<List<Expression>> projections) {
+    BitSet outputIds = new BitSet();
+    for (int index = 0; index < outputs.size(); index++) {
+      int outputIndex = index;
+      if (projections.stream()
+          .allMatch(
+              projection ->
+                  projection.get(outputIndex) instanceof Column column
+                      && inputIds.get(column.id()))) {
+        outputIds.set(outputs.get(index).id());
+      }
+    }
+    return outputIds;
   }
 }

@@ -3,7 +3,6 @@ package dev.trivet.optimizer.search;
 import dev.trivet.execution.aggregation.SplitAggregates;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.optimizer.PlannerSettings.Optimization;
-import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.estimate.JoinTrees;
@@ -61,7 +60,6 @@ final class EagerAggregation {
     // Corrections apply to row counts, so the group counts beside them remain too low.
     if (!JoinGraph.isRoot(aggregate.input())
         || context.correctionCount() > 0
-        || context.settings().strategy() != Strategy.BALANCED
         || !context.settings().allows(Optimization.EAGER_AGGREGATION)) {
       return List.of();
     }
@@ -77,8 +75,7 @@ final class EagerAggregation {
     // The early aggregate also sees rows that a late join drops, and those must raise no error.
     boolean canMove =
         arguments.stream().map(this::resolve).noneMatch(ExpressionProperties::canFail)
-            && graph.conditions().stream()
-                .noneMatch(condition -> ExpressionProperties.isVolatile(condition.predicate()));
+            && !graph.hasVolatileCondition();
     long fewGroupsMask = 0;
     long reducingMask = 0;
     for (long early = canMove ? removeOneInput(graph.getFullMask()) : 0;

@@ -191,12 +191,11 @@ public final class GlobalWindows {
   }
 
   private SharedRows share(PlanNode input) {
-    // No other identifier is below -1, and column identifiers are unique.
-    int id = -2 - allocator.allocate("shared", DataType.BIGINT).id();
+    Shared original = PlanNodes.createShared(input, allocator);
     List<Column> copies = input.outputs().stream().map(this::copyColumn).toList();
     return new SharedRows(
-        new Shared(id, input),
-        new Shared(id, new Project(input, copies, List.copyOf(input.outputs()))));
+        original,
+        new Shared(original.id(), new Project(input, copies, List.copyOf(input.outputs()))));
   }
 
   private Column copyColumn(Column column) {

@@ -82,11 +82,11 @@ final class JoinCosts {
             : build.cost().closePipeline(buildWork, memory.heldBytes());
     Cost cost = probe.cost().combine(buildCost).addStage(probeWork, 0);
     boolean globalFilter = false;
-    if (locality == Locality.PER_TASK
+    if (locality != Locality.REPLICATED
         && context.usesRuntimeFilters()
         && ColocatedFilter.isAvailable(problem, probe, build)) {
       cost =
-          filterScan(model, problem, probe, build.size().rowCount() / tasks.taskCount())
+          filterScan(model, problem, probe, build.size().rowCount() * tableBytes / totalBytes)
               .combine(buildCost)
               .addStage(probeWork.multiply(problem.matchFraction()), 0);
     } else if (locality == Locality.PER_TASK
@@ -181,7 +181,7 @@ final class JoinCosts {
     for (JoinProblem.Key key : problem.keys()) {
       keyBits += Math.log(key.build().estimate().keySpaceSize()) / Math.log(2) + 1;
     }
-    RowSize keys = new RowSize(build.rowCount(), problem.keys().size(), keyBits, 0);
+    RowSize keys = new RowSize(build.rowCount(), problem.keys().size(), keyBits, 0, 0);
     double filterBytes = FILTER_BYTES_PER_KEY * keys.rowCount();
     Work spreadWork =
         model

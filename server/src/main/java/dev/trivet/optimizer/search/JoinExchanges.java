@@ -2,6 +2,7 @@ package dev.trivet.optimizer.search;
 
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.Tasks;
+import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.FrequentKeys;
 import dev.trivet.optimizer.estimate.FrequentKeys.FrequentKey;
 import dev.trivet.plan.Column;
@@ -79,32 +80,55 @@ final class JoinExchanges {
   }
 
   /** Returns the hashes of the probe keys that would overload one of {@code tasks}. */
-  List<Long> findHotHashes(Tasks tasks) {
-    return getFrequentKeys(JoinProblem.Side.PROBE).stream()
-        .takeWhile(frequent -> frequent.fraction() * tasks.taskCount() >= HOT_KEY_TASK_SHARE)
-        .map(FrequentKey::hash)
-        .toList();
+  List<Long> findHotHashes(List<JoinProblem.Key> keys, Tasks tasks) {
+    return (keys.size() == 1
+            ? getFrequentKeys(JoinProblem.Side.PROBE)
+            : findFrequentKeys(JoinProblem.Side.PROBE, keys))
+        .stream()
+            .takeWhile(frequent -> frequent.fraction() * tasks.taskCount() >= HOT_KEY_TASK_SHARE)
+            .map(FrequentKey::hash)
+            .toList();
   }
 
   /**
    * Repartitions one side, except that hot probe rows stay and their build rows go to every task.
    */
   Candidate repartitionAroundHotKeys(
-      Candidate input, JoinProblem.Side side, List<Long> hotHashes, Tasks tasks) {
+      Candidate input,
+      JoinProblem.Side side,
+      List<JoinProblem.Key> keys,
+      List<Long> hotHashes,
+      Tasks tasks) {
     Routing routing =
         new Routing.Hash(
-            problem.keys().stream().map(key -> key.getOperand(side).column()).toList(),
+            keys.stream().map(key -> key.getOperand(side).column()).toList(),
             tasks.owners(),
             tasks.taskCount(),
             !isNullSafe(),
             hotHashes,
             side == JoinProblem.Side.BUILD);
-    Tasks receivers = tasks;
-    if (side == JoinProblem.Side.BUILD) {
-      double hotFraction = estimateLargestFraction(side, problem.keys()) * hotHashes.size();
-      receivers = model.addSkew(tasks, Math.min(1, hotFraction));
+    if (side == JoinProblem.Side.PROBE) {
+      return input.addExchange(routing, Distribution.ofTasks(tasks), model);
     }
-    return input.addExchange(routing, Distribution.ofTasks(receivers), model);
+    double hotFraction = Math.min(1, estimateLargestFraction(side, keys) * hotHashes.size());
+    Candidate sent =
+        input.addExchange(routing, Distribution.ofTasks(model.addSkew(tasks, hotFraction)), model);
+    if (!input.getTasks().hasSameOwners(tasks)
+        || !problem.findPartitioningKeys(input.distribution(), side).equals(keys)) {
+      return sent;
+    }
+    // The other rows are on their tasks already, so only the hot ones cross a link.
+    Work work =
+        Work.ofCpu(model.getRepartitionWork(input.size(), tasks, tasks).cpuSeconds())
+            .add(
+                model.getBroadcastWork(
+                    input.size().withRowCount(hotFraction * input.size().rowCount())));
+    return new Candidate(
+        sent.step(),
+        sent.size(),
+        sent.distribution(),
+        input.cost().addStage(work, 0),
+        sent.sourceIds());
   }
 
   /** Returns the part of one side's rows that has the most frequent value of {@code keys}. */
@@ -119,14 +143,15 @@ final class JoinExchanges {
   }
 
   private List<FrequentKey> getFrequentKeys(JoinProblem.Side side) {
-    return frequentKeys.computeIfAbsent(
-        side,
-        _ ->
-            finder.find(
-                problem.estimator(),
-                side == JoinProblem.Side.PROBE ? problem.probeMask() : problem.buildMask(),
-                problem.keys().stream().map(key -> key.getOperand(side).definition()).toList(),
-                isNullSafe()));
+    return frequentKeys.computeIfAbsent(side, _ -> findFrequentKeys(side, problem.keys()));
+  }
+
+  private List<FrequentKey> findFrequentKeys(JoinProblem.Side side, List<JoinProblem.Key> keys) {
+    return finder.find(
+        problem.estimator(),
+        side == JoinProblem.Side.PROBE ? problem.probeMask() : problem.buildMask(),
+        keys.stream().map(key -> key.getOperand(side).definition()).toList(),
+        isNullSafe());
   }
 
   private boolean isNullSafe() {

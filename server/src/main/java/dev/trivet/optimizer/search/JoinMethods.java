@@ -14,12 +14,16 @@ final class JoinMethods {
   /** Repartitioning by one key of several is even enough with this many values for each task. */
   private static final double MIN_KEY_VALUES_PER_TASK = 100;
 
+  /** A boundary's round trips cost a few percent of this much work. */
+  private static final double MIN_PROTECTED_SECONDS = 1;
+
   private final SearchContext context;
   private final CostModel model;
   private final JoinExchanges exchanges;
   private final JoinProblem problem;
   private final Frontier probes;
   private final Frontier builds;
+
   private final Consumer<Candidate> results;
   private boolean hasColocatedInputs;
 
@@ -32,10 +36,32 @@ final class JoinMethods {
     this.context = context;
     this.problem = problem;
     this.probes = probes;
-    this.builds = builds;
+
     this.results = results;
     model = context.model();
     exchanges = new JoinExchanges(context, problem);
+    this.builds = hasDoubtfulBuild() ? builds.map(this::storeIfCostly) : builds;
+  }
+
+  /**
+   * Ends a fragment after a subquery whose small estimate is a guess, and whose first row follows
+   * long work. The run then revises the plan with the exact size, and keeps that work.
+   */
+  private Candidate storeIfCostly(Candidate build) {
+    return build.cost().past().phaseSeconds() >= MIN_PROTECTED_SECONDS
+            && build.findResidentFraction(model) == 1
+        ? build.materialize(1)
+        : build;
+  }
+
+  private boolean hasDoubtfulBuild() {
+    if (Long.bitCount(problem.buildMask()) > 1
+        || !context.settings().allows(Optimization.REPLANNING)) {
+      return false;
+    }
+    double rowCount = problem.estimator().estimateRowCount(problem.buildMask());
+    return problem.estimator().estimatePessimisticRowCount(problem.buildMask(), rowCount)
+        >= PlanTrace.MIN_ERROR_FACTOR * rowCount;
   }
 
   void offerAll() {
@@ -137,6 +163,12 @@ final class JoinMethods {
               build,
               JoinCosts.Locality.PER_TASK);
         }
+        // A smaller build side costs little to move, and then needs fewer messages.
+        if (build.size().getTableBytes() > context.getMemoryPressureBytes()
+            && keys.size() == problem.keys().size()
+            && keys.containsAll(problem.keys())) {
+          offerAroundHotKeys(build, keys, build.getTasks());
+        }
       }
     }
   }
@@ -162,11 +194,7 @@ final class JoinMethods {
         offerRepartitioned(List.of(key), tasks);
       }
     }
-    if (!problem.type().tracksRightMatches()
-        && !tasks.isSingle()
-        && context.settings().allows(Optimization.HOT_KEYS)) {
-      offerAroundHotKeys(tasks);
-    }
+    offerAroundHotKeys(builds.getFastest(), problem.keys(), tasks);
   }
 
   private void offerRepartitioned(List<JoinProblem.Key> keys, Tasks tasks) {
@@ -181,14 +209,19 @@ final class JoinMethods {
     }
   }
 
-  private void offerAroundHotKeys(Tasks tasks) {
-    List<Long> hotHashes = exchanges.findHotHashes(tasks);
+  /** {@code keys} has all of the join's keys, in hash order. */
+  private void offerAroundHotKeys(Candidate build, List<JoinProblem.Key> keys, Tasks tasks) {
+    if (problem.type().tracksRightMatches()
+        || tasks.isSingle()
+        || !context.settings().allows(Optimization.HOT_KEYS)) {
+      return;
+    }
+    List<Long> hotHashes = exchanges.findHotHashes(keys, tasks);
     if (!hotHashes.isEmpty()) {
       offer(
           exchanges.repartitionAroundHotKeys(
-              probes.getFastest(), JoinProblem.Side.PROBE, hotHashes, tasks),
-          exchanges.repartitionAroundHotKeys(
-              builds.getFastest(), JoinProblem.Side.BUILD, hotHashes, tasks),
+              probes.getFastest(), JoinProblem.Side.PROBE, keys, hotHashes, tasks),
+          exchanges.repartitionAroundHotKeys(build, JoinProblem.Side.BUILD, keys, hotHashes, tasks),
           JoinCosts.Locality.PER_TASK);
     }
   }

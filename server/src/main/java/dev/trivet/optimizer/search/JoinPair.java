@@ -178,10 +178,7 @@ final class JoinPair {
   }
 
   private void addCondition(JoinGraph.Condition condition) {
-    Predicates.Equality equality =
-        condition.operands() == null
-            ? null
-            : condition.operands().orient(left.mask(), right.mask());
+    Predicates.Equality equality = condition.findKey(left.mask(), right.mask());
     if (equality == null) {
       residual.add(condition.predicate());
       return;

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,16 +80,26 @@ public final class LateMaterialization {
    */
   public static @Nullable PlanNode propose(
       PlanNode root, Estimator estimator, ColumnAllocator allocator) {
+    return replaceTopJoin(
+        root,
+        sort ->
+            sort.keys().getFirst().column().type().isOrderedLong()
+                ? new LateMaterialization(estimator, allocator, sort).propose()
+                : null);
+  }
+
+  /** Replaces the limited sort of a join below the projections at {@code root}, or returns null. */
+  static @Nullable PlanNode replaceTopJoin(
+      PlanNode root, Function<Sort, @Nullable PlanNode> replacer) {
     if (root instanceof Project project) {
-      PlanNode input = propose(project.input(), estimator, allocator);
+      PlanNode input = replaceTopJoin(project.input(), replacer);
       return input == null ? null : PlanNodes.replaceInput(project, input);
     }
     if (root instanceof Sort sort
         && sort.limit() <= MAX_LIMIT - sort.offset()
         && !sort.keys().isEmpty()
-        && sort.keys().getFirst().column().type().isOrderedLong()
         && JoinGraph.isRoot(sort.input())) {
-      return new LateMaterialization(estimator, allocator, sort).propose();
+      return replacer.apply(sort);
     }
     return null;
   }

@@ -40,7 +40,7 @@ final class PlanRepricer {
               planned.size(),
               union.inputs().stream()
                   .map(input -> reprice(input).cost())
-                  .reduce(Cost::combine)
+                  .reduce(Cost::concatenate)
                   .orElseThrow());
     };
   }

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 /** Connects a built plan to the candidates that it came from, so that a run can revise it. */
 public final class PlanTrace {
   /** An estimate within this factor of the observed rows is not worth another search. */
-  private static final double MIN_ERROR_FACTOR = 3;
+  static final double MIN_ERROR_FACTOR = 3;
 
   /** Added to both row counts in that comparison, so that a handful of rows is no error. */
   private static final double ROW_COUNT_SLACK = 10;

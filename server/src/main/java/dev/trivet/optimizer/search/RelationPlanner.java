@@ -31,7 +31,6 @@ import dev.trivet.plan.PlanNode.Window;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -89,14 +88,20 @@ final class RelationPlanner {
           planProjections(
               project,
               List.of(project.expressions()),
-              plan(project.input(), mapToInput(project, colocatingKeys)));
+              plan(project.input(), mapToInput(project, project.expressions(), colocatingKeys)));
       case Expand expand -> planProjections(expand, expand.projections(), plan(expand.input()));
       case Aggregate aggregate -> planAggregate(aggregate, colocatingKeys);
-      case Window window ->
-          plan(window.input()).map(candidate -> sorts.planWindow(window, candidate));
+      case Window window -> planWindow(window, colocatingKeys);
       case Sort sort -> plan(sort.input()).map(candidate -> sorts.planInnerSort(sort, candidate));
       case TopFilter top -> plan(top.input()).map(candidate -> sorts.planTopFilter(top, candidate));
-      case Union union -> createFrontier(planUnion(union));
+      case Union union ->
+          new UnionPlanner(
+                  context,
+                  union,
+                  union.children().stream()
+                      .map(child -> plan(child, mapToInput(union, child.outputs(), colocatingKeys)))
+                      .toList())
+              .plan();
       case Shared shared -> createFrontier(planShared(shared));
       default ->
           throw new IllegalArgumentException(
@@ -135,6 +140,25 @@ final class RelationPlanner {
     return frontier.trim();
   }
 
+  /**
+   * One exchange serves an aggregate and several windows if it uses the keys that they have in
+   * common.
+   */
+  private Frontier planWindow(Window window, List<List<Column>> colocatingKeys) {
+    List<Column> keys = window.partitionKeys();
+    List<List<Column>> commonKeys = colocatingKeys.stream().filter(keys::containsAll).toList();
+    Frontier inputs =
+        plan(
+            window.input(),
+            keys.isEmpty() || commonKeys.contains(keys)
+                ? commonKeys
+                : PlanNodes.concat(commonKeys, List.of(keys)));
+    Frontier results = inputs.map(input -> sorts.planWindow(window, input, keys));
+    commonKeys.forEach(
+        common -> results.add(sorts.planWindow(window, inputs.getFastest(), common)));
+    return results.trim();
+  }
+
   private Frontier planFilter(Filter filter, Frontier inputs) {
     RowSize size = estimator.estimateSize(filter);
     return inputs.map(
@@ -170,33 +194,15 @@ final class RelationPlanner {
             input.addOperator(
                 factory,
                 size,
-                input.distribution().mapKeys(ids -> findCopies(ids, node.outputs(), projections)),
+                input
+                    .distribution()
+                    .mapKeys(ids -> Distribution.findCopies(ids, node.outputs(), projections)),
                 CpuCosts.getExpressionNanos(input.size().rowCount(), operationCount)));
   }
 
-  /**
-   * Returns the ids of the {@code outputs} that every projection copies from one of {@code
-   * inputIds}.
-   */
-  private static BitSet findCopies(
-      BitSet inputIds, List<Column> outputs, List<List<Expression>> projections) {
-    BitSet outputIds = new BitSet();
-    for (int index = 0; index < outputs.size(); index++) {
-      int outputIndex = index;
-      if (projections.stream()
-          .allMatch(
-              projection ->
-                  projection.get(outputIndex) instanceof Column column
-                      && inputIds.get(column.id()))) {
-        outputIds.set(outputs.get(index).id());
-      }
-    }
-    return outputIds;
-  }
-
-  private static List<List<Column>> mapToInput(Project project, List<List<Column>> keyLists) {
-    Map<Column, Expression> definitions =
-        PlanNodes.mapByIndex(project.outputs(), project.expressions());
+  private static List<List<Column>> mapToInput(
+      PlanNode node, List<? extends Expression> values, List<List<Column>> keyLists) {
+    Map<Column, Expression> definitions = PlanNodes.mapByIndex(node.outputs(), values);
     return keyLists.stream()
         .filter(keys -> keys.stream().allMatch(key -> definitions.get(key) instanceof Column))
         .map(
@@ -211,24 +217,6 @@ final class RelationPlanner {
     List<Expression> children = Expressions.getChildren(expression);
     return (children.isEmpty() ? 0 : 1)
         + children.stream().mapToLong(RelationPlanner::countOperations).sum();
-  }
-
-  private Candidate planUnion(Union union) {
-    List<Candidate> inputs =
-        union.children().stream().map(child -> plan(child).getFastest()).toList();
-    // The widest input's tasks include task 0, so the union is on one task only if every input is.
-    Tasks tasks =
-        inputs.stream()
-            .map(Candidate::getTasks)
-            .max(Comparator.comparingInt(Tasks::taskCount))
-            .orElseThrow();
-    Cost cost = inputs.stream().map(Candidate::cost).reduce(Cost::combine).orElseThrow();
-    return new Candidate(
-        new Step.Concatenate(inputs, union.outputs()),
-        estimator.estimateSize(union),
-        Distribution.ofTasks(tasks),
-        cost,
-        new BitSet());
   }
 
   /** The first use computes the input as a fragment. Every use reads that fragment's output. */
@@ -246,7 +234,9 @@ final class RelationPlanner {
     List<List<Expression>> renaming = List.of(List.copyOf(stored.read().outputs()));
     return createSource(read, candidate.size(), candidate.getTasks(), candidate.cost().fixedWork())
         .withDistribution(
-            candidate.distribution().mapKeys(ids -> findCopies(ids, shared.outputs(), renaming)));
+            candidate
+                .distribution()
+                .mapKeys(ids -> Distribution.findCopies(ids, shared.outputs(), renaming)));
   }
 
   private static Candidate createSource(PlanNode leaf, RowSize size, Tasks tasks, Work work) {

@@ -33,8 +33,11 @@ final class SortPlanner {
     return addSort(input, sort.keys(), 0, limit);
   }
 
-  Candidate planWindow(Window window, Candidate input) {
-    List<Column> keys = window.partitionKeys();
+  /**
+   * Plans {@code window} on rows that are partitioned by {@code keys}, some or all of its partition
+   * keys.
+   */
+  Candidate planWindow(Window window, Candidate input, List<Column> keys) {
     RowSize rows = input.size();
     Candidate partitioned = input;
     if (keys.isEmpty()) {
@@ -47,6 +50,14 @@ final class SortPlanner {
               model.addSkew(
                   tasks, 1 / estimator.estimate(window.input()).countKeyCombinations(keys)),
               model);
+    }
+    if (partitioned.distribution().bucketLocal()) {
+      return partitioned.addBucketOperator(
+          node -> PlanNodes.replaceInput(window, node),
+          estimator.estimateSize(window),
+          CpuCosts.getSortNanos(rows.rowCount(), rows.rowCount() / model.getBucketCount()),
+          rows.getTableBytes(),
+          model);
     }
     return partitioned.addBlockingOperator(
         node -> PlanNodes.replaceInput(window, node),

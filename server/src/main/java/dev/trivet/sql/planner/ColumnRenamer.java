@@ -39,7 +39,7 @@ public final class ColumnRenamer {
               scan.tableId(),
               scan.tableName(),
               scan.columns().stream().map(this::renameScanColumn).toList(),
-              scan.filter(),
+              renameExpression(scan.filter()),
               scan.runtimeFilters(),
               outputs);
       case PlanNode.Values values -> new PlanNode.Values(outputs, renameRows(values.rows()));

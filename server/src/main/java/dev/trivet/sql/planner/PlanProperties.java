@@ -90,7 +90,7 @@ public final class PlanProperties {
   }
 
   /** Returns whether two copies of {@code plan} are certain to return the same rows. */
-  static boolean isRepeatable(PlanNode plan) {
+  public static boolean isRepeatable(PlanNode plan) {
     if (plan instanceof PlanNode.Shared) {
       return true;
     }

@@ -29,10 +29,18 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
               "query_memory_bytes", List.of("0", "0", "1000", "30000")));
 
   static List<String> generateSettings(Choices choices) {
-    return SETTING_VALUES.entrySet().stream()
-        .map(
-            entry ->
-                "SET trivet.%s = '%s'".formatted(entry.getKey(), choices.pick(entry.getValue())))
+    List<String> settings =
+        SETTING_VALUES.entrySet().stream()
+            .map(
+                entry ->
+                    "SET trivet.%s = '%s'"
+                        .formatted(entry.getKey(), choices.pick(entry.getValue())))
+            .toList();
+    // Not drawn, so that each seed keeps its query.
+    String forced =
+        settings.hashCode() % 3 == 0 ? "replanning, semi_join_reduction, late_lookups" : "";
+    return Stream.concat(
+            settings.stream(), Stream.of("SET trivet.forced_optimizations = '" + forced + "'"))
         .toList();
   }
 

@@ -1,0 +1,101 @@
+package dev.trivet.optimizer.estimate;
+
+import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.plan.AggregateCall;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
+import dev.trivet.plan.PlanNode.Expand;
+import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.Union;
+import dev.trivet.plan.PlanNode.Window;
+import dev.trivet.plan.WindowCall;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Estimates the operators that work on groups of rows: aggregates and windows. */
+final class GroupEstimator {
+  private GroupEstimator() {}
+
+  static Estimate estimateAggregate(Aggregate aggregate, Estimator estimator) {
+    Estimate input = estimator.estimate(aggregate.input());
+    double groupCount =
+        Math.min(
+            input.rowCount(), estimator.countKeyCombinations(aggregate.input(), aggregate.keys()));
+    double keySpaceSize = 1;
+    Map<Column, ColumnEstimate> columns = new HashMap<>();
+    for (Column key : aggregate.keys()) {
+      columns.put(key, input.getColumn(key).withoutFrequentValues());
+      keySpaceSize *= input.getColumn(key).keySpaceSize();
+    }
+    for (AggregateCall call : aggregate.calls()) {
+      switch (call.function()) {
+        // n different counts need at least n * n / 2 rows.
+        case "count" ->
+            columns.put(
+                call.output(), ColumnEstimate.ofDistinctCount(Math.sqrt(2 * input.rowCount())));
+        case "min", "max", "any_value" ->
+            columns.put(call.output(), input.getColumn(call.arguments().getFirst()).mapValues());
+        default -> {}
+      }
+    }
+    return new Estimate(
+        groupCount,
+        Math.max(groupCount, Math.min(keySpaceSize, input.unfilteredRowCount())),
+        columns);
+  }
+
+  static Estimate estimateWindow(Window window, Estimate input) {
+    double partitionRowCount =
+        input.rowCount()
+            / Math.min(input.rowCount(), input.countKeyCombinations(window.partitionKeys()));
+    Map<Column, ColumnEstimate> columns = new HashMap<>(input.columns());
+    for (WindowCall call : window.calls()) {
+      switch (call.function()) {
+        case "row_number", "rank", "dense_rank" ->
+            columns.put(call.output(), ColumnEstimate.ofRanks(partitionRowCount));
+        case "min", "max", "lag", "lead", "first_value", "last_value", "nth_value" ->
+            columns.put(call.output(), input.getColumn(call.arguments().getFirst()).mapValues());
+        default -> {}
+      }
+    }
+    return new Estimate(input.rowCount(), input.unfilteredRowCount(), columns);
+  }
+
+  /**
+   * Each branch of a union or an expansion has its own combinations, of the keys that it does not
+   * set to a constant.
+   */
+  static double countKeyCombinations(PlanNode node, List<Column> keys, Estimator estimator) {
+    double branchCount =
+        switch (node) {
+          case Project project ->
+              countInBranch(project, project.input(), project.expressions(), keys, estimator);
+          case Expand expand ->
+              expand.projections().stream()
+                  .mapToDouble(
+                      values -> countInBranch(expand, expand.input(), values, keys, estimator))
+                  .sum();
+          case Union union ->
+              union.children().stream()
+                  .mapToDouble(
+                      child -> countInBranch(union, child, child.outputs(), keys, estimator))
+                  .sum();
+          default -> Double.POSITIVE_INFINITY;
+        };
+    return Math.min(branchCount, estimator.estimate(node).countKeyCombinations(keys));
+  }
+
+  private static double countInBranch(
+      PlanNode node,
+      PlanNode child,
+      List<? extends Expression> values,
+      List<Column> keys,
+      Estimator estimator) {
+    List<Expression> childKeys =
+        PlanNodes.substituteAll(keys, PlanNodes.mapByIndex(node.outputs(), values));
+    return countKeyCombinations(child, List.copyOf(PlanNodes.findColumns(childKeys)), estimator);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.trivet.optimizer;
+
+import static dev.trivet.optimizer.TestPlanner.SILTMARK;
+import static dev.trivet.optimizer.TestPlanner.findNodes;
+import static dev.trivet.optimizer.TestPlanner.findScan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
+import dev.trivet.plan.PlanNode.Exchange;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.PerBucket;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.Window;
+import dev.trivet.plan.Plans;
+import dev.trivet.plan.Routing;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Partitioning and filters across unions, windows and aggregates. */
+class SubqueryPlanTest {
+  @Test
+  void joinsAUnionOfColocatedTablesPerBucket() {
+    OptimizedPlan plan =
+        SILTMARK.plan(
+            "SELECT channel FROM (SELECT basket_id FROM sales UNION ALL SELECT basket_id FROM returns) t JOIN baskets USING (basket_id)");
+    assertThat(findNodes(plan, Exchange.class)).isEmpty();
+    assertThat(findNodes(plan, PerBucket.class)).hasSize(1);
+  }
+
+  @Test
+  void runsAWindowOnTheDistributionKeyPerBucket() {
+    OptimizedPlan plan =
+        SILTMARK.plan("SELECT sum(net_amount) OVER (PARTITION BY basket_id) FROM sales");
+    assertThat(findNodes(plan, PerBucket.class))
+        .singleElement()
+        .matches(node -> node.input() instanceof Window);
+  }
+
+  @Test
+  void repartitionsOnceForAnAggregateAndItsWindows() {
+    OptimizedPlan plan =
+        SILTMARK.plan(
+            "SELECT sum(count(*)) OVER (PARTITION BY lot_id, store_id), max(count(*)) OVER (PARTITION BY lot_id) FROM sales WHERE lot_id > 0 GROUP BY lot_id, store_id, quantity");
+    assertThat(findNodes(plan, Exchange.class)).hasSize(1);
+  }
+
+  @Test
+  void dropsNullJoinKeysBelowAWindow() {
+    OptimizedPlan plan =
+        SILTMARK.plan(
+            "SELECT previous FROM (SELECT customer_id, lag(basket_date) OVER (PARTITION BY customer_id) AS previous FROM baskets) t JOIN customers USING (customer_id)");
+    assertThat(findScan(plan, "baskets").filter()).isNotEqualTo(Constant.TRUE);
+  }
+
+  @Test
+  void restrictsALateralSubqueryToTheFilteredOuterRows() {
+    OptimizedPlan plan =
+        SILTMARK.plan(
+            """
+        SELECT earlier.lot_id FROM lots l LEFT JOIN LATERAL (
+          SELECT lot_id FROM lots e WHERE e.product_id = l.product_id AND e.lot_id < l.lot_id ORDER BY 1 DESC LIMIT 1) earlier ON true
+        WHERE l.batch_code = 'value 7'""");
+    assertThat(plan.prediction().rowCounts().values()).allMatch(rowCount -> rowCount < 1e6);
+  }
+
+  @Test
+  void aggregatesOnlyTheGroupsThatAScalarSubqueryIsAskedFor() {
+    OptimizedPlan plan =
+        SILTMARK.plan(
+            "SELECT (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY scan_time) FROM sales s WHERE s.lot_id = l.lot_id) FROM lots l WHERE is_recalled");
+    assertThat(plan.prediction().rowCounts().values()).allMatch(rowCount -> rowCount < 1e6);
+  }
+
+  @Test
+  void findsTheHotKeysOfAWindowsOutput() {
+    OptimizedPlan plan =
+        SILTMARK.plan(
+            "SELECT n FROM (SELECT coalesce(lot_id, 0) AS lot_id, count(*) OVER (PARTITION BY basket_id) AS n FROM sales) t LEFT JOIN lots USING (lot_id)");
+    assertThat(findNodes(plan, Exchange.class))
+        .anyMatch(
+            exchange ->
+                exchange.routing() instanceof Routing.Hash hash && !hash.hotKeyHashes().isEmpty());
+  }
+
+  @Test
+  void storesADoubtfulBuildSideAndKeepsItAfterABroadcastLimit() {
+    OptimizedPlan plan =
+        SILTMARK.plan(
+            "SELECT quantity FROM sales WHERE product_id IN (SELECT product_id FROM sales GROUP BY 1 HAVING sum(net_amount) = 5 AND max(scan_time) = min(scan_time))");
+    assertThat(plan.plan().fragments()).hasSize(2);
+    OptimizedPlan revised =
+        plan.replanner()
+            .replanLargeBroadcast(findNodes(plan, Join.class).getFirst().id(), Set.of(0));
+    PlanNode remainder = revised.plan().fragments().getLast().root();
+    assertThat(revised.plan().fragments()).hasSize(2);
+    assertThat(Plans.findNodes(remainder, Aggregate.class)).isEmpty();
+  }
+
+  @Test
+  void findsTheFirstRowsByAStringKeyWithoutTheWideColumns() {
+    OptimizedPlan plan =
+        TestPlanner.create(40, 0, 1e8, 1e7, 64_000_000)
+            .plan(
+                "SELECT receipt_code, batch_code FROM sales JOIN baskets USING (basket_id) JOIN lots USING (lot_id) ORDER BY warehouse_code, net_amount LIMIT 10");
+    assertThat(Plans.findNodes(plan.plan().fragments().getFirst().root(), Scan.class))
+        .flatExtracting(Scan::outputs)
+        .extracting(Column::name)
+        .doesNotContain("receipt_code", "batch_code");
+  }
+}
