@@ -87,10 +87,6 @@ public final class CpuScheduler {
     this.pollsPerSlice = pollsPerSlice;
   }
 
-  public int getCarrierCount() {
-    return carrierCount;
-  }
-
   /** Returns a group that has the current priority of {@code account}. */
   public Group openGroup(IoAccount account) {
     Group group = new Group(account);

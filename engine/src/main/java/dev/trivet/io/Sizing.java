@@ -67,4 +67,12 @@ public record Sizing(long memoryBytes, int laneCount) {
   public int getBackgroundRequestBytes() {
     return Math.clamp(memoryBytes / 1024, 64 << 10, 16 << 20);
   }
+
+  /**
+   * Returns the buffer of a lane that sends a query's rows to a load. With their copies, the
+   * buffers of all lanes take a tenth of the pool.
+   */
+  public long getLoadBufferBytes() {
+    return Math.min(16 << 20, memoryBytes / 30 / laneCount);
+  }
 }

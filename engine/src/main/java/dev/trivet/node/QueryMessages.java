@@ -1,6 +1,7 @@
 package dev.trivet.node;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.pipeline.TopThreshold;
 import dev.trivet.io.Deduplicator;
@@ -10,7 +11,9 @@ import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.TaskLayout;
+import dev.trivet.storage.LoadTarget;
 import dev.trivet.storage.TableVersion;
+import dev.trivet.storage.WriteSummary;
 import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.annotation.JsonDeserialize;
@@ -111,6 +114,26 @@ public final class QueryMessages {
   /** Returns one block of a task's output as the payload. */
   public record ReadBlock(long queryId, long attemptId, int task, int index)
       implements Request<Void> {}
+
+  /**
+   * Sends the columns {@code columnIndexes} of a task's output, whose columns have {@code types},
+   * to the replicas of a load.
+   */
+  public record LoadOutput(
+      long queryId,
+      long attemptId,
+      int task,
+      List<DataType> types,
+      int[] columnIndexes,
+      LoadTarget target)
+      implements Request<LoadedRows> {}
+
+  /** What writers sent to a load, with the rows' {@link dev.trivet.columnar.MultisetHash}. */
+  public record LoadedRows(WriteSummary summary, long hashSum) {
+    public LoadedRows merge(LoadedRows other) {
+      return new LoadedRows(summary.merge(other.summary), hashSum + other.hashSum);
+    }
+  }
 
   /** Appends the payload to the mirror of a task's output. */
   public record MirrorBlock(long queryId, long attemptId, int task, String coordinatorId)

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
@@ -37,6 +38,15 @@ public final class LoadWriter implements BatchSink {
 
   /** The partitioner's memory for a row: its hash and its position. */
   private static final int ROW_OVERHEAD_BYTES = 12;
+
+  /** The sketches of a column's statistics. */
+  private static final int BYTES_PER_COLUMN = 32 << 10;
+
+  /** The writer's arrays double as they grow, and it copies their rows into bucket order. */
+  private static final int BUFFER_COPY_COUNT = 3;
+
+  /** The source, the buffer and the messages may each hold a batch. */
+  private static final int BATCH_COPY_COUNT = 6;
 
   private final Transport transport;
   private final LoadTarget target;
@@ -97,6 +107,18 @@ public final class LoadWriter implements BatchSink {
         SqlState.SERIALIZATION_FAILURE,
         "cannot load table \"%s\": restarts or broken connections interrupted every replica of bucket %d%s; retry the load"
             .formatted(target.tableName(), bucket, details));
+  }
+
+  /** Returns the most memory that this writer holds between two batches. */
+  public long getRetainedBytes() {
+    return BUFFER_COPY_COUNT * bufferBytes + (long) BYTES_PER_COLUMN * types.size();
+  }
+
+  /** Returns the most memory that this writer needs while it accepts {@code batch}. */
+  public long getPeakBytes(Batch batch) {
+    long valueBytes = (long) batch.rowCount() * types.size() * Long.BYTES;
+    return getRetainedBytes()
+        + BATCH_COPY_COUNT * (BatchSizes.getMaxStringBytes(batch) + valueBytes);
   }
 
   @Override

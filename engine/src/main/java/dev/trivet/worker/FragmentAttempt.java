@@ -72,7 +72,7 @@ final class FragmentAttempt implements FragmentInputs {
     this.request = request;
     batchRowCount =
         FragmentSize.limitBatchRowCount(request.fragment(), request.options().batchRowCount());
-    laneCount = worker.cpu.getCarrierCount();
+    laneCount = worker.sizing.laneCount();
     startNanos = worker.clock.getNanoTime();
     analysis = new FragmentAnalysis(request.fragment());
     account = query.createAccount(request.attemptId(), request.priority());

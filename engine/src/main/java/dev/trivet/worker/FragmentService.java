@@ -14,6 +14,7 @@ import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.MessageWatch;
 import dev.trivet.io.Reply;
+import dev.trivet.io.Sizing;
 import dev.trivet.io.Transport;
 import dev.trivet.node.NodeMessages.ProbeRates;
 import dev.trivet.node.PeerDiskFailure;
@@ -23,6 +24,7 @@ import dev.trivet.node.QueryMessages.EndQuery;
 import dev.trivet.node.QueryMessages.Failed;
 import dev.trivet.node.QueryMessages.FragmentOutcome;
 import dev.trivet.node.QueryMessages.GetProgress;
+import dev.trivet.node.QueryMessages.LoadOutput;
 import dev.trivet.node.QueryMessages.MirrorBlock;
 import dev.trivet.node.QueryMessages.Overflowed;
 import dev.trivet.node.QueryMessages.RaiseThreshold;
@@ -50,6 +52,7 @@ public final class FragmentService implements AutoCloseable {
   final ExchangeService exchanges;
   final MemoryPool memoryPool;
   final CpuScheduler cpu;
+  final Sizing sizing;
   final TemporarySpace space;
 
   private final WorkerQueries queries;
@@ -65,7 +68,8 @@ public final class FragmentService implements AutoCloseable {
       ExchangeService exchanges,
       MemoryPool memoryPool,
       CpuScheduler cpu,
-      RateService rates) {
+      RateService rates,
+      Sizing sizing) {
     this.rates = rates;
     this.transport = transport;
     this.clock = clock;
@@ -74,6 +78,7 @@ public final class FragmentService implements AutoCloseable {
     this.exchanges = exchanges;
     this.memoryPool = memoryPool;
     this.cpu = cpu;
+    this.sizing = sizing;
     space = new TemporarySpace(disks);
     queries = new WorkerQueries(transport, clock, space, memoryPool);
     transport.addDisconnectListener(
@@ -85,6 +90,9 @@ public final class FragmentService implements AutoCloseable {
         });
     transport.registerWithPayload(RunFragment.class, call -> new Reply<>(runFragment(call)));
     transport.registerWithPayload(ReadBlock.class, this::readBlock);
+    transport.register(
+        LoadOutput.class,
+        request -> new OutputLoader(this, request).loadRows(queries.get(request.queryId())));
     transport.registerWithPayload(MirrorBlock.class, this::mirrorBlock);
     transport.registerWithPayload(AbortAttempt.class, this::abortAttempt);
     transport.registerWithPayload(DemoteQuery.class, this::demoteQuery);

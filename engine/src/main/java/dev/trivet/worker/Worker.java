@@ -56,7 +56,8 @@ public final class Worker implements AutoCloseable {
                 exchanges,
                 memoryPool,
                 cpu,
-                rates));
+                rates,
+                config.getSizing()));
     transport.register(
         GetWorkerUsage.class,
         _ ->

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkerQuery {
   /** An attempt. It stays listed after an abort, so that a late request cannot revive it. */
   private static final class Attempt {
-    private final ThreadScope threads = new ThreadScope();
+    private final List<ThreadScope> scopes = new ArrayList<>();
     private final Map<Integer, BlockStore> outputs = new HashMap<>();
     private CompletableFuture<Void> end = CompletableFuture.completedFuture(null);
     private @Nullable MessageWatch watch;
@@ -69,7 +69,14 @@ final class WorkerQuery {
     Attempt attempt = getLiveAttempt(attemptId);
     attempt.end = end;
     attempt.monitoring = monitoring;
-    return attempt.threads;
+    return forkScope(attemptId);
+  }
+
+  /** Returns a new scope of threads, which an abort of the attempt fails. */
+  synchronized ThreadScope forkScope(long attemptId) {
+    ThreadScope threads = new ThreadScope();
+    getLiveAttempt(attemptId).scopes.add(threads);
+    return threads;
   }
 
   /** Opens a watch that lasts until the attempt is committed or aborted. */
@@ -114,7 +121,7 @@ final class WorkerQuery {
     Attempt attempt = attempts.computeIfAbsent(attemptId, _ -> new Attempt());
     attempt.isAborted = true;
     attempt.closeWatch();
-    attempt.threads.fail(createAbortError());
+    attempt.scopes.forEach(threads -> threads.fail(createAbortError()));
     attempt.outputs.values().forEach(BlockStore::close);
     attempt.outputs.clear();
     return attempt.end;

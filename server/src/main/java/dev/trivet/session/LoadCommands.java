@@ -7,6 +7,7 @@ import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.copy.CopyFormat;
 import dev.trivet.copy.RecordConverter;
 import dev.trivet.expression.TextFormat;
+import dev.trivet.node.QueryMessages.LoadedRows;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.QueryBody;
 import dev.trivet.sql.ast.SqlExpression;
@@ -25,8 +26,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The statements that stream rows through this coordinator into a table. Each is one load, except
- * that consecutive INSERTs of literals in a transaction share an {@link OpenLoad}.
+ * The statements that add rows to a table. Each is one load, except that consecutive INSERTs of
+ * literals in a transaction share an {@link OpenLoad}.
  */
 record LoadCommands(StatementContext context, QueryRecord record) {
   /** A finished load keeps each column's statistics, domain and section sizes until the commit. */
@@ -139,7 +140,7 @@ record LoadCommands(StatementContext context, QueryRecord record) {
     if (load.isEmpty() && !hasStaleLabel(context)) {
       return 0;
     }
-    try (BatchReader rows = new QueryCommands(context, record).runQuery(query)) {
+    try (BatchReader rows = new QueryCommands(context, record).runQuery(query, load.orElse(null))) {
       return loadRows(load, table, rows);
     }
   }
@@ -156,14 +157,18 @@ record LoadCommands(StatementContext context, QueryRecord record) {
   /** If this throws, the rollback of the transaction aborts the load. */
   private long writeRows(OpenLoad load, Table table, BatchReader rows) {
     record.setRowCount(0);
+    LoadedRows sent = load.getWorkerRows();
     LoadChecksum checksum =
-        LoadChecksum.compute(
-            table,
-            rows,
-            batch -> {
-              load.writeRows(batch);
-              record.setRowCount(record.getRowCount() + batch.rowCount());
-            });
+        sent != null
+            ? new LoadChecksum(table.name(), sent.summary().getRowCount(), sent.hashSum())
+            : LoadChecksum.compute(
+                table,
+                rows,
+                batch -> {
+                  load.writeRows(batch);
+                  record.setRowCount(record.getRowCount() + batch.rowCount());
+                });
+    record.setRowCount(checksum.rowCount());
     SessionState session = context.getSession();
     if (!session.settings().getLoadLabel().isEmpty()) {
       session.labelGuard().recordLoad(checksum);

@@ -1,36 +1,33 @@
 package dev.trivet.session;
 
 import dev.trivet.columnar.Batch;
-import dev.trivet.columnar.BatchSizes;
+import dev.trivet.coordinator.query.ResultLoad;
 import dev.trivet.coordinator.transaction.Load;
+import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.execution.MemoryReservation;
+import dev.trivet.node.QueryMessages.LoadedRows;
+import dev.trivet.storage.LoadTarget;
 import dev.trivet.storage.LoadWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A load that still takes rows. Drivers send a batch as one INSERT for each row, and a load for
  * each would cost two catalog entries and a flush on two workers.
  */
-final class OpenLoad implements AutoCloseable {
+final class OpenLoad implements ResultLoad, AutoCloseable {
   /** A smaller buffer only sends smaller messages, so it shrinks as more loads are open. */
   private static final int MAX_BUFFER_BYTES = 16 << 20;
 
   private static final int MIN_BUFFER_BYTES = 64 << 10;
   private static final int SPARE_BYTES_PER_BUFFER_BYTE = 24;
 
-  /** The sketches of a column's statistics. */
-  private static final int BYTES_PER_COLUMN = 32 << 10;
-
-  /** The writer's arrays double as they grow, and it copies their rows into bucket order. */
-  private static final int BUFFER_COPY_COUNT = 3;
-
-  /** The source, the buffer and the messages may each hold a batch. */
-  private static final int BATCH_COPY_COUNT = 6;
-
   private final String label;
-  private final Load load;
+  private final Transaction transaction;
   private final LoadWriter writer;
-  private final long writerBytes;
   private final MemoryReservation memory;
+  private Load load;
+  private boolean hasWorkerWrite;
+  private @Nullable LoadedRows workerRows;
 
   OpenLoad(SessionState session, String label, Load load) {
     this.label = label;
@@ -40,10 +37,36 @@ final class OpenLoad implements AutoCloseable {
             session.memory().getSpareBytes() / SPARE_BYTES_PER_BUFFER_BYTE,
             MIN_BUFFER_BYTES,
             MAX_BUFFER_BYTES);
-    long columnCount = load.getTarget().layout().columns().size();
-    writerBytes = BUFFER_COPY_COUNT * bufferBytes + BYTES_PER_COLUMN * columnCount;
-    memory = session.memory().reserveBytes(writerBytes, "a load");
-    writer = new LoadWriter(session.getServices().transport(), load.getTarget(), bufferBytes);
+    transaction = session.transaction().getTransaction();
+    writer =
+        LoadWriter.createOnCoordinator(
+            session.getServices().transport(), load.getTarget(), bufferBytes);
+    memory = session.memory().reserveBytes(writer.getRetainedBytes(), "a load");
+  }
+
+  /** A statement that scans a table has a load of its own, so {@link #writer} has sent no rows. */
+  @Override
+  public LoadTarget beginWrite() {
+    if (hasWorkerWrite) {
+      load = transaction.restartLoad(load);
+    }
+    hasWorkerWrite = true;
+    return load.getTarget();
+  }
+
+  @Override
+  public boolean hasBegunWrite() {
+    return hasWorkerWrite;
+  }
+
+  @Override
+  public void completeWrite(LoadedRows rows) {
+    workerRows = rows;
+  }
+
+  /** Returns null unless the workers have sent the rows. */
+  @Nullable LoadedRows getWorkerRows() {
+    return workerRows;
   }
 
   boolean matchesTarget(long tableId, String otherLabel) {
@@ -51,17 +74,14 @@ final class OpenLoad implements AutoCloseable {
   }
 
   void writeRows(Batch batch) {
-    long batchBytes =
-        BatchSizes.getMaxStringBytes(batch)
-            + (long) batch.rowCount() * batch.columns().length * Long.BYTES;
-    memory.resize(Math.max(memory.getBytes(), writerBytes + BATCH_COPY_COUNT * batchBytes));
+    memory.resize(Math.max(memory.getBytes(), writer.getPeakBytes(batch)));
     writer.accept(batch);
   }
 
   /** Makes the rows durable, and visible to the transaction. */
   void finish() {
     writer.finish();
-    load.finish(writer.getSummary());
+    load.finish(workerRows == null ? writer.getSummary() : workerRows.summary());
   }
 
   @Override

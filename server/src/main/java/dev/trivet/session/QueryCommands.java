@@ -6,6 +6,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.query.QueryRequest;
 import dev.trivet.coordinator.query.QueryResult;
 import dev.trivet.coordinator.query.QueryRunner;
+import dev.trivet.coordinator.query.ResultLoad;
 import dev.trivet.copy.CopyFormat;
 import dev.trivet.copy.RecordWriter;
 import dev.trivet.expression.TextFormat;
@@ -64,19 +65,19 @@ record QueryCommands(StatementContext context, QueryRecord record) {
   RowCursor openCursor(Query query) {
     record.publish();
     BoundQuery bound = context.createBinder().bindQuery(query);
-    QueryResult result = runQuery(bound);
+    QueryResult result = runQuery(bound, null);
     return new RowCursor(getColumns(bound), result, result.getReaderBytes());
   }
 
   /** Runs a query to its end. No error of the query can follow the result's first row. */
-  QueryResult runQuery(BoundQuery query) {
+  QueryResult runQuery(BoundQuery query, @Nullable ResultLoad load) {
     record.publish();
     context
         .getSession()
         .transaction()
         .getTransaction()
         .recordReads(query.relationNames(), context.getSnapshot());
-    QueryResult result = runWithGuardedRetry(query);
+    QueryResult result = runWithGuardedRetry(query, load);
     record.setRowCount(result.getRowCount());
     return result;
   }
@@ -84,9 +85,9 @@ record QueryCommands(StatementContext context, QueryRecord record) {
   Result explain(Statement.Explain explain) {
     BoundQuery query = bindExplained(explain);
     if (!explain.analyze()) {
-      return formatPlan(explain, getRunner().explain(createRequest(query)), null);
+      return formatPlan(explain, getRunner().explain(createRequest(query, null)), null);
     }
-    try (QueryResult result = runQuery(query)) {
+    try (QueryResult result = runQuery(query, null)) {
       return formatPlan(explain, result.getPlan(), result.getStatistics());
     }
   }
@@ -111,15 +112,15 @@ record QueryCommands(StatementContext context, QueryRecord record) {
   }
 
   /** After an error that a value caused, runs the plan that evaluates no unneeded row, if any. */
-  private QueryResult runWithGuardedRetry(BoundQuery query) {
+  private QueryResult runWithGuardedRetry(BoundQuery query, @Nullable ResultLoad load) {
     try {
-      return getRunner().run(createRequest(query));
+      return getRunner().run(createRequest(query, load));
     } catch (TrivetException error) {
       if (query.guardedQuery() == null
           || !error.getSqlState().getCode().matches(VALUE_ERROR_CODES)) {
         throw error;
       }
-      return getRunner().run(createRequest(bindGuarded(query.guardedQuery(), error)));
+      return getRunner().run(createRequest(bindGuarded(query.guardedQuery(), error), load));
     }
   }
 
@@ -166,7 +167,7 @@ record QueryCommands(StatementContext context, QueryRecord record) {
     return context.getSession().getServices().queryRunner();
   }
 
-  private QueryRequest createRequest(BoundQuery query) {
+  private QueryRequest createRequest(BoundQuery query, @Nullable ResultLoad load) {
     Settings settings = context.getSession().settings();
     return new QueryRequest(
         query,
@@ -182,6 +183,7 @@ record QueryCommands(StatementContext context, QueryRecord record) {
                 settings
                     .getValue(SettingDefinitions.EXCHANGE_COMPRESSION)
                     .toUpperCase(Locale.ROOT))),
-        record.getProgress());
+        record.getProgress(),
+        load);
   }
 }

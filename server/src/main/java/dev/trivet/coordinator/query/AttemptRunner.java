@@ -9,10 +9,13 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.sort.MergingReader;
 import dev.trivet.execution.sort.RowOrder;
+import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.node.QueryMessages.Completed;
 import dev.trivet.node.QueryMessages.Failed;
 import dev.trivet.node.QueryMessages.FragmentOutcome;
+import dev.trivet.node.QueryMessages.LoadOutput;
+import dev.trivet.node.QueryMessages.LoadedRows;
 import dev.trivet.node.QueryMessages.Overflowed;
 import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.node.QueryMessages.RunFragment;
@@ -20,7 +23,10 @@ import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.node.StoredOutputs;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.FragmentStatistics;
+import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.SortKey;
+import dev.trivet.storage.LoadTarget;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 final class AttemptRunner {
   /** The blocks in flight from all tasks together, which bounds the coordinator's memory. */
   private static final int READ_AHEAD_BLOCK_COUNT = 256;
+
+  /** With fewer rows from each task for each bucket, one writer sends far fewer messages. */
+  private static final int MIN_PARALLEL_LOAD_BATCH_ROW_COUNT = 32;
 
   private final QueryRunner runner;
   private final RunFragment request;
@@ -105,8 +114,58 @@ final class AttemptRunner {
                 report.message())));
   }
 
+  /**
+   * Has the workers send a large result to {@code load}, and fetches any other into {@code sink}.
+   */
+  void deliverResult(
+      StoredOutput output, QueryPlan plan, @Nullable ResultLoad load, BatchSink sink) {
+    long rowCount =
+        statistics.values().stream().mapToLong(FragmentStatistics::outputRowCount).sum();
+    long batchCount = (long) output.nodeIds().size() * request.layout().scanTasks().length;
+    if (load != null
+        && plan.offset() == 0
+        && plan.limit() == Sort.NO_LIMIT
+        && (load.hasBegunWrite() || rowCount >= MIN_PARALLEL_LOAD_BATCH_ROW_COUNT * batchCount)) {
+      load.completeWrite(loadResult(output, plan.resultColumns(), load.beginWrite()));
+      sink.finish();
+    } else {
+      fetchResult(output, plan.resultOrder(), sink);
+    }
+  }
+
+  private LoadedRows loadResult(
+      StoredOutput output, List<Column> resultColumns, LoadTarget target) {
+    List<Column> columns = request.fragment().root().outputs();
+    List<CompletableFuture<LoadedRows>> calls = new ArrayList<>();
+    for (int task = 0; task < output.nodeIds().size(); task++) {
+      String nodeId = output.nodeIds().get(task);
+      LoadOutput call =
+          new LoadOutput(
+              request.queryId(),
+              output.attemptId(),
+              task,
+              Column.getTypes(columns),
+              Column.findIndexes(resultColumns, columns),
+              target);
+      calls.add(
+          runner
+              .transport
+              .call(nodeId, call)
+              .exceptionally(
+                  cause -> {
+                    TrivetException error = TrivetException.from(cause);
+                    // A writer that reaches no replica of a bucket is probably cut off itself.
+                    throw error.getSqlState() == SqlState.SERIALIZATION_FAILURE
+                        ? new NodeFailure(
+                            nodeId, List.of(), error.getSqlState(), error.getMessage())
+                        : attribute(nodeId, error);
+                  }));
+    }
+    return Futures.awaitAll(calls).stream().reduce(LoadedRows::merge).orElseThrow();
+  }
+
   /** Merges the tasks' outputs by {@code order} into {@code sink}, and finishes it. */
-  void fetchResult(StoredOutput output, List<SortKey> order, BatchSink sink) {
+  private void fetchResult(StoredOutput output, List<SortKey> order, BatchSink sink) {
     List<Column> columns = request.fragment().root().outputs();
     List<DataType> types = Column.getTypes(columns);
     IoAccount account = new IoAccount(request.queryId());

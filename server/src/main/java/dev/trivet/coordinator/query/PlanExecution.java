@@ -179,7 +179,7 @@ final class PlanExecution {
     }
     StoredOutput output = attempt.collectOutput();
     if (isLast(fragment)) {
-      attempt.fetchResult(output, optimized.plan().resultOrder(), spool.openSink());
+      attempt.deliverResult(output, optimized.plan(), request.load(), spool.openSink());
     } else {
       releasedAttemptIds.clear();
       scheduler.commit(fragment, new CommittedOutput(output, call.mirrorNodeIds()));

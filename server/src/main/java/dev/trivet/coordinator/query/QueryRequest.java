@@ -4,15 +4,18 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.node.ExecutionOptions;
 import dev.trivet.optimizer.PlannerSettings;
 import dev.trivet.sql.binder.BoundQuery;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query to run. The caller keeps {@code snapshot} open until the run returns.
  *
  * @param progress updated during the run, for {@code system.queries}
+ * @param load where the rows are to be stored, or null if they go to the client
  */
 public record QueryRequest(
     BoundQuery query,
     CatalogSnapshot snapshot,
     PlannerSettings settings,
     ExecutionOptions options,
-    QueryProgress progress) {}
+    QueryProgress progress,
+    @Nullable ResultLoad load) {}

@@ -184,6 +184,13 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
+  /** Aborts {@code load}, which is not finished, and begins another of its table and label. */
+  public Load restartLoad(Load load) {
+    loads.remove(load);
+    transactions.abortLoads(List.of(load.getRecord().loadId()));
+    return beginLoad(load.getTarget().tableId(), load.getRecord().label());
+  }
+
   /**
    * Returns once every staged change is durable and visible on all coordinators. After {@code
    * TRANSACTION_RESOLUTION_UNKNOWN} they may all take effect or none; after any other error none

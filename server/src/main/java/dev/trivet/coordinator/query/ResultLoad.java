@@ -1,0 +1,16 @@
+package dev.trivet.coordinator.query;
+
+import dev.trivet.node.QueryMessages.LoadedRows;
+import dev.trivet.storage.LoadTarget;
+
+/** A load to which the workers may send a query's rows, in which case its result has none. */
+public interface ResultLoad {
+  /** Returns a target that has no rows. Those sent to an earlier target are discarded. */
+  LoadTarget beginWrite();
+
+  /** Once true, the rows must come from the workers, however few a repeated run has. */
+  boolean hasBegunWrite();
+
+  /** Records that the last target has received all of the query's rows. */
+  void completeWrite(LoadedRows rows);
+}
