@@ -42,6 +42,7 @@ final class Network implements AutoCloseable {
   private final FaultyWire wire;
   private final WakeupModerator moderator;
   private final DeliveryProber prober;
+  private final Map<String, Long> disconnectNanos = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   Network(TransportConfig config, Link link, BiConsumer<Peer, Frame> frameHandler) {
@@ -89,6 +90,13 @@ final class Network implements AutoCloseable {
 
   Link getLink() {
     return link;
+  }
+
+  List<String> listNodesLostSince(long startNanos) {
+    return disconnectNanos.entrySet().stream()
+        .filter(entry -> entry.getValue() - startNanos >= 0)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   DeliveryProber getProber() {
@@ -148,7 +156,10 @@ final class Network implements AutoCloseable {
   }
 
   void failPeer(Peer peer, String reason) {
-    peers.remove(peer.getNodeId(), peer);
+    // Each loader has a new id, so entries for clients would grow without bound.
+    if (peers.remove(peer.getNodeId(), peer) && getAddresses().containsKey(peer.getNodeId())) {
+      disconnectNanos.put(peer.getNodeId(), System.nanoTime());
+    }
     TrivetException error = peer.fail(reason);
     wire.dropFrames(peer);
     if (error != null) {

@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -118,6 +119,14 @@ public final class Transport implements AutoCloseable {
   /** Adds a non-blocking listener for each broken connection and failed dial. */
   public void addDisconnectListener(BiConsumer<String, TrivetException> listener) {
     network.addDisconnectListener(listener);
+  }
+
+  /**
+   * Returns the nodes whose connection has failed since {@code startNanos}, a {@link
+   * System#nanoTime}. A node is listed before any call or listener sees its failure.
+   */
+  public List<String> listNodesLostSince(long startNanos) {
+    return network.listNodesLostSince(startNanos);
   }
 
   /** Replaces the injected fault. */

@@ -35,9 +35,7 @@ import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.RateService;
 import dev.trivet.storage.Storage;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,7 +55,6 @@ public final class FragmentService implements AutoCloseable {
 
   private final WorkerQueries queries;
   private final RateService rates;
-  private final Map<String, Long> disconnectNanos = new ConcurrentHashMap<>();
 
   /** Registers the handlers. */
   public FragmentService(
@@ -81,13 +78,7 @@ public final class FragmentService implements AutoCloseable {
     this.sizing = sizing;
     space = new TemporarySpace(disks);
     queries = new WorkerQueries(transport, clock, space, memoryPool);
-    transport.addDisconnectListener(
-        (nodeId, _) -> {
-          // Each loader has a new id, so entries for clients would grow without bound.
-          if (transport.hasAddress(nodeId)) {
-            disconnectNanos.put(nodeId, clock.getNanoTime());
-          }
-        });
+
     transport.registerWithPayload(RunFragment.class, call -> new Reply<>(runFragment(call)));
     transport.registerWithPayload(ReadBlock.class, this::readBlock);
     transport.register(
@@ -131,7 +122,7 @@ public final class FragmentService implements AutoCloseable {
 
   private FragmentOutcome runFragment(Call<RunFragment> call) {
     RunFragment request = call.request();
-    long startNanos = clock.getNanoTime();
+    long startNanos = System.nanoTime();
     CompletableFuture<Void> end = new CompletableFuture<>();
     // The rates' sampling intervals start and end with fragments, so that they have no idle time.
     rates.updateRates();
@@ -152,12 +143,8 @@ public final class FragmentService implements AutoCloseable {
       if (error instanceof PeerDiskFailure failure) {
         return new Failed(error.getSqlState(), error.getMessage(), List.of(failure.getNodeId()));
       }
-      List<String> lostNodeIds =
-          disconnectNanos.entrySet().stream()
-              .filter(entry -> entry.getValue() - startNanos >= 0)
-              .map(Map.Entry::getKey)
-              .toList();
-      return new Failed(error.getSqlState(), error.getMessage(), lostNodeIds);
+      return new Failed(
+          error.getSqlState(), error.getMessage(), transport.listNodesLostSince(startNanos));
     } finally {
       end.complete(null);
       rates.updateRates();

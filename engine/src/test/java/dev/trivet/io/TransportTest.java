@@ -81,6 +81,18 @@ class TransportTest {
   }
 
   @Test
+  void listsALostNodeBeforeItsListenersRun() {
+    callSplit(client, "server");
+    long startNanos = System.nanoTime();
+    CompletableFuture<List<String>> lostIds = new CompletableFuture<>();
+    client.addDisconnectListener((_, _) -> lostIds.complete(client.listNodesLostSince(startNanos)));
+
+    client.disconnect("server", "the test closes the connection");
+
+    assertThat(Futures.await(lostIds)).containsExactly("server");
+  }
+
+  @Test
   void carriesTheHandlersSqlState() {
     server.register(
         Split.class,
