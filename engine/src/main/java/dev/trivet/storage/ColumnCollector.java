@@ -14,11 +14,15 @@ import org.apache.datasketches.hll.HllSketch;
 
 /** Computes the {@link ColumnStatistics} of one writer's rows, except the domain. */
 final class ColumnCollector {
-  private static final int RECENT_VALUE_COUNT = 1024;
+  private static final int MIN_RECENT_VALUE_COUNT = 1 << 10;
+  private static final int MAX_RECENT_VALUE_COUNT = 1 << 14;
   private static final int FREQUENCY_MAP_SIZE = 1024;
 
   /** The frequency sketch sees about this many rows of each large batch. */
   private static final int FREQUENCY_SAMPLE_ROW_COUNT = 4096;
+
+  /** It sees fewer, down to one in this many, once it has seen a large sample. */
+  private static final int LONG_LOAD_FREQUENCY_STRIDE = 256;
 
   private final HllSketch distinctSketch = DistinctCount.createSketch();
   private final FrequentLongsSketch frequencySketch = new FrequentLongsSketch(FREQUENCY_MAP_SIZE);
@@ -26,16 +30,19 @@ final class ColumnCollector {
   /**
    * A direct-mapped cache of values in the sketch; a hit is several times faster than an update.
    */
-  private final long[] recentValues = new long[RECENT_VALUE_COUNT];
+  private long[] recentValues = createRecentValues(MIN_RECENT_VALUE_COUNT);
 
+  private long totalRowCount;
   private long nullCount;
   private long valueBytes;
 
-  ColumnCollector() {
-    recentValues[0] = 1; // An empty slot must hold a value that belongs to another slot.
-  }
-
   void add(Vector vector, int rowCount) {
+    // Grows with the batch, so that a table with many columns needs little memory.
+    int recentCount = Math.min(Integer.highestOneBit(rowCount / 4), MAX_RECENT_VALUE_COUNT);
+    if (recentCount > recentValues.length) {
+      recentValues = createRecentValues(recentCount);
+    }
+    totalRowCount += rowCount;
     switch (vector) {
       case LongVector longs -> {
         addLongs(longs, rowCount);
@@ -60,6 +67,12 @@ final class ColumnCollector {
         null);
   }
 
+  private static long[] createRecentValues(int count) {
+    long[] values = new long[count];
+    values[0] = 1; // An empty slot must hold a value that belongs to another slot.
+    return values;
+  }
+
   private void addLongs(LongVector longs, int rowCount) {
     long[] values = longs.values();
     for (int row = 0; row < rowCount; row++) {
@@ -73,7 +86,10 @@ final class ColumnCollector {
   }
 
   private void addFrequencies(LongVector longs, int rowCount) {
-    int stride = Math.ceilDiv(rowCount, FREQUENCY_SAMPLE_ROW_COUNT);
+    int stride =
+        Math.max(
+            Math.ceilDiv(rowCount, FREQUENCY_SAMPLE_ROW_COUNT),
+            Math.clamp(totalRowCount / FREQUENCY_SAMPLE_ROW_COUNT, 1, LONG_LOAD_FREQUENCY_STRIDE));
     for (int start = 0; start + stride <= rowCount; start += stride) {
       // The position within a stride varies, so that periodic data is not sampled in phase.
       int row = start + Math.floorMod(KeyHasher.mix(start), stride);
@@ -95,7 +111,7 @@ final class ColumnCollector {
   }
 
   private void addDistinct(long value) {
-    int slot = (int) value & (RECENT_VALUE_COUNT - 1);
+    int slot = (int) value & (recentValues.length - 1);
     if (recentValues[slot] != value) {
       recentValues[slot] = value;
       distinctSketch.update(value);

@@ -5,6 +5,7 @@ import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Decimals;
 import dev.trivet.columnar.Dictionary;
+import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
@@ -105,14 +106,13 @@ public record ObservedDomain(Domain domain, boolean hasValues) {
   }
 
   private static Domain findValues(ByteStringVector strings, int rowCount) {
-    DictionaryBuilder builder =
-        new DictionaryBuilder(Domain.MAX_VALUE_COUNT, Domain.MAX_VALUE_BYTES);
-    for (int row = 0; row < rowCount; row++) {
-      if (!strings.isNull(row) && builder.add(strings, row) == DictionaryBuilder.FULL) {
-        return Domain.ANY;
-      }
+    DictionaryVector coded =
+        DictionaryBuilder.encodeStrings(
+            strings, rowCount, Domain.MAX_VALUE_COUNT, Domain.MAX_VALUE_BYTES);
+    if (coded == null) {
+      return Domain.ANY;
     }
-    Dictionary dictionary = builder.build();
+    Dictionary dictionary = coded.dictionary();
     return Domain.ofValues(
         false,
         IntStream.range(0, dictionary.size())

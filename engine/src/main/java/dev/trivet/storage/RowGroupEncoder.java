@@ -1,11 +1,15 @@
 package dev.trivet.storage;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.BytesVector;
+import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Dictionary;
+import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.LongVectorBuilder;
 import dev.trivet.columnar.Vector;
-import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.columnar.VectorGatherer;
 import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.columnar.encoding.ByteOutput;
@@ -34,7 +38,7 @@ final class RowGroupEncoder {
   private final RadixSorter sorter = new RadixSorter();
   private final ChunkEncoder chunkEncoder = new ChunkEncoder();
   private final VectorGatherer gatherer = new VectorGatherer();
-  private final VectorBuilder longBuilder = VectorBuilder.create(DataType.BIGINT);
+  private final LongVectorBuilder longBuilder = new LongVectorBuilder();
   private final ReferenceFinder referenceFinder;
   private final ByteOutput data = new ByteOutput();
   private final List<ObservedDomain> domains = new ArrayList<>();
@@ -83,7 +87,7 @@ final class RowGroupEncoder {
     int[] ends =
         vector instanceof LongVector longs
             ? chunkEncoder.encodeLongs(longs, rowCount, data)
-            : chunkEncoder.encodeStrings((BytesVector) vector, rowCount, data);
+            : chunkEncoder.encodeStrings((ByteStringVector) vector, rowCount, data);
     return ChunkIndex.create(ColumnReference.NONE, data.getData(), ends, PageBounds.UNKNOWN);
   }
 
@@ -106,14 +110,42 @@ final class RowGroupEncoder {
 
   /** Returns a column in arrival order, valid until the next call. */
   private Vector readUnsorted(int column) {
-    DataType type = getType(column);
-    VectorBuilder builder = type.isLong() ? longBuilder : VectorBuilder.create(type);
-    builder.clear();
-    for (byte[] bytes : batches) {
-      Batch batch = BatchCodec.decodeColumn(type, column, bytes);
-      builder.appendRange(batch.getColumn(0), 0, batch.rowCount());
+    if (!getType(column).isLong()) {
+      return readUnsortedStrings(column);
     }
-    return builder.build();
+    longBuilder.clear();
+    for (byte[] bytes : batches) {
+      Batch batch = BatchCodec.decodeColumn(getType(column), column, bytes);
+      longBuilder.appendRange(batch.getColumn(0), 0, batch.rowCount());
+    }
+    return longBuilder.build();
+  }
+
+  /** Concatenates the batches' dictionaries; each row of a flat batch is an entry of its own. */
+  private DictionaryVector readUnsortedStrings(int column) {
+    BytesVectorBuilder entries = new BytesVectorBuilder();
+    longBuilder.clear();
+    for (byte[] bytes : batches) {
+      Batch batch = BatchCodec.decodeColumn(getType(column), column, bytes);
+      long firstCode = entries.getRowCount();
+      long[] codes = new long[batch.rowCount()];
+      if (batch.getColumn(0) instanceof DictionaryVector coded) {
+        entries.appendRange(coded.dictionary().entries(), 0, coded.dictionary().size());
+        for (int row = 0; row < codes.length; row++) {
+          codes[row] = firstCode + coded.codes()[row];
+        }
+      } else {
+        BytesVector flat = (BytesVector) batch.getColumn(0);
+        entries.appendRange(new BytesVector(flat.data(), flat.offsets(), null), 0, codes.length);
+        for (int row = 0; row < codes.length; row++) {
+          codes[row] = firstCode + row;
+        }
+      }
+      longBuilder.appendRange(new LongVector(codes, batch.getColumn(0).nulls()), 0, codes.length);
+    }
+    LongVector codes = longBuilder.build();
+    return new DictionaryVector(
+        codes.values(), new Dictionary(entries.build(), entries.getRowCount()), codes.nulls());
   }
 
   private DataType getType(int column) {

@@ -6,7 +6,6 @@ import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.DictionaryVector;
-import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.columnar.encoding.DictionaryBuilder;
@@ -71,10 +70,13 @@ final class StagingEncoder {
 
   /** Replaces the columns of repetitive strings, and returns the bytes that this saves. */
   private static int substituteDictionaries(Batch rows) {
+    int maxEntryCount = rows.rowCount() / MIN_ROWS_PER_DICTIONARY_ENTRY;
     int savedBytes = 0;
     for (int column = 0; column < rows.columns().length; column++) {
       if (rows.getColumn(column) instanceof BytesVector strings
-          && encodeStrings(strings, rows.rowCount()) instanceof DictionaryVector coded) {
+          && DictionaryBuilder.encodeStrings(
+                  strings, rows.rowCount(), maxEntryCount, MAX_BATCH_BYTES)
+              instanceof DictionaryVector coded) {
         rows.columns()[column] = coded;
         Dictionary dictionary = coded.dictionary();
         savedBytes +=
@@ -82,22 +84,6 @@ final class StagingEncoder {
       }
     }
     return savedBytes;
-  }
-
-  private static Vector encodeStrings(BytesVector strings, int rowCount) {
-    DictionaryBuilder builder =
-        new DictionaryBuilder(rowCount / MIN_ROWS_PER_DICTIONARY_ENTRY, MAX_BATCH_BYTES);
-    long[] codes = new long[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      codes[row] = strings.isNull(row) ? 0 : builder.add(strings, row);
-      if (codes[row] == DictionaryBuilder.FULL) {
-        return strings;
-      }
-    }
-    Dictionary dictionary = builder.build();
-    return dictionary.size() == 0
-        ? strings
-        : new DictionaryVector(codes, dictionary, strings.nulls());
   }
 
   private long[] findSummaryKeys(Batch rows) {

@@ -16,33 +16,31 @@ final class BinEncoder {
   private final int[] binWidths;
   private final int binCount;
   private final boolean hasNulls;
-  private final boolean hasOffsets;
+  private final int maxWidth;
   private final @Nullable SymbolWeights weights;
   private final @Nullable SymbolEncoder symbolEncoder;
 
   /** Selects the model of the first {@code count} values. Overwrites those at NULL rows. */
   BinEncoder(long[] values, boolean @Nullable [] nulls, int count, RadixSorter sorter) {
     this.values = values;
-    sorter.reset(count, nulls);
-    sorter.sortBy(values);
-    BinSelector bins = new BinSelector(values, sorter.getOrder(), sorter.getCount());
+    SortedValues sorted = new SortedValues(values, nulls, count, sorter);
+    BinSelector bins = sorted.selectBins();
     binCount = bins.getBinCount();
     hasNulls = sorter.getCount() < count;
     int[] symbolCounts = new int[binCount + (hasNulls ? 1 : 0)];
     binMinimums = new long[symbolCounts.length];
     binWidths = new int[symbolCounts.length];
-    symbols = new short[count];
+    symbols = sorted.assignSymbols(bins);
     for (int bin = 0; bin < binCount; bin++) {
       binMinimums[bin] = bins.getMinimum(bin);
       binWidths[bin] = bins.getWidth(bin);
       symbolCounts[bin] = bins.getStart(bin + 1) - bins.getStart(bin);
-      assignSymbol(bin, sorter.getOrder(), bins.getStart(bin), bins.getStart(bin + 1));
     }
     if (nulls != null && hasNulls) {
       symbolCounts[binCount] = count - sorter.getCount();
       assignNullSymbol(nulls);
     }
-    hasOffsets = Arrays.stream(binWidths).anyMatch(width -> width > 0);
+    maxWidth = Arrays.stream(binWidths).max().orElseThrow();
     weights = symbolCounts.length > 1 ? SymbolWeights.fromCounts(symbolCounts) : null;
     symbolEncoder = weights == null ? null : new SymbolEncoder(weights);
   }
@@ -70,16 +68,24 @@ final class BinEncoder {
     if (symbolEncoder != null) {
       symbolEncoder.encode(symbols, start, end, output);
     }
-    for (int row = start; hasOffsets && row < end; row++) {
-      output.writeBits(values[row] - binMinimums[symbols[row]], binWidths[symbols[row]]);
+    if (maxWidth > ByteOutput.MAX_SINGLE_STORE_WIDTH) {
+      for (int row = start; row < end; row++) {
+        output.writeBits(values[row] - binMinimums[symbols[row]], binWidths[symbols[row]]);
+      }
+    } else if (maxWidth > 0) {
+      writeNarrowOffsets(start, end - start, output);
     }
     output.flushBits();
   }
 
-  private void assignSymbol(int symbol, int[] order, int start, int end) {
-    for (int position = start; position < end; position++) {
-      symbols[order[position]] = (short) symbol;
+  private void writeNarrowOffsets(int start, int count, ByteOutput output) {
+    long[] fields = output.getFieldBuffer(count);
+    for (int i = 0; i < count; i++) {
+      int symbol = symbols[start + i];
+      fields[i] =
+          ((values[start + i] - binMinimums[symbol]) << ByteOutput.TAG_BITS) | binWidths[symbol];
     }
+    output.writeTaggedFields(fields, count);
   }
 
   private void assignNullSymbol(boolean[] nulls) {

@@ -4,9 +4,16 @@ import dev.trivet.columnar.HeapAccount;
 
 /** A growable buffer of little-endian bytes and bit fields, read back by {@link ByteInput}. */
 public final class ByteOutput {
-  private static final int MAX_SINGLE_STORE_WIDTH = 56;
+  static final int MAX_SINGLE_STORE_WIDTH = 56;
+
+  /** The low bits of a tagged field, which hold its width. */
+  static final int TAG_BITS = 6;
+
+  private static final int FIELD_BUFFER_LENGTH = 256;
+  private static final long[] NO_FIELDS = {};
 
   private byte[] data = new byte[64];
+  private long[] fieldBuffer = NO_FIELDS;
   private int size;
   private long pendingBits;
   private int pendingBitCount;
@@ -86,21 +93,39 @@ public final class ByteOutput {
         writeBits(values[i] - base, width);
       }
     } else if (width > 0) {
-      writeNarrowFields(values, count, base, width);
+      for (int start = 0; start < count; start += FIELD_BUFFER_LENGTH) {
+        int length = Math.min(FIELD_BUFFER_LENGTH, count - start);
+        long[] fields = getFieldBuffer(length);
+        for (int i = 0; i < length; i++) {
+          fields[i] = ((values[start + i] - base) << TAG_BITS) | width;
+        }
+        writeTaggedFields(fields, length);
+      }
     }
     flushBits();
   }
 
-  /** Like {@link #writeNarrowBits} for each value, but keeps the state in registers. */
-  private void writeNarrowFields(long[] values, int count, long base, int width) {
-    reserveBytes(Math.toIntExact((long) count * width / Byte.SIZE + 1 + Long.BYTES));
+  /** Returns a reused array for {@link #writeTaggedFields}, of at least {@code length} elements. */
+  long[] getFieldBuffer(int length) {
+    if (fieldBuffer.length < length) {
+      fieldBuffer = new long[length];
+    }
+    return fieldBuffer;
+  }
+
+  /**
+   * Appends fields of the form {@code value << TAG_BITS | width}, each of at most {@link
+   * #MAX_SINGLE_STORE_WIDTH} bits. Unlike {@link #writeBits}, it keeps its state in registers.
+   */
+  void writeTaggedFields(long[] fields, int count) {
+    reserveBytes((count + 1) * Long.BYTES);
     byte[] target = data;
     int position = size;
     long bits = pendingBits;
     int bitCount = pendingBitCount;
     for (int i = 0; i < count; i++) {
-      bits |= (values[i] - base) << bitCount;
-      bitCount += width;
+      bits |= fields[i] >>> TAG_BITS << bitCount;
+      bitCount += (int) fields[i] & ((1 << TAG_BITS) - 1);
       BitPacking.LONG_VIEW.set(target, position, bits);
       position += bitCount >>> 3;
       bits >>>= bitCount & ~7;

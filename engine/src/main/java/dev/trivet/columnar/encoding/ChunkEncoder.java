@@ -1,10 +1,12 @@
 package dev.trivet.columnar.encoding;
 
+import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.BytesVector;
+import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.Dictionary;
+import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.LongVector;
 import java.util.function.ObjIntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one column of a row group as a chunk: a header with the model and any dictionary, then
@@ -43,37 +45,36 @@ public final class ChunkEncoder {
     return writePages(rowCount, output, (target, page) -> encoder.writePage(page, target));
   }
 
-  /** Like {@link #encodeLongs}, for byte strings whose NULL rows are empty. */
-  public int[] encodeStrings(BytesVector strings, int rowCount, ByteOutput output) {
-    long[] codes = new long[rowCount];
-    Dictionary dictionary = buildDictionary(strings, codes);
-    if (dictionary == null) {
+  /** Like {@link #encodeLongs}, for byte strings. The NULL rows of a flat vector must be empty. */
+  public int[] encodeStrings(ByteStringVector strings, int rowCount, ByteOutput output) {
+    // A dictionary pays if each value occurs at least twice on average.
+    DictionaryVector coded =
+        DictionaryBuilder.encodeStrings(
+            strings, rowCount, Math.min(rowCount / 2, MAX_DICTIONARY_SIZE), MAX_DICTIONARY_BYTES);
+    if (coded == null) {
       output.writeVarLong(0);
-      var encoder = new FlatStringEncoder(strings, rowCount, PAGE_ROW_COUNT, sorter);
+      var encoder =
+          new FlatStringEncoder(
+              flattenStrings(strings, rowCount), rowCount, PAGE_ROW_COUNT, sorter);
       encoder.writeModel(output);
       return writePages(rowCount, output, (target, page) -> encoder.writePage(page, target));
     }
+    Dictionary dictionary = coded.dictionary();
     int size = dictionary.size();
     output.writeVarLong(size);
     var entryEncoder = new FlatStringEncoder(dictionary.entries(), size, size, sorter);
     entryEncoder.writeModel(output);
     entryEncoder.writePage(0, output);
-    return encodeLongs(new LongVector(codes, strings.nulls()), rowCount, output);
+    return encodeLongs(new LongVector(coded.codes(), strings.nulls()), rowCount, output);
   }
 
-  /** Fills {@code codes}. Returns null unless each value occurs at least twice on average. */
-  private static @Nullable Dictionary buildDictionary(BytesVector strings, long[] codes) {
-    DictionaryBuilder builder =
-        new DictionaryBuilder(
-            Math.min(codes.length / 2, MAX_DICTIONARY_SIZE), MAX_DICTIONARY_BYTES);
-    for (int row = 0; row < codes.length; row++) {
-      codes[row] = strings.isNull(row) ? 0 : builder.add(strings, row);
-      if (codes[row] == DictionaryBuilder.FULL) {
-        return null;
-      }
+  private static BytesVector flattenStrings(ByteStringVector strings, int rowCount) {
+    if (strings instanceof BytesVector flat) {
+      return flat;
     }
-    Dictionary dictionary = builder.build();
-    return dictionary.size() == 0 ? null : dictionary;
+    BytesVectorBuilder builder = new BytesVectorBuilder();
+    builder.appendRange(strings, 0, rowCount);
+    return builder.build();
   }
 
   private static int[] writePages(

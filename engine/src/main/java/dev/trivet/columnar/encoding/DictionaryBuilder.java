@@ -4,8 +4,10 @@ import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.Dictionary;
+import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.KeyHasher;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers distinct byte strings in order of first appearance, up to a limit. */
 public final class DictionaryBuilder {
@@ -24,6 +26,52 @@ public final class DictionaryBuilder {
     this.maxEntryCount = maxEntryCount;
     this.maxByteCount = maxByteCount;
     slots = new int[Integer.highestOneBit(maxEntryCount | 1) * 4];
+  }
+
+  /**
+   * Returns {@code strings} with a dictionary of distinct entries, or null if that would pass a
+   * limit or if all rows are NULL.
+   */
+  public static @Nullable DictionaryVector encodeStrings(
+      ByteStringVector strings, int rowCount, int maxEntryCount, int maxByteCount) {
+    DictionaryBuilder builder = new DictionaryBuilder(maxEntryCount, maxByteCount);
+    long[] codes = new long[rowCount];
+    boolean fits =
+        strings instanceof DictionaryVector coded
+            ? builder.addCoded(coded, codes)
+            : builder.addFlat(strings, codes);
+    Dictionary dictionary = builder.build();
+    return fits && dictionary.size() > 0
+        ? new DictionaryVector(codes, dictionary, strings.nulls())
+        : null;
+  }
+
+  private boolean addFlat(ByteStringVector strings, long[] codes) {
+    for (int row = 0; row < codes.length; row++) {
+      codes[row] = strings.isNull(row) ? 0 : add(strings, row);
+      if (codes[row] == FULL) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Hashes each entry of the source once. */
+  private boolean addCoded(DictionaryVector source, long[] codes) {
+    int[] codesPlusOne = new int[source.dictionary().size()];
+    for (int row = 0; row < codes.length; row++) {
+      if (!source.isNull(row)) {
+        int entry = (int) source.codes()[row];
+        if (codesPlusOne[entry] == 0) {
+          codesPlusOne[entry] = add(source, row) + 1;
+        }
+        codes[row] = codesPlusOne[entry] - 1L;
+        if (codes[row] == FULL) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** Returns the code of a non-NULL row, or {@link #FULL} if a new entry would pass a limit. */

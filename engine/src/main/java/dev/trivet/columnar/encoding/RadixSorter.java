@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public final class RadixSorter {
   private static final int MAX_DIGIT_BITS = 12;
 
+  /** The lowest key, and the unsigned distance from it to the highest. */
+  record KeyRange(long minimum, long span) {}
+
   private final int[] digitStarts = new int[(1 << MAX_DIGIT_BITS) + 1];
   private int[] order = new int[0];
   private int[] scratch = new int[0];
@@ -40,18 +43,23 @@ public final class RadixSorter {
 
   /** Sorts the rows by the signed value of {@code keys[row]}. */
   public void sortBy(long[] keys) {
-    long minimum = Long.MAX_VALUE;
-    long maximum = Long.MIN_VALUE;
-    for (int i = 0; i < count; i++) {
-      minimum = Math.min(minimum, keys[order[i]]);
-      maximum = Math.max(maximum, keys[order[i]]);
-    }
-    int width = count < 2 ? 0 : BitPacking.getWidth(maximum - minimum);
+    KeyRange range = findRange(keys);
+    int width = BitPacking.getWidth(range.span);
     // A digit with more values than there are rows would spend its time on empty counters.
     int digitBits = Math.clamp(BitPacking.getWidth(count), 4, MAX_DIGIT_BITS);
     for (int shift = 0; shift < width; shift += digitBits) {
-      sortByDigit(keys, minimum, shift, (1 << Math.min(digitBits, width - shift)) - 1);
+      sortByDigit(keys, range.minimum, shift, (1 << Math.min(digitBits, width - shift)) - 1);
     }
+  }
+
+  KeyRange findRange(long[] keys) {
+    long minimum = count == 0 ? 0 : keys[order[0]];
+    long maximum = minimum;
+    for (int i = 1; i < count; i++) {
+      minimum = Math.min(minimum, keys[order[i]]);
+      maximum = Math.max(maximum, keys[order[i]]);
+    }
+    return new KeyRange(minimum, maximum - minimum);
   }
 
   private void sortByDigit(long[] keys, long minimum, int shift, int mask) {

@@ -7,13 +7,11 @@ package dev.trivet.columnar.encoding;
  */
 final class SymbolEncoder {
   static final int STATE_COUNT = 4;
-  private static final int WIDTH_BITS = 4;
 
   private final int stateBits;
   private final int[] weights;
   private final int[] firstTransitions;
   private final int[] transitions;
-  private int[] fields = new int[0];
 
   SymbolEncoder(SymbolWeights model) {
     stateBits = model.stateBits();
@@ -34,9 +32,7 @@ final class SymbolEncoder {
   /** Writes {@code symbols} from {@code start} up to {@code end}, which is above {@code start}. */
   void encode(short[] symbols, int start, int end, ByteOutput output) {
     int count = Math.ceilDiv(end - start, STATE_COUNT) * STATE_COUNT;
-    if (fields.length < count) {
-      fields = new int[count];
-    }
+    long[] fields = output.getFieldBuffer(count);
     int firstState = 1 << stateBits;
     int[] states = {firstState, firstState, firstState, firstState};
     // The decoder undoes these steps last to first, so they run backward and are written forward.
@@ -46,16 +42,14 @@ final class SymbolEncoder {
       int weight = weights[symbol];
       int width = Integer.numberOfLeadingZeros(weight) - Integer.numberOfLeadingZeros(state);
       width -= ((state >>> width) - weight) >>> 31;
-      fields[i] = ((state & ((1 << width) - 1)) << WIDTH_BITS) | width;
+      fields[i] = ((state & ((1L << width) - 1)) << ByteOutput.TAG_BITS) | width;
       states[i & (STATE_COUNT - 1)] =
           transitions[firstTransitions[symbol] + (state >>> width) - weight];
     }
     for (int state : states) {
       output.writeBits(state - firstState, stateBits);
     }
-    for (int i = 0; i < count; i++) {
-      output.writeBits(fields[i] >>> WIDTH_BITS, fields[i] & ((1 << WIDTH_BITS) - 1));
-    }
+    output.writeTaggedFields(fields, count);
     output.flushBits();
   }
 }
