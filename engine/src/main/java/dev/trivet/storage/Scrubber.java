@@ -11,9 +11,9 @@ import java.util.stream.Collectors;
 
 /**
  * Finds damage in sections that no scan reads, so that repair happens before the other replica is
- * needed. It verifies all checksums, in a small share of the time of busy disks and a larger share
- * of idle ones. As soon as any read finds damage, it also probes every file, idle or not, because a
- * whole disk may have failed.
+ * needed. It verifies all checksums, in a quarter of the time of idle disks. Once a pass is
+ * overdue, it also takes a hundredth of the time of busy ones. As soon as any read finds damage, it
+ * also probes every file, idle or not, because a whole disk may have failed.
  */
 final class Scrubber {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
@@ -30,6 +30,7 @@ final class Scrubber {
   private final IoAccount account = BackgroundAccounts.createForMaintenance();
   private long foreignDiskBytes;
   private long lastActivityNanos;
+  private long passStartNanos;
   private long unpausedReadNanos;
 
   Scrubber(SectionStore store, List<Disk> disks, Clock clock) {
@@ -42,7 +43,6 @@ final class Scrubber {
   /** Scrubs until the thread is interrupted. */
   void runUntilInterrupted() {
     try {
-      pause(MIN_IDLE_TIME);
       while (true) {
         verifyAllSections();
         pause(PASS_INTERVAL);
@@ -55,6 +55,8 @@ final class Scrubber {
   }
 
   void verifyAllSections() {
+    passStartNanos = clock.getNanoTime();
+    awaitTurn(0);
     for (Section section : store.listIntactSections()) {
       try {
         ChunkRun.cutSection(section.index(), store.getRequestBytes())
@@ -88,12 +90,18 @@ final class Scrubber {
     unpausedReadNanos += clock.getNanoTime() - startNanos;
     Duration idlePause = Duration.ofNanos(unpausedReadNanos * IDLE_PAUSE_TO_READ_RATIO);
     if (idlePause.compareTo(MIN_PAUSE) >= 0) {
+      pause(idlePause);
+      awaitTurn(unpausedReadNanos * BUSY_PAUSE_TO_READ_RATIO);
       unpausedReadNanos = 0;
-      int ratio = 0;
-      do {
-        pause(idlePause);
-        ratio += IDLE_PAUSE_TO_READ_RATIO;
-      } while (ratio < BUSY_PAUSE_TO_READ_RATIO && !areDisksIdle());
+    }
+  }
+
+  /** Waits until the disks are idle, or the pass is overdue and {@code busyNanos} have passed. */
+  private void awaitTurn(long busyNanos) {
+    long startNanos = clock.getNanoTime();
+    long waitNanos = Math.max(busyNanos, passStartNanos + PASS_INTERVAL.toNanos() - startNanos);
+    while (!areDisksIdle() && clock.getNanoTime() - startNanos < waitNanos) {
+      pause(POLL_INTERVAL);
     }
   }
 

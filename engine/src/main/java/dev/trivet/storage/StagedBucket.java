@@ -5,11 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.io.Disk;
 import dev.trivet.io.DiskFile;
+import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
@@ -32,8 +33,7 @@ final class StagedBucket {
   private final List<StagedBatch> batches = new ArrayList<>();
   private final List<StagedBatch> unspilledBatches = new ArrayList<>();
 
-  /** Belongs to the spilling thread while {@code isSpilling} is set. */
-  private final Map<Disk, DiskFile> spillFiles = new HashMap<>();
+  private final Map<Disk, DiskFile> spillFiles = new ConcurrentHashMap<>();
 
   private long memoryBytes;
   private boolean isSpilling;
@@ -47,8 +47,11 @@ final class StagedBucket {
     this.addMemoryBytes = addMemoryBytes;
   }
 
-  synchronized long getSpillableBytes() {
-    return isSpilling ? 0 : memoryBytes;
+  /**
+   * The heaviest bucket spills next. One that is spilling must be waited for, so it weighs less.
+   */
+  synchronized long getSpillWeight() {
+    return isSpilling ? memoryBytes / 4 : memoryBytes;
   }
 
   synchronized void addBatch(StagedBatch batch) {
@@ -64,16 +67,9 @@ final class StagedBucket {
     return batches.stream().sorted(StagedBatch.WRITER_ORDER).toList();
   }
 
-  /** Moves batches to disk, unless another thread is doing so. */
+  /** Moves batches to disk, after any spill of this bucket that is running. */
   void spillBatches() {
-    List<StagedBatch> candidates;
-    synchronized (this) {
-      if (getSpillableBytes() == 0) {
-        return;
-      }
-      isSpilling = true;
-      candidates = unspilledBatches.stream().sorted(StagedBatch.WRITER_ORDER).toList();
-    }
+    List<StagedBatch> candidates = beginSpill();
     try {
       var _ = disks.writeWithFailover(targets -> spillTo(targets.getFirst(), candidates));
     } finally {
@@ -97,9 +93,22 @@ final class StagedBucket {
     deleteFiles();
   }
 
+  private synchronized List<StagedBatch> beginSpill() {
+    try {
+      while (isSpilling) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      throw Futures.restoreInterrupt(e);
+    }
+    isSpilling = true;
+    return unspilledBatches.stream().sorted(StagedBatch.WRITER_ORDER).toList();
+  }
+
   /** Returns whether the bucket was discarded during the spill. */
   private synchronized boolean endSpill() {
     isSpilling = false;
+    notifyAll();
     unspilledBatches.removeIf(batch -> batch.getBytes() == null);
     return isDiscarded;
   }

@@ -128,7 +128,7 @@ final class StagingArea {
   private synchronized Optional<StagedBucket> findLargestBucket() {
     return loads.values().stream()
         .flatMap(load -> load.listBuckets().stream())
-        .max(Comparator.comparingLong(StagedBucket::getSpillableBytes));
+        .max(Comparator.comparingLong(StagedBucket::getSpillWeight));
   }
 
   private void addStagedBytes(long bytes) {

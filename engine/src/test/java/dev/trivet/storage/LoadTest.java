@@ -16,6 +16,7 @@ import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.io.DiskFault;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Serialization;
@@ -29,10 +30,13 @@ import dev.trivet.storage.TableLayout.ColumnLayout;
 import dev.trivet.storage.TableLayout.Distribution;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -200,6 +204,40 @@ class LoadTest {
     assertThat(cluster.listFiles("a")).isEmpty();
     assertThat(cluster.listInventory("a").loads()).isEmpty();
     assertThat(cluster.getNode("a").reservedBytes()).hasValue(0);
+  }
+
+  @Test
+  void aStalledSpillBoundsStagedRowsAndDoesNotBlockAnAbort() {
+    LoadTarget target = cluster.createTarget(EventTable.createLayout(Distribution.REPLICATED));
+    StorageCluster.Node node = cluster.getNode("a");
+    node.disks().forEach(disk -> disk.setFault(DiskFault.STALLED));
+    // Each writer's rows go to the same bucket; together they are ten times the staging memory.
+    Batch rows = EventTable.createRows(0, 2000);
+    var writers =
+        Stream.generate(
+                () ->
+                    Futures.supplyAsync(
+                        () ->
+                            Stream.generate(() -> cluster.writeRows(target, rows))
+                                .limit(30)
+                                .toList()))
+            .limit(4)
+            .toList();
+    try {
+      assertThat(
+              Futures.awaitQuietly(
+                  List.of(CompletableFuture.anyOf(writers.toArray(CompletableFuture[]::new))),
+                  Duration.ofSeconds(2)))
+          .isFalse();
+      assertThat(node.reservedBytes()).hasValueLessThan(1 << 20);
+
+      cluster.call("a", new DeleteLoads(List.of(target.loadId())));
+
+      assertThat(node.reservedBytes()).hasValue(0);
+    } finally {
+      node.disks().forEach(disk -> disk.setFault(DiskFault.NONE));
+      Futures.awaitAll(writers);
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
 import dev.trivet.io.ManualClock;
 import dev.trivet.io.Sizing;
 import java.io.IOException;
@@ -14,11 +15,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ScrubberTest {
   private final ManualClock clock = new ManualClock();
   private List<Path> files;
+  private List<Disk> disks;
   private SectionStore store;
   private Scrubber scrubber;
 
@@ -27,7 +30,7 @@ class ScrubberTest {
     try (StorageCluster cluster = new StorageCluster(directory)) {
       cluster.loadRows(EventTable.LAYOUT, EventTable.createRows(0, 20_000));
       files = cluster.listFiles("a");
-      List<Disk> disks = cluster.getNode("a").disks();
+      disks = cluster.getNode("a").disks();
       Sizing sizing = new Sizing(1 << 20, 1);
       store = new SectionStore(new DiskSet(disks, sizing), new StorageMemory(sizing, _ -> true));
       scrubber = new Scrubber(store, disks, clock);
@@ -46,6 +49,18 @@ class ScrubberTest {
   }
 
   @Test
+  @Timeout(60)
+  void completesAPassOnDisksThatAreNeverIdle() throws IOException {
+    Files.delete(files.getLast());
+
+    disks.getFirst().replaceFile("busy", new byte[1], new IoAccount());
+
+    runPass(() -> disks.getFirst().readFile("busy", new IoAccount()));
+
+    assertThat(store.listIntactSections()).hasSizeLessThan(StorageCluster.BUCKET_COUNT);
+  }
+
+  @Test
   void aProbeMarksEverySectionOfAFileWithALostPart() throws IOException {
     scrubber.probeFiles();
     assertThat(store.listIntactSections()).hasSize(StorageCluster.BUCKET_COUNT);
@@ -55,9 +70,14 @@ class ScrubberTest {
   }
 
   private void runPass() {
+    runPass(() -> {});
+  }
+
+  private void runPass(Runnable everySecond) {
     CompletableFuture<Void> pass =
         CompletableFuture.runAsync(scrubber::verifyAllSections, Thread.ofPlatform()::start);
     while (!pass.isDone()) {
+      everySecond.run();
       clock.advance(Duration.ofSeconds(1));
     }
     Futures.await(pass);

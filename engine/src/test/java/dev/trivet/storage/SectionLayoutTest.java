@@ -8,8 +8,14 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
+import dev.trivet.storage.StorageMessages.CompactLoads;
+import dev.trivet.storage.StorageMessages.CopySections;
+import dev.trivet.storage.StorageMessages.SealedSections;
+import dev.trivet.storage.StorageMessages.SectionSource;
+import dev.trivet.storage.StorageMessages.SectionSummary;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import dev.trivet.storage.TableLayout.Distribution;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -87,6 +93,51 @@ class SectionLayoutTest {
     }
     assertThat(sections.getFirst().file().stripeBytes())
         .isGreaterThan(StripedFile.MIN_STRIPE_BYTES);
+  }
+
+  @Test
+  @Tag("external")
+  void sealsCopiesAndCompactsALargeLoadInSeveralFiles() throws IOException {
+    TableLayout layout =
+        TableLayout.of(
+            List.of(new ColumnLayout("value", DataType.BIGINT, true)),
+            Distribution.RANDOM,
+            List.of());
+    long[] values = new SplittableRandom(1).longs(36_000_000).toArray();
+    StoredLoad written =
+        cluster.loadRows(layout, new Batch(values.length, new LongVector(values, null)));
+    StoredLoad load =
+        new StoredLoad(
+            written.loadId(),
+            values.length,
+            written.buckets(),
+            written.replicaMapId(),
+            8L * values.length);
+    CopySections copy =
+        new CopySections(
+            load.loadId(),
+            load.buckets().stream()
+                .mapToObj(bucket -> new SectionSource(bucket, List.of("a")))
+                .toList());
+    CompactLoads compaction =
+        new CompactLoads(
+            99,
+            layout,
+            StorageCluster.createVersion(layout, load),
+            load.buckets().stream().toArray(),
+            StorageCluster.BUCKET_COUNT,
+            1e12);
+    cluster.restartNode("a");
+
+    assertThat(cluster.call("c", copy))
+        .usingRecursiveComparison()
+        .isEqualTo(cluster.call("b", copy));
+    // Two files, each with a part on both disks.
+    assertThat(cluster.listFiles("a")).hasSize(4).hasSameSizeAs(cluster.listFiles("c"));
+    SealedSections compacted = cluster.call("c", compaction);
+    assertThat(compacted).usingRecursiveComparison().isEqualTo(cluster.call("b", compaction));
+    assertThat(compacted.sections().stream().mapToLong(SectionSummary::rowCount).sum())
+        .isEqualTo(values.length);
   }
 
   private void assertSortedLoad(Input input, int rowCount) {
