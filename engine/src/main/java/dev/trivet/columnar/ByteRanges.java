@@ -1,5 +1,6 @@
 package dev.trivet.columnar;
 
+import java.util.Arrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -11,6 +12,9 @@ import java.nio.ByteOrder;
 public final class ByteRanges {
   private static final VarHandle BIG_ENDIAN_LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  /** Up to this length, three words are faster than a loop or an array copy. */
+  private static final int SHORT_BYTES = 3 * Long.BYTES;
 
   private ByteRanges() {}
 
@@ -33,14 +37,45 @@ public final class ByteRanges {
     return (long) BIG_ENDIAN_LONGS.get(data, offset);
   }
 
-  static void writeWord(byte[] data, int offset, long word) {
+  public static void writeWord(byte[] data, int offset, long word) {
     BIG_ENDIAN_LONGS.set(data, offset, word);
   }
 
   public static boolean areEqual(
       byte[] left, int leftStart, int leftEnd, byte[] right, int rightStart, int rightEnd) {
     return leftEnd - leftStart == rightEnd - rightStart
-        && compare(left, leftStart, leftEnd, right, rightStart, rightEnd) == 0;
+        && areEqual(left, leftStart, right, rightStart, leftEnd - leftStart);
+  }
+
+  public static boolean areEqual(byte[] left, int leftStart, byte[] right, int rightStart, int length) {
+    if (length < Long.BYTES) {
+      return readPrefix(left, leftStart, length) == readPrefix(right, rightStart, length);
+    }
+    if (length > SHORT_BYTES) {
+      return Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length);
+    }
+    // Three overlapping words cover the range, with no branch that depends on its length.
+    int last = length - Long.BYTES;
+    int middle = last >>> 1;
+    return ((readWord(left, leftStart) ^ readWord(right, rightStart))
+            | (readWord(left, leftStart + middle) ^ readWord(right, rightStart + middle))
+            | (readWord(left, leftStart + last) ^ readWord(right, rightStart + last)))
+        == 0;
+  }
+
+  /** Copies {@code length} bytes. May overwrite the bytes after them, which must be unused. */
+  public static void copyWithOverrun(byte[] source, int start, byte[] target, int offset, int length) {
+    if (length <= SHORT_BYTES
+        && start <= source.length - SHORT_BYTES
+        && offset <= target.length - SHORT_BYTES) {
+      long second = readWord(source, start + Long.BYTES);
+      long third = readWord(source, start + 2 * Long.BYTES);
+      writeWord(target, offset, readWord(source, start));
+      writeWord(target, offset + Long.BYTES, second);
+      writeWord(target, offset + 2 * Long.BYTES, third);
+    } else {
+      System.arraycopy(source, start, target, offset, length);
+    }
   }
 
   /** Compares unsigned bytes in lexicographic order. */

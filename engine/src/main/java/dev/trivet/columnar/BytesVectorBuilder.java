@@ -4,9 +4,6 @@ import java.util.Arrays;
 
 /** Builds a {@link BytesVector}. */
 public final class BytesVectorBuilder extends VectorBuilder {
-  /** Up to this length, moving two words is faster than an array copy. */
-  private static final int SHORT_BYTES = 2 * Long.BYTES;
-
   private byte[] data;
   private int[] offsets;
 
@@ -27,20 +24,8 @@ public final class BytesVectorBuilder extends VectorBuilder {
 
   /** Appends the bytes of {@code source} from {@code start} up to {@code end} as one row. */
   public void append(byte[] source, int start, int end) {
-    copyBytes(source, start, addRow(end - start), end - start);
-  }
-
-  /** May overwrite the bytes after them, which must belong to no written row. */
-  private void copyBytes(byte[] source, int start, int offset, int length) {
-    if (length <= SHORT_BYTES
-        && start <= source.length - SHORT_BYTES
-        && offset <= data.length - SHORT_BYTES) {
-      long second = ByteRanges.readWord(source, start + Long.BYTES);
-      ByteRanges.writeWord(data, offset, ByteRanges.readWord(source, start));
-      ByteRanges.writeWord(data, offset + Long.BYTES, second);
-    } else {
-      System.arraycopy(source, start, data, offset, length);
-    }
+    int offset = addRow(end - start);
+    ByteRanges.copyWithOverrun(source, start, data, offset, end - start);
   }
 
   /** Like {@link #append(byte[], int, int)}, but adds the bytes to the last row. */
@@ -178,8 +163,8 @@ public final class BytesVectorBuilder extends VectorBuilder {
     reserveData(ends[firstRow + count]);
     for (int i = 0; i < count; i++) {
       int offset = ends[firstRow + i];
-      copyBytes(
-          flat.data(), sourceOffsets[rows[start + i]], offset, ends[firstRow + 1 + i] - offset);
+      ByteRanges.copyWithOverrun(
+          flat.data(), sourceOffsets[rows[start + i]], data, offset, ends[firstRow + 1 + i] - offset);
     }
     rowCount += count;
   }

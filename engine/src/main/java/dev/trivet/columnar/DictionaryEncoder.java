@@ -4,15 +4,16 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Translates byte strings to their indexes in a dictionary whose entries are in ascending order.
- */
+/** Translates byte strings to their indexes in a dictionary whose entries are distinct. */
 public final class DictionaryEncoder {
   private final Dictionary target;
   private @Nullable Dictionary source;
   private long[] sourceCodes = new long[0];
   private boolean keepsCodes;
   private long[] codes = new long[0];
+
+  /** A hash table of the target's indexes, with linear probing. Built when first needed. */
+  private int[] slots = new int[0];
 
   public DictionaryEncoder(Dictionary target) {
     this.target = target;
@@ -51,28 +52,31 @@ public final class DictionaryEncoder {
   }
 
   private void findAll(ByteStringVector strings, int rowCount, long[] output) {
+    if (slots.length == 0) {
+      slots = new int[8 * Integer.highestOneBit(target.size())];
+      Arrays.fill(slots, -1);
+      for (int index = 0; index < target.size(); index++) {
+        slots[findSlot(target.entries(), index)] = index;
+      }
+    }
     for (int row = 0; row < rowCount; row++) {
-      output[row] = find(strings.data(), strings.getStart(row), strings.getEnd(row));
+      output[row] = slots[findSlot(strings, row)];
     }
   }
 
-  private int find(byte[] data, int start, int end) {
+  /** Returns the slot that has the string, or else the free one where it belongs. */
+  private int findSlot(ByteStringVector strings, int row) {
     BytesVector entries = target.entries();
-    int low = 0;
-    int high = target.size() - 1;
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
-      int order =
-          Arrays.compareUnsigned(
-              entries.data(), entries.getStart(middle), entries.getEnd(middle), data, start, end);
-      if (order == 0) {
-        return middle;
-      } else if (order < 0) {
-        low = middle + 1;
-      } else {
-        high = middle - 1;
+    byte[] data = strings.data();
+    int start = strings.getStart(row);
+    int end = strings.getEnd(row);
+    for (int hash = (int) KeyHasher.hashBytes(data, start, end); ; hash++) {
+      int slot = hash & (slots.length - 1);
+      int index = slots[slot];
+      if (index < 0
+          || ByteRanges.areEqual(entries.data(), entries.getStart(index), entries.getEnd(index), data, start, end)) {
+        return slot;
       }
     }
-    return -1;
   }
 }

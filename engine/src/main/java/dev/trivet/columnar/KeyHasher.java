@@ -23,6 +23,7 @@ public final class KeyHasher {
   private final int[] columnIndexes;
   private final @Nullable Dictionary[] dictionaries;
   private final long[][] dictionaryHashes;
+  private final long[] dictionaryRowCounts;
   private long[] hashes = new long[0];
   private long[] scratch = new long[0];
 
@@ -32,6 +33,7 @@ public final class KeyHasher {
     this.columnIndexes = columnIndexes;
     dictionaries = new Dictionary[columnIndexes.length];
     dictionaryHashes = new long[columnIndexes.length][];
+    dictionaryRowCounts = new long[columnIndexes.length];
   }
 
   /** Returns the bucket of a hash. Buckets are hash ranges: doubling the count splits each one. */
@@ -51,6 +53,14 @@ public final class KeyHasher {
   public static long hashBytes(byte[] data, int start, int end) {
     long hash = (long) end - start;
     int offset = start;
+    if (hash >= Long.BYTES && start <= data.length - 2 * Long.BYTES) {
+      // Whether an identifier has a second whole word is unpredictable, so this does not branch.
+      long hasSecondWord = (2 * Long.BYTES - 1 - hash) >> (Long.SIZE - 1);
+      long first = mix(hash * MULTIPLIER + (long) LONG_VIEW.get(data, start));
+      long second = mix(first * MULTIPLIER + (long) LONG_VIEW.get(data, start + Long.BYTES));
+      hash = (second & hasSecondWord) | (first & ~hasSecondWord);
+      offset += Long.BYTES + ((int) hasSecondWord & Long.BYTES);
+    }
     for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
       hash = mix(hash * MULTIPLIER + (long) LONG_VIEW.get(data, offset));
     }
@@ -89,8 +99,8 @@ public final class KeyHasher {
     long[] output = scratch;
     if (vector instanceof LongVector longs) {
       System.arraycopy(longs.values(), 0, output, 0, rowCount);
-    } else if (vector instanceof DictionaryVector coded && coded.dictionary().size() <= rowCount) {
-      long[] entryHashes = getEntryHashes(key, coded.dictionary());
+    } else if (vector instanceof DictionaryVector coded && hashEntries(key, coded.dictionary(), rowCount)) {
+      long[] entryHashes = dictionaryHashes[key];
       for (int row = 0; row < rowCount; row++) {
         output[row] = entryHashes[(int) coded.codes()[row]];
       }
@@ -103,14 +113,22 @@ public final class KeyHasher {
     return output;
   }
 
+  /**
+   * Hashes a dictionary's entries once it has had as many rows, and returns whether they are hashed.
+   */
   @SuppressWarnings("ReferenceEquality") // Dictionaries are cached by identity.
-  private long[] getEntryHashes(int key, Dictionary dictionary) {
-    if (dictionaries[key] != dictionary) {
-      dictionaries[key] = dictionary;
+  private boolean hashEntries(int key, Dictionary dictionary, int rowCount) {
+    long previousRowCount = dictionaries[key] == dictionary ? dictionaryRowCounts[key] : 0;
+    dictionaries[key] = dictionary;
+    dictionaryRowCounts[key] = previousRowCount + rowCount;
+    if (dictionaryRowCounts[key] < dictionary.size()) {
+      return false;
+    }
+    if (previousRowCount < dictionary.size()) {
       dictionaryHashes[key] = new long[dictionary.size()];
       hashStrings(dictionary.entries(), dictionary.size(), dictionaryHashes[key]);
     }
-    return dictionaryHashes[key];
+    return true;
   }
 
   private static void hashStrings(ByteStringVector strings, int rowCount, long[] output) {

@@ -58,6 +58,7 @@ public final class BuildSide {
 
   void releaseTable() {
     if (tableUserCount.decrementAndGet() == 0) {
+      getTable().recycle();
       table = null;
       memory.close();
     }

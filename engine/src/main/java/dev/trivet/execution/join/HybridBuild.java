@@ -38,7 +38,7 @@ final class HybridBuild {
     memory = context.createReservation();
     spilled =
         new SpillPartitions(context, spec.buildLayout.getPackedTypes(), PARTITION_COUNT, depth);
-    lanes = Stream.generate(Lane::new).limit(team.getLaneCount()).toList();
+    lanes = BuildRows.createForLanes(spec, team.getLaneCount()).stream().map(Lane::new).toList();
   }
 
   /** Adds rows that are packed with their codes. */
@@ -67,7 +67,7 @@ final class HybridBuild {
     }
     spilled.finish();
     JoinTable table = TableBuilder.build(spec, getResidentRows(), team);
-    memory.resize(table.getRetainedBytes());
+    memory.resize(table.getRetainedBytes() + (long) table.summary.rowCount() * spec.getMatchFlagBytes());
     return new BuildSide(table, memory, spilled, residentCount.get(), depth, rowCount.get());
   }
 
@@ -84,17 +84,21 @@ final class HybridBuild {
   /** A spilled partition has no planned limit: the earlier joins have released their memory. */
   private synchronized boolean tryReserveTable() {
     long bytes = tableBytes.get();
-    return bytes <= BuildRows.MAX_TABLE_BYTES
+    return bytes <= spec.getMaxTableBytes()
         && (depth > 0 || bytes <= spec.join.maxResidentBytes())
         && memory.tryResize(bytes);
   }
 
   private final class Lane {
-    private BuildRows resident = new BuildRows(spec);
+    private BuildRows resident;
     private int appliedResidentCount = PARTITION_COUNT;
     private long reportedBytes;
     private @Nullable RowSpiller spiller;
     private long[] codes = new long[0];
+
+    Lane(BuildRows resident) {
+ this.resident = resident;
+ }
 
     synchronized void addRows(Batch packed) {
       applyEvictions();
@@ -106,7 +110,7 @@ final class HybridBuild {
       if (appliedResidentCount > residentCount.get()) {
         appliedResidentCount = residentCount.get();
         BuildRows previous = resident;
-        resident = new BuildRows(spec);
+        resident = new BuildRows(spec, previous.stringPages);
         previous.drainRows(
             packed -> {
               context.checkpoint();

@@ -1,5 +1,7 @@
 package dev.trivet.execution.join;
 
+import java.util.ArrayList;
+import java.util.stream.Stream;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
@@ -13,70 +15,122 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** What all builders and operators of one join derive from its plan node. Immutable. */
+/** What all builders and operators of one join derive from its plan node. */
 public final class JoinSpec {
-  /** The width of a hashed key code. */
-  static final int HASH_BITS = 32;
-
-  private static final int MAX_EXACT_BITS = 61;
+  /** A hashed key that is compared as bytes: its probe column, and its string in a build row. */
+  record StringKey(int probeIndex, int stringIndex) {}
 
   final Join join;
   final List<Column> probeColumns;
-  final List<DataType> keyTypes;
   final int[] probeKeyIndexes;
   final int[] buildKeyIndexes;
-  final List<Domain> keyDomains;
+  final KeyFormat keyFormat;
+  final List<StringKey> stringKeys = new ArrayList<>();
 
-  /** Whether a key code is the key's own bits. Otherwise it is a hash, and matches are verified. */
-  final boolean hasExactCodes;
+  /** The other hashed keys, which an expression compares. */
+  final List<JoinKey> expressionKeys = new ArrayList<>();
 
   /** The code of a build row that can match nothing, and is kept only to be emitted unmatched. */
   final long unmatchableCode;
 
   final long codeMask;
 
-  /** The build columns that the table stores. */
+  /** The build columns that the table stores, the hashed keys first. */
   final List<Column> payloadColumns;
 
   final int[] payloadIndexes;
+
+  /** Each payload column's index among a row's strings, or -1 if it is packed. */
+  final int[] stringIndexes;
+
   final RowLayout buildLayout;
   final RowLayout probeLayout;
+
+  /** The words of a table's row, which include the reference to its strings. */
+  final int wordCount;
+
+  /** A way to store the build rows. */
+  private record RowFormat(KeyFormat keys, List<Column> columns, RowLayout layout) {
+    int getWordCount() {
+      int count = layout.getWordCount();
+      boolean fitsReference = layout.getWordBits(count - 1) <= StringPages.REFERENCE_SHIFT;
+      return layout.getStringCount() == 0 || fitsReference ? count : count + 1;
+    }
+  }
 
   public JoinSpec(Join join, List<Field> probeFields, List<Field> buildFields) {
     this.join = join;
     probeColumns = join.left().outputs();
     List<Column> buildColumns = join.right().outputs();
-    List<Column> buildKeys = join.keys().stream().map(JoinKey::right).toList();
-    keyTypes = Column.getTypes(buildKeys);
     probeKeyIndexes =
         Column.findIndexes(join.keys().stream().map(JoinKey::left).toList(), probeColumns);
-    buildKeyIndexes = Column.findIndexes(buildKeys, buildColumns);
-    List<Field> keyFields = Arrays.stream(buildKeyIndexes).mapToObj(buildFields::get).toList();
-    keyDomains = keyFields.stream().map(Field::domain).toList();
-
-    int keyBits = keyDomains.stream().mapToInt(JoinSpec::getRangeBits).sum();
-    hasExactCodes =
-        keyBits <= MAX_EXACT_BITS
-            && keyTypes.stream().allMatch(DataType::isOrderedLong)
-            && join.keys().stream().noneMatch(JoinKey::nullSafe);
-    int codeBits = hasExactCodes ? keyBits : HASH_BITS;
-    unmatchableCode = 1L << codeBits;
+    buildKeyIndexes =
+        Column.findIndexes(join.keys().stream().map(JoinKey::right).toList(), buildColumns);
+    RowFormat format = chooseFormat(join, buildFields, selectFields(buildFields, buildKeyIndexes));
+    keyFormat = format.keys;
+    unmatchableCode = 1L << keyFormat.codeBits;
     codeMask = unmatchableCode * 2 - 1;
-
-    Set<Column> needed = new HashSet<>(join.outputs());
-    needed.addAll(Expressions.findColumns(join.residual()));
-    if (!hasExactCodes) {
-      needed.addAll(buildKeys);
-    }
-    payloadColumns = buildColumns.stream().filter(needed::contains).distinct().toList();
+    payloadColumns = format.columns;
     payloadIndexes = Column.findIndexes(payloadColumns, buildColumns);
-    buildLayout =
-        new RowLayout(
-            Arrays.stream(payloadIndexes).mapToObj(buildFields::get).toList(), codeBits + 1);
+    buildLayout = format.layout;
+    wordCount = format.getWordCount();
     probeLayout = new RowLayout(probeFields);
+    stringIndexes = new int[payloadIndexes.length];
+    for (int i = 0, stringCount = 0; i < payloadIndexes.length; i++) {
+      stringIndexes[i] = RowLayout.isPacked(buildFields.get(payloadIndexes[i])) ? -1 : stringCount++;
+    }
+    for (int keyIndex : keyFormat.hashedKeys) {
+      JoinKey key = join.keys().get(keyIndex);
+      int stringIndex = stringIndexes[payloadColumns.indexOf(key.right())];
+      if (stringIndex >= 0 && KeyFormat.isPhysicalEquality(key)) {
+        stringKeys.add(new StringKey(probeKeyIndexes[keyIndex], stringIndex));
+      } else {
+        expressionKeys.add(key);
+      }
+    }
   }
 
-  static int getRangeBits(Domain domain) {
-    return Long.SIZE - Long.numberOfLeadingZeros(domain.maximum() - domain.minimum());
+  /** Returns the most memory that a build row takes without its strings. */
+  int getFixedRowBytes() {
+    return wordCount * Long.BYTES + JoinTable.DIRECTORY_BYTES_PER_ROW + getMatchFlagBytes();
+  }
+
+  /** Returns the memory per build row that records whether it has matched. */
+  int getMatchFlagBytes() {
+    return join.type().tracksRightMatches() ? 1 : 0;
+  }
+
+  /** Returns a size up to which a table's row indexes cannot overflow: at least 24 GB. */
+  long getMaxTableBytes() {
+    return (long) JoinTable.MAX_ROW_COUNT * getFixedRowBytes();
+  }
+
+  private static RowFormat chooseFormat(Join join, List<Field> buildFields, List<Field> keyFields) {
+    RowFormat wide =
+        createFormat(join, buildFields, new KeyFormat(join.keys(), keyFields, KeyFormat.MAX_CODE_BITS));
+    if (wide.keys.hashedKeys.length == 0 || wide.layout.getStringCount() > 0) {
+      return wide;
+    }
+    RowFormat narrow =
+        createFormat(join, buildFields, new KeyFormat(join.keys(), keyFields, KeyFormat.SHORT_CODE_BITS));
+    return narrow.getWordCount() < wide.getWordCount() ? narrow : wide;
+  }
+
+  private static RowFormat createFormat(Join join, List<Field> buildFields, KeyFormat keys) {
+    Set<Column> needed = new HashSet<>(join.outputs());
+    needed.addAll(Expressions.findColumns(join.residual()));
+    List<Column> buildColumns = join.right().outputs();
+    List<Column> columns =
+        Stream.concat(
+                Arrays.stream(keys.hashedKeys).mapToObj(key -> join.keys().get(key).right()),
+                buildColumns.stream().filter(needed::contains))
+            .distinct()
+            .toList();
+    List<Field> fields = selectFields(buildFields, Column.findIndexes(columns, buildColumns));
+    return new RowFormat(keys, columns, new RowLayout(fields, keys.codeBits + 1));
+  }
+
+  private static List<Field> selectFields(List<Field> fields, int[] indexes) {
+    return Arrays.stream(indexes).mapToObj(fields::get).toList();
   }
 }

@@ -2,14 +2,14 @@ package dev.trivet.execution.join;
 
 /** An exact set of values from a narrow range. */
 final class KeyBitmap implements KeyFilter.KeySet {
-  private final SlotFunction slotFunction;
+  private final SlotFunction.Direct slotFunction;
 
   /** The bit after the maximum is present and clear. */
   private final long[] bits;
 
   KeyBitmap(long minimum, long maximum, long[] values, int count) {
-    slotFunction = new SlotFunction(minimum, Math.toIntExact(maximum - minimum + 1), true);
-    bits = new long[slotFunction.slotCount() / Long.SIZE + 1];
+    slotFunction = new SlotFunction.Direct(minimum, maximum - minimum + 1, 0);
+    bits = new long[(int) (slotFunction.slotCount() / Long.SIZE) + 1];
     for (int i = 0; i < count; i++) {
       long offset = values[i] - minimum;
       bits[(int) (offset >>> 6)] |= 1L << offset;

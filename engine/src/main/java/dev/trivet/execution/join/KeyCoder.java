@@ -1,5 +1,13 @@
 package dev.trivet.execution.join;
 
+import java.util.ArrayList;
+import dev.trivet.columnar.ByteStringVector;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Dictionary;
+import dev.trivet.columnar.DictionaryEncoder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.KeyHasher;
@@ -13,13 +21,28 @@ import java.util.Arrays;
 final class KeyCoder {
   private final JoinSpec spec;
   private final int[] keyIndexes;
+  private final KeyFormat format;
   private final KeyHasher hasher;
+  private final @Nullable DictionaryEncoder[] encoders;
+  private int @Nullable [] orderedExactKeys;
   private long[] codes = new long[0];
 
   KeyCoder(JoinSpec spec, int[] keyIndexes) {
     this.spec = spec;
     this.keyIndexes = keyIndexes;
-    hasher = new KeyHasher(spec.keyTypes, keyIndexes);
+    format = spec.keyFormat;
+    List<DataType> hashedTypes = new ArrayList<>();
+    int[] hashedIndexes = new int[format.hashedKeys.length];
+    for (int i = 0; i < hashedIndexes.length; i++) {
+      hashedTypes.add(format.fields.get(format.hashedKeys[i]).type());
+      hashedIndexes[i] = keyIndexes[format.hashedKeys[i]];
+    }
+    hasher = new KeyHasher(hashedTypes, hashedIndexes);
+    encoders = new DictionaryEncoder[keyIndexes.length];
+    for (int key : format.exactKeys) {
+      Dictionary dictionary = format.dictionaries[key];
+      encoders[key] = dictionary == null ? null : new DictionaryEncoder(dictionary);
+    }
   }
 
   /** Returns each row's code, in an array that is valid until the next call. */
@@ -28,15 +51,13 @@ final class KeyCoder {
     if (codes.length < rowCount) {
       codes = new long[Math.max(rowCount, codes.length * 2)];
     }
-    if (spec.hasExactCodes) {
-      encodeExactly(batch);
+    if (format.hashBits == 0) {
+      Arrays.fill(codes, 0, rowCount, 0);
     } else {
-      // The high bits chose the bucket, so they vary little within one lane.
-      long[] hashes = hasher.hash(batch);
-      for (int row = 0; row < rowCount; row++) {
-        codes[row] = hashes[row] & (spec.unmatchableCode - 1);
-      }
+      // The high bits chose the bucket, so they vary little within one task.
+      copyLowBits(hasher.hash(batch), (1L << format.hashBits) - 1, codes, rowCount);
     }
+    addExactKeys(batch);
     for (int key = 0; key < keyIndexes.length; key++) {
       boolean[] nulls = batch.getColumn(keyIndexes[key]).nulls();
       if (nulls != null && !spec.join.keys().get(key).nullSafe()) {
@@ -46,15 +67,30 @@ final class KeyCoder {
     return codes;
   }
 
-  private void encodeExactly(Batch batch) {
-    Arrays.fill(codes, 0, batch.rowCount(), 0);
-    int shift = 0;
-    for (int key = 0; key < keyIndexes.length; key++) {
-      Domain domain = spec.keyDomains.get(key);
-      long[] values = ((LongVector) batch.getColumn(keyIndexes[key])).values();
-      long range = domain.maximum() - domain.minimum();
-      addKey(codes, values, domain.minimum(), range, shift, batch.rowCount());
-      shift += JoinSpec.getRangeBits(domain);
+  private static void copyLowBits(long[] hashes, long mask, long[] codes, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      codes[row] = hashes[row] & mask;
+    }
+  }
+
+  private void addExactKeys(Batch batch) {
+    if (orderedExactKeys == null) {
+      orderedExactKeys = format.orderExactKeys(batch, keyIndexes);
+    }
+    int rowCount = batch.rowCount();
+    int shift = format.hashBits;
+    for (int key : orderedExactKeys) {
+      Vector column = batch.getColumn(keyIndexes[key]);
+      DictionaryEncoder encoder = encoders[key];
+      if (encoder == null) {
+        Domain domain = format.fields.get(key).domain();
+        long range = domain.maximum() - domain.minimum();
+        addKey(codes, ((LongVector) column).values(), domain.minimum(), range, shift, rowCount);
+      } else {
+        long[] indexes = encoder.encode((ByteStringVector) column, rowCount);
+        addKey(codes, indexes, 0, Integer.MAX_VALUE, shift, rowCount);
+      }
+      shift += format.getKeyBits(key);
     }
   }
 

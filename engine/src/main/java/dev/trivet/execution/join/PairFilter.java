@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Checks what equal key codes do not prove: hashed keys, and the join's residual condition. */
+/** Checks what equal key codes do not prove: hashed keys other than plain strings, and the residual condition. */
 final class PairFilter {
   private final PairProjector projector;
   private final CompiledFilter filter;
@@ -26,14 +26,12 @@ final class PairFilter {
     filter = ExpressionCompiler.compileFilter(condition, columns);
   }
 
-  /** Returns the join's filter, or null if equal codes always mean a match. */
+  /** Returns the join's filter, or null if it has nothing to check. */
   static @Nullable PairFilter create(JoinSpec spec, JoinTable table) {
     List<Expression> conjuncts = new ArrayList<>();
-    if (!spec.hasExactCodes) {
-      for (JoinKey key : spec.join.keys()) {
-        String function = key.nullSafe() ? "is_not_distinct_from" : "=";
-        conjuncts.add(new Call(function, List.of(key.left(), key.right()), DataType.BOOLEAN));
-      }
+    for (JoinKey key : spec.expressionKeys) {
+      String function = key.nullSafe() ? "is_not_distinct_from" : "=";
+      conjuncts.add(new Call(function, List.of(key.left(), key.right()), DataType.BOOLEAN));
     }
     conjuncts.addAll(Expressions.splitConjuncts(spec.join.residual()));
     return conjuncts.isEmpty()

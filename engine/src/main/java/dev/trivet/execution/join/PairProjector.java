@@ -1,5 +1,6 @@
 package dev.trivet.execution.join;
 
+import java.util.Comparator;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.BytesVector;
@@ -28,6 +29,10 @@ final class PairProjector {
   private final List<Column> columns;
   private final int[] probeIndexes;
   private final int[] payloadIndexes;
+
+  /** The indexes of the columns, in the order of the strings of a build row. */
+  private final int[] readOrder;
+
   private final boolean readsPayload;
   private final VectorGatherer[] gatherers;
   private final PayloadReader payload;
@@ -37,6 +42,7 @@ final class PairProjector {
     this.columns = columns;
     probeIndexes = columns.stream().mapToInt(spec.probeColumns::indexOf).toArray();
     payloadIndexes = columns.stream().mapToInt(spec.payloadColumns::indexOf).toArray();
+    readOrder = IntStream.range(0, columns.size()).boxed().sorted(Comparator.comparingInt(i -> payloadIndexes[i])).mapToInt(Integer::intValue).toArray();
     readsPayload = Arrays.stream(payloadIndexes).anyMatch(index -> index >= 0);
     gatherers = new VectorGatherer[columns.size()];
     Arrays.setAll(gatherers, _ -> new VectorGatherer());
@@ -61,9 +67,10 @@ final class PairProjector {
       output.accept(projectPairs(probe, probeRows, buildRows, count, mayBeMissing), 0);
       return;
     }
+    int[] buildBytes = payload.measureStrings(buildRows, count);
     IntToLongFunction pairBytes =
         i ->
-            table.getStringBytes(buildRows[i])
+            buildBytes[i]
                 + BatchSizes.getStringBytes(probe, probeRows == null ? i : probeRows[i]);
     for (int start = 0, end; start < count; start = end) {
       end = BatchSizes.findEnd(pairBytes, start, count);
@@ -78,8 +85,9 @@ final class PairProjector {
 
   /** Projects build rows, with NULL in each probe column. */
   void projectBuildRows(int[] buildRows, int count, Output output) {
+    int[] buildBytes = payload.measureStrings(buildRows, count);
     for (int start = 0, end; start < count; start = end) {
-      end = BatchSizes.findEnd(i -> table.getStringBytes(buildRows[i]), start, count);
+      end = BatchSizes.findEnd(i -> buildBytes[i], start, count);
       output.accept(
           projectBuildSlice(Arrays.copyOfRange(buildRows, start, end), end - start), start);
     }
@@ -87,7 +95,7 @@ final class PairProjector {
 
   /** Returns an upper bound of the string bytes that are copied for one pair. */
   private long findMaxCopiedBytes(Batch probe, boolean copiesProbeRows) {
-    long bytes = readsPayload ? table.getMaxStringBytes() : 0;
+    long bytes = readsPayload ? table.summary.maxStringBytes() : 0;
     for (int index : probeIndexes) {
       if (copiesProbeRows && index >= 0 && probe.getColumn(index) instanceof BytesVector flat) {
         bytes += flat.findMaxLength(probe.rowCount());
@@ -102,7 +110,7 @@ final class PairProjector {
       payload.load(buildRows, count, mayBeMissing);
     }
     Vector[] output = new Vector[probeIndexes.length];
-    for (int i = 0; i < output.length; i++) {
+    for (int i : readOrder) {
       if (probeIndexes[i] >= 0) {
         Vector source = probe.getColumn(probeIndexes[i]);
         output[i] = probeRows == null ? source : gatherers[i].gather(source, probeRows, count);
@@ -118,7 +126,7 @@ final class PairProjector {
   private Batch projectBuildSlice(int[] buildRows, int count) {
     payload.load(buildRows, count, /* mayBeMissing= */ false);
     Vector[] output = new Vector[probeIndexes.length];
-    for (int i = 0; i < output.length; i++) {
+    for (int i : readOrder) {
       output[i] =
           payloadIndexes[i] >= 0
               ? payload.readColumn(payloadIndexes[i])

@@ -11,9 +11,11 @@ import java.util.Arrays;
 
 /** Turns rows of a {@link JoinTable} back into columns. Row -1 stands for a row of NULLs. */
 final class PayloadReader {
+  private final JoinSpec spec;
   private final JoinTable table;
   private final RowUnpacker unpacker;
   private final long[][] words;
+  private final StringCursor cursor;
   private final BytesVectorBuilder[] strings;
   private final boolean[][] nulls;
   private Batch packed = new Batch(0);
@@ -21,9 +23,11 @@ final class PayloadReader {
   private boolean hasMissingRows;
 
   PayloadReader(JoinSpec spec, JoinTable table) {
+    this.spec = spec;
     this.table = table;
     unpacker = new RowUnpacker(spec.buildLayout);
-    words = new long[spec.payloadColumns.isEmpty() ? 0 : spec.buildLayout.getWordCount()][0];
+    words = new long[spec.wordCount][0];
+    cursor = new StringCursor(table.strings);
     strings = new BytesVectorBuilder[spec.buildLayout.getStringCount()];
     Arrays.setAll(strings, _ -> new BytesVectorBuilder());
     nulls = new boolean[spec.payloadColumns.size()][0];
@@ -31,7 +35,7 @@ final class PayloadReader {
 
   /** Selects the rows that {@link #readColumn} returns, and invalidates its earlier results. */
   void load(int[] newRows, int count, boolean mayBeMissing) {
-    Vector[] columns = new Vector[words.length + strings.length];
+    Vector[] columns = new Vector[words.length];
     for (int word = 0; word < words.length; word++) {
       if (words[word].length < count) {
         words[word] = new long[Math.max(count, words[word].length * 2)];
@@ -39,18 +43,32 @@ final class PayloadReader {
       table.gatherWords(word, newRows, count, words[word]);
       columns[word] = new LongVector(words[word], null);
     }
-    for (int column = 0; column < strings.length; column++) {
-      strings[column].clear();
-      table.gatherStrings(column, newRows, count, strings[column]);
-      columns[words.length + column] = strings[column].build();
+    if (strings.length > 0) {
+      cursor.selectRecords(words[words.length - 1], count);
     }
     packed = new Batch(count, columns);
     rows = newRows;
     hasMissingRows = mayBeMissing;
   }
 
+  /** Returns the total length of each row's strings, and invalidates earlier results. */
+  int[] measureStrings(int[] newRows, int count) {
+    int[] totals = new int[count];
+    if (strings.length > 0) {
+      load(newRows, count, /* mayBeMissing= */ true);
+    }
+    for (int column = 0; column < strings.length; column++) {
+      cursor.addLengths(column, totals);
+    }
+    return totals;
+  }
+
   Vector readColumn(int payloadIndex) {
-    Vector vector = unpacker.unpackField(packed, payloadIndex);
+    int stringIndex = spec.stringIndexes[payloadIndex];
+    Vector vector =
+        stringIndex < 0
+            ? unpacker.unpackField(packed, payloadIndex)
+            : cursor.readColumn(stringIndex, strings[stringIndex]);
     if (!hasMissingRows) {
       return vector;
     }

@@ -1,97 +1,93 @@
 package dev.trivet.execution.join;
 
-import java.util.Arrays;
-
 /**
- * Locates the rows that are alone in their slot, with one bit per slot: such a row's index is the
- * number of set bits before its own. At two bytes a row the directory mostly stays cached, so a
- * lookup costs one cache miss, and usually none for an absent key.
+ * Locates a table's rows with one bit per slot. At two bytes a row it is cached much better than
+ * the rows are, so a lookup costs about one cache miss, and usually none for an absent key.
  *
- * <p>An entry covers 32 slots. Its low half has their bits. While rows are being marked, its high
- * half has a bit for each slot with several rows. After {@link #computeRanks} it has the index of
- * the entry's first row, and in the sign bit whether any of its slots has several rows.
+ * <p>An entry covers 32 slots, and rows are ordered by entry. Its low half has a bit for each slot
+ * with exactly one row; such a row's index is the entry's first plus the number of lower bits. The
+ * entry's other rows, duplicates and collisions, follow in no order. The high half has the index of
+ * the first row, and in the sign bit whether there are such shared rows.
+ *
+ * <p>After the regular entries comes one without bits or sign, for the probe and build rows that
+ * match nothing.
  */
 final class RankDirectory {
-  /** About 12% of distinct codes then share their slot. */
-  private static final int HASH_SLOTS_PER_ROW = 8;
-
-  private static final int DIRECT_SLOTS_PER_ROW = 16;
-  private static final int MIN_DIRECT_SLOT_COUNT = 1 << 17;
-  private static final int MIN_HASH_SLOT_COUNT = 1 << 14;
-  private static final int ENTRY_SHIFT = 5;
+  static final int ENTRY_SHIFT = 5;
   private static final int SIGN_SHIFT = Integer.SIZE - 1;
 
-  private final SlotFunction slotFunction;
-  private final long[] entries;
+  final SlotFunction slotFunction;
+  final WordPages entries;
 
-  /** Whether every slot has exactly one row, as the keys of most small tables do. */
-  private boolean isComplete;
+  /** The row count if row {@code i} is alone in slot {@code i}, as in most small tables, or 0. */
+  private final int gaplessRowCount;
 
-  RankDirectory(int rowCount, long minimumCode, long codeRange) {
-    slotFunction =
-        SlotFunction.create(
-            minimumCode,
-            codeRange,
-            Math.max(MIN_DIRECT_SLOT_COUNT, (long) rowCount * DIRECT_SLOTS_PER_ROW),
-            Math.max(MIN_HASH_SLOT_COUNT, (long) rowCount * HASH_SLOTS_PER_ROW));
-    entries = new long[(slotFunction.slotCount() >>> ENTRY_SHIFT) + 1];
+  RankDirectory(SlotFunction slotFunction, WordPages entries, int gaplessRowCount) {
+    this.slotFunction = slotFunction;
+    this.entries = entries;
+    this.gaplessRowCount = gaplessRowCount;
   }
 
+  static int getEntryCount(SlotFunction function) {
+    return (int) (function.slotCount() >>> ENTRY_SHIFT) + 1;
+  }
+
+  static long createEntry(int firstRow, int singleBits, int sharedBits) {
+    long flag = -Integer.toUnsignedLong(sharedBits) & Long.MIN_VALUE;
+    return flag | ((long) firstRow << Integer.SIZE) | Integer.toUnsignedLong(singleBits);
+  }
+
+  static int getFirstRow(long entry) {
+    return (int) (entry >>> Integer.SIZE) & Integer.MAX_VALUE;
+  }
+
+  static int getFirstSharedRow(long entry) {
+    return getFirstRow(entry) + Integer.bitCount((int) entry);
+  }
+
+  /** Returns whether the only row of a slot has the code of each key with that slot. */
   boolean isDirect() {
-    return slotFunction.isDirect();
+    return slotFunction instanceof SlotFunction.Direct;
   }
 
-  long getRetainedBytes() {
-    return (long) entries.length * Long.BYTES;
-  }
-
-  /** Records one row for each code. Overwrites {@code slots}. */
-  void markCodes(long[] codes, int count, int[] slots) {
-    slotFunction.findSlots(codes, count, slots);
-    long[] output = entries;
-    for (int i = 0; i < count; i++) {
-      int slot = slots[i];
-      long bit = Integer.toUnsignedLong(1 << slot);
-      long entry = output[slot >>> ENTRY_SHIFT];
-      output[slot >>> ENTRY_SHIFT] = entry | bit | ((entry & bit) << Integer.SIZE);
-    }
-  }
-
-  /** Ends the marking, and returns the number of rows that are alone in their slot. */
-  int computeRanks() {
-    long outsideBit = Integer.toUnsignedLong(1 << slotFunction.slotCount());
-    entries[entries.length - 1] &= ~(outsideBit | (outsideBit << Integer.SIZE));
-    long rank = 0;
-    for (int i = 0; i < entries.length; i++) {
-      long sharedBits = entries[i] >>> Integer.SIZE;
-      long singleBits = entries[i] & ~sharedBits & 0xFFFF_FFFFL;
-      entries[i] = (-sharedBits & Long.MIN_VALUE) | (rank << Integer.SIZE) | singleBits;
-      rank += Long.bitCount(singleBits);
-    }
-    isComplete = rank == slotFunction.slotCount();
-    return (int) rank;
+  /** Returns whether all rows of an entry have the same code. */
+  boolean hasEntryPerCode() {
+    return slotFunction instanceof SlotFunction.Direct direct && direct.shift() == ENTRY_SHIFT;
   }
 
   /**
-   * Sets each code's range to the only row of its slot, or to an empty range.
+   * Sets each slot's range to its only row, or to an empty range.
    *
-   * @param sharedFlags set to 1 if the range is empty and the slot may have several rows, else to 0
+   * @param sharedFlags set to 1 if the range is empty and the slot may have several rows, else to
+   *     0; undefined if the table has no shared rows
    */
-  void findRanges(long[] codes, int count, int[] starts, int[] ends, int[] sharedFlags) {
-    slotFunction.findSlots(codes, count, starts);
-    if (isComplete) {
-      setRangesToSlots(slotFunction.slotCount(), count, starts, ends);
-      Arrays.fill(sharedFlags, 0, count, 0);
+  void findRanges(int[] slots, int count, int[] starts, int[] ends, int[] sharedFlags) {
+    if (gaplessRowCount > 0) {
+      System.arraycopy(slots, 0, starts, 0, count);
+      computeGaplessEnds(gaplessRowCount, count, starts, ends);
+      return;
+    }
+    if (entries.pages.length == 1) {
+      readEntries(entries.pages[0], slots, count, ends, sharedFlags);
     } else {
-      readEntries(entries, starts, count, ends, sharedFlags);
-      computeStarts(ends, sharedFlags, count, starts);
-      computeFlagsAndEnds(starts, count, ends, sharedFlags);
+      readEntries(entries.pages, slots, count, ends, sharedFlags);
+    }
+    computeStarts(ends, sharedFlags, count, starts);
+    computeFlagsAndEnds(starts, count, ends, sharedFlags);
+  }
+
+  /** Sets range {@code i} to the shared rows of the entry of {@code slots[indexes[i]]}. */
+  void findSharedRanges(int[] slots, int[] indexes, int count, int[] starts, int[] ends) {
+    for (int i = 0; i < count; i++) {
+      int entryIndex = slots[indexes[i]] >>> ENTRY_SHIFT;
+      starts[i] = getFirstSharedRow(entries.getWord(entryIndex));
+      ends[i] = getFirstRow(entries.getWord(entryIndex + 1));
     }
   }
 
-  private static void setRangesToSlots(int slotCount, int count, int[] starts, int[] ends) {
+  private static void computeGaplessEnds(int rowCount, int count, int[] starts, int[] ends) {
     for (int i = 0; i < count; i++) {
-      ends[i] = Math.min(starts[i] + 1, slotCount);
+      ends[i] = starts[i] + ((starts[i] - rowCount) >>> SIGN_SHIFT);
     }
   }
 
@@ -103,6 +99,16 @@ final class RankDirectory {
     for (int i = 0; i < count; i++) {
       int slot = slots[i];
       long entry = entries[slot >>> ENTRY_SHIFT];
+      lows[i] = (int) entry << ~slot;
+      highs[i] = (int) (entry >>> Integer.SIZE);
+    }
+  }
+
+  private static void readEntries(long[][] pages, int[] slots, int count, int[] lows, int[] highs) {
+    for (int i = 0; i < count; i++) {
+      int slot = slots[i];
+      int index = slot >>> ENTRY_SHIFT;
+      long entry = pages[index >>> WordPages.PAGE_SHIFT][index & WordPages.OFFSET_MASK];
       lows[i] = (int) entry << ~slot;
       highs[i] = (int) (entry >>> Integer.SIZE);
     }

@@ -8,14 +8,16 @@ package dev.trivet.execution.join;
  */
 final class RowFinder {
   private final JoinTable table;
+  private int[] slots = new int[0];
   private int[] starts = new int[0];
   private int[] ends = new int[0];
   private long[] scratch = new long[0];
 
-  /** The positions in the batch of the codes that go to the offset directory. */
+  /** The positions in the batch of the codes that may be among shared rows. */
   private int[] sharedIndexes = new int[0];
 
   private long[] sharedCodes = new long[0];
+  private int[] pendingRows = new int[0];
   private int[] sharedStarts = new int[0];
   private int[] sharedEnds = new int[0];
   private int[] pending = new int[0];
@@ -37,19 +39,40 @@ final class RowFinder {
   void findRanges(long[] codes, int count) {
     if (starts.length < count) {
       int capacity = Math.max(count, starts.length * 2);
+      slots = new int[capacity];
       starts = new int[capacity];
       ends = new int[capacity];
       scratch = new long[capacity];
       sharedIndexes = new int[capacity];
     }
-    table.singleRows.findRanges(codes, count, starts, ends, sharedIndexes);
-    if (!table.singleRows.isDirect()) {
+    table.directory.slotFunction.findSlots(codes, count, slots);
+    table.directory.findRanges(slots, count, starts, ends, sharedIndexes);
+    if (!table.directory.isDirect()) {
       table.gatherWords(0, starts, count, scratch);
       clearMismatches(scratch, table.codeMask, codes, count, starts, ends);
     }
-    if (table.hasSharedRows()) {
+    if (table.summary.hasSharedRows()) {
       findSharedRanges(codes, compactFlags(sharedIndexes, count));
     }
+  }
+
+  /** Moves the pairs with equal codes to the front of both arrays, and returns their number. */
+  int retainEqualCodes(long[] codes, int[] probeRows, int[] buildRows, int count) {
+    if (table.directory.hasEntryPerCode()) {
+      return count;
+    }
+    if (scratch.length < count) {
+      scratch = new long[buildRows.length];
+    }
+    table.gatherWords(0, buildRows, count, scratch);
+    int equalCount = 0;
+    for (int i = 0; i < count; i++) {
+      long difference = (scratch[i] & table.codeMask) ^ codes[probeRows[i]];
+      probeRows[equalCount] = probeRows[i];
+      buildRows[equalCount] = buildRows[i];
+      equalCount += (int) ((difference - 1) >>> (Long.SIZE - 1));
+    }
+    return equalCount;
   }
 
   /** Replaces flags of 0 or 1 with the indexes of the ones, and returns their number. */
@@ -80,12 +103,13 @@ final class RowFinder {
       sharedStarts = new int[capacity];
       sharedEnds = new int[capacity];
       pending = new int[capacity];
+      pendingRows = new int[capacity];
     }
     for (int i = 0; i < count; i++) {
       sharedCodes[i] = codes[sharedIndexes[i]];
     }
-    table.sharedRows.findRanges(sharedCodes, count, sharedStarts, sharedEnds);
-    int pendingCount = table.sharedRows.isDirect() ? 0 : collectNonEmptyRanges(count);
+    table.directory.findSharedRanges(slots, sharedIndexes, count, sharedStarts, sharedEnds);
+    int pendingCount = table.directory.hasEntryPerCode() ? 0 : collectNonEmptyRanges(count);
     while (pendingCount > 0) {
       pendingCount = skipMismatches(pendingCount);
     }
@@ -107,12 +131,13 @@ final class RowFinder {
   /** Advances each pending range by one row unless that has its code. Returns how many go on. */
   private int skipMismatches(int pendingCount) {
     for (int index = 0; index < pendingCount; index++) {
-      scratch[index] = table.getCode(sharedStarts[pending[index]]);
+      pendingRows[index] = sharedStarts[pending[index]];
     }
+    table.gatherWords(0, pendingRows, pendingCount, scratch);
     int remaining = 0;
     for (int index = 0; index < pendingCount; index++) {
       int i = pending[index];
-      int differs = (int) (-(scratch[index] ^ sharedCodes[i]) >>> (Long.SIZE - 1));
+      int differs = (int) (-((scratch[index] & table.codeMask) ^ sharedCodes[i]) >>> (Long.SIZE - 1));
       int row = sharedStarts[i] + differs;
       sharedStarts[i] = row;
       pending[remaining] = i;

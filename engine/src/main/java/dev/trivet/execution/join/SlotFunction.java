@@ -1,46 +1,107 @@
 package dev.trivet.execution.join;
 
+import java.util.Arrays;
 /**
- * Maps key codes to the slots of a directory. A code that no row can have maps to {@code
- * slotCount}.
- *
- * @param isDirect whether the slot is the code's distance from {@code minimumCode}, so that equal
- *     slots mean equal codes
+ * Maps key codes to the slots of a directory. Slots are unsigned. A code that no row can have maps
+ * to {@link #slotCount}.
  */
-record SlotFunction(long minimumCode, int slotCount, boolean isDirect) {
-  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+sealed interface SlotFunction {
+  long MAX_SLOT_COUNT = (1L << Integer.SIZE) - (1 << 20);
 
-  /** Returns the direct function if {@code codeRange} is at most {@code maxDirectSlotCount}. */
-  static SlotFunction create(
-      long minimumCode, long codeRange, long maxDirectSlotCount, long hashSlotCount) {
-    boolean isDirect = codeRange <= Math.min(maxDirectSlotCount, Integer.MAX_VALUE / 2);
-    long slotCount = isDirect ? codeRange : Math.min(hashSlotCount, Integer.MAX_VALUE / 2);
-    return new SlotFunction(minimumCode, (int) slotCount, isDirect);
+  long slotCount();
+
+  void findSlots(long[] codes, int count, int[] slots);
+
+  /** Returns a hash of 32 bits. */
+  private static long computeHash(long code) {
+    long hash = code * 0x9E3779B97F4A7C15L;
+    return ((hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L) >>> 32;
   }
 
-  void findSlots(long[] codes, int count, int[] slots) {
-    if (isDirect) {
-      subtractMinimum(codes, count, minimumCode, slotCount, slots);
-    } else {
-      hashCodes(codes, count, slotCount, slots);
+  /**
+   * The slot is the code's distance from {@code minimumCode}, shifted left by {@code shift}, so
+   * equal slots mean equal codes.
+   */
+  record Direct(long minimumCode, long slotCount, int shift) implements SlotFunction {
+    @Override
+    public void findSlots(long[] codes, int count, int[] slots) {
+      subtractMinimum(codes, count, minimumCode, slotCount >>> shift, slots);
+      for (int i = 0; shift > 0 && i < count; i++) {
+        slots[i] <<= shift;
+      }
+    }
+
+    private static void subtractMinimum(
+        long[] codes, int count, long minimumCode, long codeCount, int[] slots) {
+      for (int i = 0; i < count; i++) {
+        long slot = codes[i] - minimumCode;
+        long outside = (slot | (codeCount - slot)) >> (Long.SIZE - 1);
+        slots[i] = (int) ((slot & ~outside) | (codeCount & outside));
+      }
     }
   }
 
-  private static void subtractMinimum(
-      long[] codes, int count, long minimumCode, long slotCount, int[] slots) {
-    for (int i = 0; i < count; i++) {
-      long slot = codes[i] - minimumCode;
-      long outside = (slot | (slotCount - slot)) >> (Long.SIZE - 1);
-      slots[i] = (int) ((slot & ~outside) | (slotCount & outside));
+  /** The slot is a hash of the code. */
+  record Hashed(long slotCount) implements SlotFunction {
+    @Override
+    public void findSlots(long[] codes, int count, int[] slots) {
+      long limit = slotCount;
+      for (int i = 0; i < count; i++) {
+        long slot = (computeHash(codes[i]) * limit) >>> 32;
+        long outside = codes[i] >> (Long.SIZE - 1);
+        slots[i] = (int) ((slot & ~outside) | (limit & outside));
+      }
     }
   }
 
-  private static void hashCodes(long[] codes, int count, long slotCount, int[] slots) {
-    for (int i = 0; i < count; i++) {
-      long hash = codes[i] * MULTIPLIER;
-      long slot = ((((hash ^ (hash >>> 32)) * MULTIPLIER) >>> 32) * slotCount) >>> 32;
-      long outside = codes[i] >> (Long.SIZE - 1);
-      slots[i] = (int) ((slot & ~outside) | (slotCount & outside));
+  /**
+   * Each range of codes has adjacent slots of its own, within which the slot is a hash. Probes that
+   * arrive in the rough order of their keys, as those of time-ordered tables do, then read only a
+   * part of a large table at a time, and that part stays cached.
+   */
+  final class Ranged implements SlotFunction {
+    private final long minimumCode;
+    private final int rangeShift;
+
+    /** Each range's first slot in the high half and its slot count in the low one. */
+    private final long[] ranges;
+
+    /** Range {@code i} starts {@code i << rangeShift} above {@code minimumCode}. */
+    Ranged(long minimumCode, int rangeShift, long[] rangeSlotCounts) {
+      this.minimumCode = minimumCode;
+      this.rangeShift = rangeShift;
+      ranges = Arrays.copyOf(rangeSlotCounts, rangeSlotCounts.length + 1);
+      long firstSlot = 0;
+      for (int i = 0; i < ranges.length; i++) {
+        long count = ranges[i];
+        ranges[i] |= firstSlot << Integer.SIZE;
+        firstSlot += count;
+      }
+    }
+
+    @Override
+    public long slotCount() {
+      return ranges[ranges.length - 1] >>> Integer.SIZE;
+    }
+
+    @Override
+    public void findSlots(long[] codes, int count, int[] slots) {
+      findRanges(codes, count, minimumCode, rangeShift, ranges.length - 1, slots);
+      long[] table = ranges;
+      for (int i = 0; i < count; i++) {
+        long range = table[slots[i]];
+        long scaledHash = computeHash(codes[i]) * (range & 0xFFFF_FFFFL);
+        slots[i] = (int) (range >>> 32) + (int) (scaledHash >>> 32);
+      }
+    }
+
+    private static void findRanges(
+        long[] codes, int count, long minimumCode, int shift, long rangeCount, int[] output) {
+      for (int i = 0; i < count; i++) {
+        long range = (codes[i] - minimumCode) >> shift;
+        long outside = (range | (rangeCount - range)) >> (Long.SIZE - 1);
+        output[i] = (int) ((range & ~outside) | (rangeCount & outside));
+      }
     }
   }
 }

@@ -100,7 +100,7 @@ final class SpilledJoin {
       while (!isLastPiece && needsOutput()) {
         try (MemoryReservation memory = context.createReservation()) {
           List<BuildRows> piece =
-              Stream.generate(() -> new BuildRows(spec)).limit(team.getLaneCount()).toList();
+              BuildRows.createForLanes(spec, team.getLaneCount());
           isLastPiece = buildFile == null || !fillPiece(buildReaders, piece, memory);
           probePiece(TableBuilder.build(spec, piece, team), probeFile, matches, isLastPiece);
         }
@@ -121,7 +121,7 @@ final class SpilledJoin {
             piece.get(lane).add(packed);
             synchronized (this) {
               long bytes = TableBuilder.getPeakBytes(spec, piece);
-              if (bytes > BuildRows.MAX_TABLE_BYTES || !memory.tryResize(bytes)) {
+              if (bytes > spec.getMaxTableBytes() || !memory.tryResize(bytes)) {
                 memory.resize(bytes);
                 isFull.compareAndSet(false, bytes >= 2 * MIN_PIECE_BYTES);
               }
@@ -157,6 +157,7 @@ final class SpilledJoin {
     if (needsOutput()) {
       team.runOnAllLanes(lane -> probers.get(lane).emitBuildRows(lane, probers.size()));
     }
+    table.recycle();
   }
 
   private List<SpillFile.Reader> openReaders(@Nullable SpillFile file) {

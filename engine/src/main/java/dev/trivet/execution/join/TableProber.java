@@ -17,6 +17,11 @@ final class TableProber {
   private final BatchSink downstream;
   private final PairProjector.Output output;
   private final @Nullable PairFilter filter;
+  private final @Nullable KeyComparator comparator;
+
+  /** Whether equal codes prove a match. */
+  private final boolean trustsCodes;
+
   private final PairProjector projector;
   private final boolean emitsPairs;
   private final boolean needsOneMatch;
@@ -48,15 +53,17 @@ final class TableProber {
     output = (pairs, _) -> downstream.accept(pairs);
     finder = new RowFinder(table);
     filter = PairFilter.create(spec, table);
+    comparator = spec.stringKeys.isEmpty() ? null : new KeyComparator(spec, table);
+    trustsCodes = comparator == null && filter  == null;
     projector = new PairProjector(spec, table, spec.join.outputs());
     needsOneMatch = type == JoinType.SEMI || type == JoinType.ANTI || type == JoinType.MARK;
     emitsPairs = !needsOneMatch && type != JoinType.RIGHT_SEMI && type != JoinType.RIGHT_ANTI;
     this.buildMatches = buildMatches;
-    isLookup = emitsPairs && filter == null && table.hasUniqueCodes() && !type.tracksRightMatches();
+    isLookup = emitsPairs && trustsCodes && table.summary.hasUniqueCodes() && !type.tracksRightMatches();
   }
 
   static boolean[] createBuildMatches(JoinSpec spec, JoinTable table) {
-    return new boolean[spec.join.type().tracksRightMatches() ? table.getRowCount() : 0];
+    return new boolean[spec.join.type().tracksRightMatches() ? table.summary.rowCount() : 0];
   }
 
   /** Joins a batch whose rows can match only this table. */
@@ -67,7 +74,7 @@ final class TableProber {
       projector.project(batch, null, starts, rowCount, /* mayBeMissing= */ false, output);
       return;
     }
-    boolean hasOnePairPerRow = table.hasUniqueCodes() || (needsOneMatch && filter == null);
+    boolean hasOnePairPerRow = table.summary.hasUniqueCodes() || (needsOneMatch && trustsCodes);
     Arrays.fill(matches, 0, type == JoinType.INNER ? 0 : rowCount, -1);
     if (!hasOnePairPerRow) {
       enumeratePairs(batch, codes);
@@ -153,14 +160,12 @@ final class TableProber {
     reserveRows(capacity);
     int count = 0;
     for (int row = 0; row < batch.rowCount(); row++) {
-      long code = codes[row];
       for (int buildRow = starts[row]; buildRow < ends[row] && !isDecided(row, buildRow); ) {
         probeRows[count] = row;
-        buildRows[count] = buildRow;
-        count += table.getCode(buildRow++) == code ? 1 : 0;
+        buildRows[count++] = buildRow++;
         if (count == capacity) {
           context.checkpoint();
-          emitPairs(batch, matchPairs(batch, count, /* isIdentity= */ false), false);
+          emitCandidates(batch, codes, count);
           count = 0;
           if (!downstream.needsInput()) {
             return;
@@ -168,7 +173,12 @@ final class TableProber {
         }
       }
     }
-    emitPairs(batch, matchPairs(batch, count, /* isIdentity= */ false), false);
+    emitCandidates(batch, codes, count);
+  }
+
+  private void emitCandidates(Batch batch, long[] codes, int candidateCount) {
+    int count = finder.retainEqualCodes(codes, probeRows, buildRows, candidateCount);
+    emitPairs(batch, matchPairs(batch, count, /* isIdentity= */ false), /* isIdentity= */ false);
   }
 
   /** Keeps semi and anti joins linear when a key has many rows on both sides. */
@@ -178,15 +188,18 @@ final class TableProber {
     }
     return needsOneMatch
         ? matches[row] >= 0
-        : filter == null && buildRow == starts[row] && buildMatches[buildRow];
+        : trustsCodes && buildRow == starts[row] && buildMatches[buildRow];
   }
 
   /** Drops the pairs that fail the filter, records the others, and returns their number. */
   private int matchPairs(Batch batch, int pairCount, boolean isIdentity) {
-    int count =
-        filter == null || pairCount == 0
-            ? pairCount
-            : filter.retainMatches(batch, probeRows, buildRows, pairCount, isIdentity);
+    int count = pairCount;
+    if (comparator != null) {
+      count = comparator.retainMatches(batch, probeRows, buildRows, count);
+    }
+    if (filter != null && count > 0) {
+      count = filter.retainMatches(batch, probeRows, buildRows, count, isIdentity && count == pairCount);
+    }
     for (int i = 0; type != JoinType.INNER && i < count; i++) {
       if (type == JoinType.SINGLE && matches[probeRows[i]] >= 0) {
         throw new TrivetException(
@@ -196,7 +209,10 @@ final class TableProber {
       matches[probeRows[i]] = buildRows[i];
     }
     for (int i = 0; buildMatches.length > 0 && i < count; i++) {
-      buildMatches[buildRows[i]] = true;
+      // A needless store would take the cache line from the other lanes.
+      if (!buildMatches[buildRows[i]]) {
+        buildMatches[buildRows[i]] = true;
+      }
     }
     return count;
   }

@@ -1,0 +1,118 @@
+package dev.trivet.execution.join;
+
+import dev.trivet.plan.PlanNode.JoinKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.Bytes;
+import java.util.Comparator;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Dictionary;
+import dev.trivet.columnar.Field;
+import java.util.stream.IntStream;
+import dev.trivet.columnar.Keys;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.trivet.columnar.RowLayout;
+import dev.trivet.columnar.Vector;
+import static java.util.Objects.requireNonNull;
+/**
+ * How a join's keys become one code. If their domains fit, the code is the keys' own bits, and a
+ * match needs no comparison. Otherwise only narrow keys keep their bits, above a hash of the rest.
+ */
+final class KeyFormat {
+  static final int MAX_CODE_BITS = 61;
+
+  /** The width of a hashed code where a wider one would cost a word. Collisions are then common. */
+  static final int SHORT_CODE_BITS = 32;
+
+  /** Leaves a hash so wide that most tables have no collision. */
+  private static final int MIN_LONG_HASH_BITS = 45;
+
+  /** The build side's field of each key. */
+  final List<Field> fields;
+
+  /** The indexes of the keys that keep their bits. */
+  final int[] exactKeys;
+
+  /** The indexes of the keys that are hashed, and must be compared. */
+  final int[] hashedKeys;
+
+  final int codeBits;
+  final int hashBits;
+
+  /** The domain of each exact string key. */
+  final @Nullable Dictionary[] dictionaries;
+
+  private int @Nullable [] orderedExactKeys;
+
+  /** {@code hashedCodeBits} is the code's width if any key is hashed. */
+  KeyFormat(List<JoinKey> keys, List<Field> fields, int hashedCodeBits) {
+    this.fields = fields;
+    List<Integer> candidates = new ArrayList<>();
+    int totalBits = 0;
+    for (int key = 0; key < keys.size(); key++) {
+      Field field = fields.get(key);
+      if (isPhysicalEquality(keys.get(key)) && RowLayout.isPacked(field)) {
+        candidates.add(key);
+        totalBits += getKeyBits(key);
+      }
+    }
+    boolean isExact = candidates.size() == keys.size() && totalBits <= MAX_CODE_BITS;
+    candidates.sort(Comparator.comparingInt(this::getKeyBits));
+    while (!isExact && !candidates.isEmpty() && totalBits > hashedCodeBits - MIN_LONG_HASH_BITS) {
+      totalBits -= getKeyBits(candidates.removeLast());
+    }
+    exactKeys = candidates.stream().mapToInt(Integer::intValue).sorted().toArray();
+    hashedKeys = IntStream.range(0, keys.size()).filter(key -> !candidates.contains(key)).toArray();
+    codeBits = isExact ? totalBits : hashedCodeBits;
+    hashBits = codeBits - totalBits;
+    dictionaries = new Dictionary[keys.size()];
+    for (int key : exactKeys) {
+      List<Bytes> values = fields.get(key).domain().values();
+      boolean isString = values != null && !fields.get(key).type().isLong();
+      dictionaries[key] = isString ? Dictionary.of(requireNonNull(values)) : null;
+    }
+  }
+
+  /** Returns whether two values of {@code key} match just if neither is NULL and their bits do. */
+  static boolean isPhysicalEquality(JoinKey key) {
+    return !key.nullSafe() && key.left().type().isCanonical() && key.right().type().isCanonical();
+  }
+
+  int getKeyBits(int key) {
+    Field field = fields.get(key);
+    return RowLayout.getFieldBits(field) - (field.domain().nullable() ? 1 : 0);
+  }
+
+  /**
+   * Returns {@link #exactKeys} from the least significant to the most. The first call decides: the
+   * key that changes least often within {@code batch} comes last. Tables are usually stored in the
+   * order of time, so both inputs then move through the codes together.
+   */
+  synchronized int[] orderExactKeys(Batch batch, int[] columnIndexes) {
+    if (orderedExactKeys == null) {
+      int[] changeCounts = new int[fields.size()];
+      for (int i = 0; exactKeys.length > 1 && i < exactKeys.length; i++) {
+        int key = exactKeys[i];
+        changeCounts[key] = countChanges(key, batch.getColumn(columnIndexes[key]), batch.rowCount());
+      }
+      orderedExactKeys =
+          Arrays.stream(exactKeys)
+              .boxed()
+              .sorted(Comparator.comparingInt(key -> -changeCounts[key]))
+              .mapToInt(Integer::intValue)
+              .toArray();
+    }
+    return orderedExactKeys;
+  }
+
+  private int countChanges(int key, Vector values, int rowCount) {
+    DataType type = fields.get(key).type();
+    int count = 0;
+    for (int row = 1; row < rowCount; row++) {
+      count += Keys.compare(type, values, row - 1, values, row) == 0 ? 0 : 1;
+    }
+    return count;
+  }
+}

@@ -1,0 +1,152 @@
+package dev.trivet.execution.join;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import dev.trivet.io.TimeSlice;
+/**
+ * Fills the directory entries and the rows of a table's partitions, for one lane. A partition fits
+ * the processor's cache, and shares no word with another.
+ */
+final class PartitionBuilder {
+  private static final int MAX_COMPARED_ROW_COUNT = 32;
+
+  private final long codeMask;
+  private final SlotFunction function;
+  private final long[] codes;
+  private final int[] slots;
+
+  /** While rows are marked, an entry's high half has a bit for each slot with several rows. */
+  private final long[] entries;
+
+  /** Each entry's row count, and later the index of its next shared row. */
+  private final int[] cursors;
+
+  private int firstEntry;
+  private int entryCount;
+
+  PartitionBuilder(long codeMask, SlotFunction function, int maxEntryCount, int maxRowCount) {
+    this.codeMask = codeMask;
+    this.function = function;
+    codes = new long[Math.min(maxRowCount, RowChunk.WORD_CAPACITY)];
+    slots = new int[codes.length];
+    entries = new long[maxEntryCount];
+    cursors = new int[maxEntryCount];
+  }
+
+  /**
+   * Computes the entries of {@code partition}, whose rows start at index {@code firstRow}. Returns
+   * the number of rows that share their slot, without those that match nothing.
+   */
+  int computeEntries(int partition, List<RowChunk> chunks, int firstRow) {
+    int totalEntryCount = RankDirectory.getEntryCount(function);
+    firstEntry = partition * entries.length;
+    entryCount = Math.min(entries.length, totalEntryCount - firstEntry);
+    Arrays.fill(entries, 0);
+    Arrays.fill(cursors, 0);
+    for (RowChunk chunk : chunks) {
+      findSlots(chunk);
+      markSlots(chunk.rowCount);
+    }
+    int unmatchableCount = 0;
+    if (firstEntry + entryCount == totalEntryCount) {
+      entries[entryCount - 1] = 0;
+      unmatchableCount = cursors[entryCount - 1];
+    }
+    return computeRanks(firstRow) - unmatchableCount;
+  }
+
+  /** Stores the computed entries and their rows, and removes {@code chunks} meanwhile. */
+  void storePartition(List<RowChunk> chunks, WordPages directory, WordPages words) {
+    directory.setWords(firstEntry, entries, entryCount);
+    Collections.reverse(chunks);
+    while (!chunks.isEmpty()) {
+      RowChunk chunk = chunks.removeLast();
+      findSlots(chunk);
+      assignRows(chunk.rowCount);
+      for (int word = 0; word < chunk.wordCount; word++) {
+        storeWords(chunk.words, chunk.rowCount, chunk.wordCount, word, slots, words);
+      }
+      chunk.recycle();
+    }
+  }
+
+  /** Returns whether two rows of the stored partition may have the same code. */
+  boolean mayHaveDuplicates(WordPages words, int wordCount) {
+    for (int i = 0; i < entryCount; i++) {
+      if (entries[i] < 0) {
+        int start = RankDirectory.getFirstSharedRow(entries[i]);
+        int count = cursors[i] - start;
+        if (count > MAX_COMPARED_ROW_COUNT || hasDuplicate(words, wordCount, start, count)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean hasDuplicate(WordPages words, int wordCount, int start, int count) {
+    for (int i = 0; i < count; i++) {
+      codes[i] = words.getWord((start + i + 1L) * wordCount) & codeMask;
+      for (int other = 0; other < i; other++) {
+        if (codes[other] == codes[i]) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void findSlots(RowChunk chunk) {
+    TimeSlice.checkpoint();
+    chunk.readCodes(codeMask, codes);
+    function.findSlots(codes, chunk.rowCount, slots);
+  }
+
+  private void markSlots(int count) {
+    for (int i = 0; i < count; i++) {
+      int index = (slots[i] >>> RankDirectory.ENTRY_SHIFT) - firstEntry;
+      long bit = Integer.toUnsignedLong(1 << slots[i]);
+      long entry = entries[index];
+      entries[index] = entry | bit | ((entry & bit) << Integer.SIZE);
+      cursors[index]++;
+    }
+  }
+
+  /** Returns the number of rows that are not alone in their slot. */
+  private int computeRanks(int firstRow) {
+    int row = firstRow;
+    int singleCount = 0;
+    for (int i = 0; i < entryCount; i++) {
+      int sharedBits = (int) (entries[i] >>> Integer.SIZE);
+      int singleBits = (int) entries[i] & ~sharedBits;
+      int rowCount = cursors[i];
+      entries[i] = RankDirectory.createEntry(row, singleBits, sharedBits);
+      cursors[i] = row + Integer.bitCount(singleBits);
+      singleCount += Integer.bitCount(singleBits);
+      row += rowCount;
+    }
+    return row - firstRow - singleCount;
+  }
+
+  /** Replaces each slot with its row's index. */
+  private void assignRows(int count) {
+    for (int i = 0; i < count; i++) {
+      int index = (slots[i] >>> RankDirectory.ENTRY_SHIFT) - firstEntry;
+      long entry = entries[index];
+      int bits = (int) entry << ~slots[i];
+      int singleMask = bits >> (Integer.SIZE - 1);
+      int singleRow = RankDirectory.getFirstRow(entry) + Integer.bitCount(bits << 1);
+      int sharedRow = cursors[index];
+      cursors[index] = sharedRow + 1 + singleMask;
+      slots[i] = (singleRow & singleMask) | (sharedRow & ~singleMask);
+    }
+  }
+
+  private static void storeWords(
+      long[] input, int count, int wordCount, int word, int[] rows, WordPages output) {
+    for (int i = 0; i < count; i++) {
+      output.setWord((rows[i] + 1L) * wordCount + word, input[i * wordCount + word]);
+    }
+  }
+}

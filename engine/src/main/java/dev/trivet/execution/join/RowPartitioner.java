@@ -1,0 +1,77 @@
+package dev.trivet.execution.join;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+/** Moves the rows that one lane reads into chunks by partition, which is a range of slots. */
+final class RowPartitioner {
+  private final JoinSpec spec;
+  private final SlotFunction function;
+  private final int partitionShift;
+  private final List<List<RowChunk>> partitions;
+  private final long[][] openWords;
+
+  /** For each partition, the next index in {@link #openWords}. */
+  private final int[] positions;
+
+  private final int chunkLimit;
+  private final long[] codes = new long[RowChunk.WORD_CAPACITY];
+  private final int[] slots = new int[RowChunk.WORD_CAPACITY];
+
+  RowPartitioner(JoinSpec spec, SlotFunction function, int partitionShift, int partitionCount) {
+    this.spec = spec;
+    this.function = function;
+    this.partitionShift = partitionShift;
+    partitions = Stream.<List<RowChunk>>generate(ArrayList::new).limit(partitionCount).toList();
+    openWords = new long[partitionCount][];
+    positions = new int[partitionCount];
+    chunkLimit = Math.max(1, RowChunk.WORD_CAPACITY / spec.wordCount) * spec.wordCount;
+    Arrays.fill(positions, chunkLimit);
+  }
+
+  /** Moves the rows of {@code chunk}, and recycles it. */
+  void moveRows(RowChunk chunk) {
+    chunk.readCodes(spec.codeMask, codes);
+    function.findSlots(codes, chunk.rowCount, slots);
+    scatterRows(chunk.words, chunk.rowCount, chunk.wordCount);
+    chunk.recycle();
+  }
+
+  /** Removes the chunks of {@code partition}, and adds them to {@code output}. */
+  void drainPartition(int partition, List<RowChunk> output) {
+    List<RowChunk> chunks = partitions.get(partition);
+    if (!chunks.isEmpty()) {
+      chunks.getLast().rowCount = positions[partition] / spec.wordCount;
+      output.addAll(chunks);
+      chunks.clear();
+    }
+  }
+
+  private void scatterRows(long[] input, int rowCount, int wordCount) {
+    for (int row = 0; row < rowCount; row++) {
+      int partition = slots[row] >>> partitionShift;
+      int position = positions[partition];
+      if (position == chunkLimit) {
+        addChunk(partition);
+        position = 0;
+      }
+      positions[partition] = position + wordCount;
+      long[] output = openWords[partition];
+      // Most rows have one or two words, for which a loop would cost more than the copy.
+      int start = row * wordCount;
+      output[position] = input[start];
+      output[position + wordCount - 1] = input[start + wordCount - 1];
+      for (int word = 1; word < wordCount - 1; word++) {
+        output[position + word] = input[start + word];
+      }
+    }
+  }
+
+  private void addChunk(int partition) {
+    RowChunk chunk = new RowChunk(spec.wordCount);
+    chunk.rowCount = chunk.getFreeRowCount();
+    partitions.get(partition).add(chunk);
+    openWords[partition] = chunk.words;
+  }
+}

@@ -1,0 +1,104 @@
+package dev.trivet.execution.join;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import dev.trivet.columnar.ByteRanges;
+import dev.trivet.columnar.ByteStringVector;
+import java.util.Queue;
+/** Appends one lane's records to {@link StringPages}. */
+final class StringAppender {
+  private static final int MIN_PAGE_BYTES = 1024;
+
+  private final StringPages pages;
+  private final Queue<Integer> pageIndexes = new ArrayDeque<>();
+  private byte[] page = new byte[0];
+  private long pageReference;
+  private int position;
+  private long allocatedBytes;
+  private int maxRecordBytes;
+  private int[] recordBytes = new int[0];
+
+  StringAppender(StringPages pages) {
+    this.pages = pages;
+  }
+
+  /** Returns the size of the pages, without the free end of the last. */
+  long getUsedBytes() {
+    return allocatedBytes - (page.length - position);
+  }
+
+  int getMaxRecordBytes() {
+    return maxRecordBytes;
+  }
+
+  /** Stores a record for each row of {@code columns}, and outputs its reference. */
+  void writeRecords(ByteStringVector[] columns, int rowCount, long[] references) {
+    if (recordBytes.length < rowCount) {
+      recordBytes = new int[references.length];
+    }
+    Arrays.fill(recordBytes, 0, rowCount, columns.length);
+    for (ByteStringVector column : columns) {
+      addLengths(column, rowCount);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      if (recordBytes[row] > page.length - position) {
+        addPage(recordBytes[row]);
+      }
+      maxRecordBytes = Math.max(maxRecordBytes, recordBytes[row]);
+      references[row] = pageReference + position;
+      for (ByteStringVector column : columns) {
+        position = writeString(column, row, page, position);
+      }
+    }
+  }
+
+  /** Recycles this writer's pages that precede the record at {@code reference}. */
+  void recyclePagesBefore(long reference) {
+    while (pageIndexes.element() < reference >>> StringPages.OFFSET_BITS) {
+      pages.recyclePage(pageIndexes.remove());
+    }
+  }
+
+  void recycleAllPages() {
+    while (!pageIndexes.isEmpty()) {
+      pages.recyclePage(pageIndexes.remove());
+    }
+  }
+
+  private void addLengths(ByteStringVector column, int rowCount) {
+    boolean[] nulls = column.nulls();
+    for (int row = 0; row < rowCount; row++) {
+      int length = nulls != null && nulls[row] ? 0 : column.getEnd(row) - column.getStart(row);
+      recordBytes[row] += length + (length + 1 < StringPages.LONG_HEADER ? 0 : Long.BYTES);
+    }
+  }
+
+  /** Returns the offset after the string. */
+  private static int writeString(ByteStringVector column, int row, byte[] output, int offset) {
+    if (column.isNull(row)) {
+      output[offset] = 0;
+      return offset + 1;
+    }
+    int start = column.getStart(row);
+    int length = column.getEnd(row) - start;
+    int dataOffset = offset + 1;
+    output[offset] = (byte) Math.min(length + 1, StringPages.LONG_HEADER);
+    if (length + 1 >= StringPages.LONG_HEADER) {
+      ByteRanges.writeWord(output, dataOffset, length);
+      dataOffset += Long.BYTES;
+    }
+    ByteRanges.copyWithOverrun(column.data(), start, output, dataOffset, length);
+    return dataOffset + length;
+  }
+
+  /** Pages grow with the data, so that at most an eighth is unused. */
+  private void addPage(int minLength) {
+    int length = Math.clamp(allocatedBytes / 8, MIN_PAGE_BYTES, StringPages.PAGE_BYTES);
+    int index = pages.addPage(minLength > length / 8 ? minLength : length);
+    pageIndexes.add(index);
+    page = pages.getPages()[index];
+    pageReference = (long) index << StringPages.OFFSET_BITS;
+    position = 0;
+    allocatedBytes += page.length;
+  }
+}

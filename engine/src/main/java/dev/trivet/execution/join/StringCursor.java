@@ -1,0 +1,104 @@
+package dev.trivet.execution.join;
+
+import java.util.Arrays;
+import dev.trivet.columnar.ByteRanges;
+import dev.trivet.columnar.ByteStringVector;
+import dev.trivet.columnar.BytesVector;
+import dev.trivet.columnar.BytesVectorBuilder;
+/** Reads a batch of records of {@link StringPages}, one column at a time, best in ascending order. */
+final class StringCursor {
+  private static final int NULL_LENGTH = -1;
+
+  private final byte[][] pages;
+  private long[] lastWords = new long[0];
+  private int[] pageIndexes = new int[0];
+  private int[] starts = new int[0];
+  private int[] lengths = new int[0];
+  private int count;
+  private int column;
+
+  StringCursor(StringPages strings) {
+    pages = strings.getPages();
+  }
+
+  /** Selects the records of rows whose last words are {@code words}, which must stay unchanged. */
+  void selectRecords(long[] words, int newCount) {
+    lastWords = words;
+    count = newCount;
+    column = Integer.MAX_VALUE;
+    if (starts.length < count) {
+      pageIndexes = new int[words.length];
+      starts = new int[words.length];
+      lengths = new int[words.length];
+    }
+  }
+
+  /** Replaces the contents of {@code output} with one string of each record. */
+  BytesVector readColumn(int newColumn, BytesVectorBuilder output) {
+    seekColumn(newColumn);
+    output.clear();
+    for (int i = 0; i < count; i++) {
+      if (lengths[i] == NULL_LENGTH) {
+        output.appendNull();
+      } else {
+        output.append(pages[pageIndexes[i]], starts[i], starts[i] + lengths[i]);
+      }
+    }
+    return output.build();
+  }
+
+  void addLengths(int newColumn, int[] totals) {
+    seekColumn(newColumn);
+    for (int i = 0; i < count; i++) {
+      totals[i] += Math.max(0, lengths[i]);
+    }
+  }
+
+  /** Clears {@code flags[i]} unless record {@code i} has the string at {@code rows[i]}. */
+  void compareColumn(int newColumn, ByteStringVector strings, int[] rows, int[] flags) {
+    seekColumn(newColumn);
+    byte[] data = strings.data();
+    for (int i = 0; i < count; i++) {
+      int start = strings.getStart(rows[i]);
+      int length = lengths[i];
+      if (length != strings.getEnd(rows[i]) - start
+          || !ByteRanges.areEqual(data, start, pages[pageIndexes[i]], starts[i], length)) {
+        flags[i] = 0;
+      }
+    }
+  }
+
+  private void seekColumn(int newColumn) {
+    if (newColumn < column) {
+      rewindRecords();
+    }
+    for (; column < newColumn; column++) {
+      readHeaders();
+    }
+  }
+
+  private void rewindRecords() {
+    for (int i = 0; i < count; i++) {
+      long reference = lastWords[i] >>> StringPages.REFERENCE_SHIFT;
+      pageIndexes[i] = (int) (reference >>> StringPages.OFFSET_BITS);
+      starts[i] = (int) reference & (StringPages.PAGE_BYTES - 1);
+    }
+    Arrays.fill(lengths, 0, count, 0);
+    column = -1;
+  }
+
+  /** A short loop of its own, so that the records' cache misses overlap. */
+  private void readHeaders() {
+    for (int i = 0; i < count; i++) {
+      byte[] page = pages[pageIndexes[i]];
+      int start = starts[i] + Math.max(0, lengths[i]) + 1;
+      int length = Byte.toUnsignedInt(page[start - 1]) - 1;
+      if (length == StringPages.LONG_HEADER - 1) {
+        length = (int) ByteRanges.readWord(page, start);
+        start += Long.BYTES;
+      }
+      starts[i] = start;
+      lengths[i] = length;
+    }
+  }
+}

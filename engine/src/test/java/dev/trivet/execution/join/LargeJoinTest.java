@@ -1,0 +1,214 @@
+package dev.trivet.execution.join;
+
+import dev.trivet.plan.Expression.Constant;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchBuilder;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.ByteStringVector;
+import dev.trivet.columnar.Bytes;
+import dev.trivet.columnar.BytesVectorBuilder;
+import java.util.stream.Collectors;
+import dev.trivet.plan.Column;
+import java.util.concurrent.CompletableFuture;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Domain;
+import dev.trivet.columnar.Field;
+import java.util.HashMap;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.JoinKey;
+import dev.trivet.plan.JoinType;
+import dev.trivet.columnar.KeyHasher;
+import java.util.List;
+import java.util.stream.LongStream;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.LongVectorBuilder;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import dev.trivet.execution.TestOperatorContext;
+import dev.trivet.plan.PlanNode.Values;
+import dev.trivet.columnar.Vector;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Joins tables of several partitions and pages, for every kind of directory and key. */
+class LargeJoinTest {
+  private static final int ROW_COUNT = 150_000;
+  private static final long NULL_KEY = -1;
+
+  /** The build row's key, from its index. */
+  enum KeyDistribution {
+    GAPLESS,
+    DENSE,
+    FEW_DUPLICATES,
+    RANDOM_DUPLICATES,
+    MANY_DUPLICATES,
+    SPARSE,
+    CLUSTERED_WITH_OUTLIER,
+    HOT_KEY_AND_NULLS;
+
+    long getKey(long row) {
+      long random = KeyHasher.mix(row) >>> 24;
+      return switch (this) {
+        case GAPLESS -> row * 7 % ROW_COUNT + row / ROW_COUNT * ROW_COUNT;
+        case DENSE -> row * 5;
+        case FEW_DUPLICATES -> row - row % 50 / 49;
+        case RANDOM_DUPLICATES -> random % ROW_COUNT;
+        case MANY_DUPLICATES -> random % (ROW_COUNT / 4);
+        case SPARSE -> random;
+        case CLUSTERED_WITH_OUTLIER -> row == 0 ? 1L << 40 : row;
+        case HOT_KEY_AND_NULLS -> row % 7 == 0 ? NULL_KEY : row < ROW_COUNT / 2 + 3 ? 5 : random;
+      };
+    }
+  }
+
+  static Stream<Object[]> listCases() {
+    return Stream.of(KeyDistribution.values())
+        .flatMap(keys -> Stream.of(DataType.BIGINT, DataType.TEXT).map(type -> new Object[] {keys, type}));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void fullJoinMatchesAHashMap(KeyDistribution keys, DataType keyType) {
+    long expected = computeExpectedChecksum(keys);
+    for (int laneCount : new int[] {1, 3}) {
+      for (long grantBytes : new long[] {1 << 30, 2 << 20}) {
+        TestOperatorContext context = new TestOperatorContext(1000, grantBytes);
+        assertThat(runJoin(keys, keyType, laneCount, context)).isEqualTo(expected);
+        context.assertReleased();
+      }
+    }
+  }
+
+  @Test
+  void largeTableIsBuiltWithLittleMoreThanItsOwnMemory() {
+    long wordCount = 1L << 29;
+    assertThat(TableBuilder.getScratchBytes(wordCount, 16)).isLessThan(wordCount * Long.BYTES / 8);
+  }
+
+  @Test
+  void probeMatchesAreTrackedBeyondTheIntegerRange() {
+    long firstRow = (1L << 31) - 2;
+    boolean[] flags = {true, false, false, true};
+    ProbeMatches matches = new ProbeMatches(firstRow + flags.length);
+    matches.addFlags(firstRow, flags);
+    assertThat(matches.getFlags(firstRow, flags.length)).isEqualTo(flags);
+    assertThat(matches.getFlags(0, flags.length)).containsOnly(false);
+  }
+
+  /** The probe rows have the keys of the second half of the build rows, and as many after them. */
+  private static long computeExpectedChecksum(KeyDistribution keys) {
+    Map<Long, List<Long>> buildRows =
+        LongStream.range(0, ROW_COUNT).boxed().collect(Collectors.groupingBy(keys::getKey));
+    Map<Long, List<Long>> unmatchedRows = new HashMap<>(buildRows);
+    buildRows.remove(NULL_KEY);
+    long checksum = 0;
+    for (long probeRow = ROW_COUNT / 2; probeRow < ROW_COUNT * 3 / 2; probeRow++) {
+      long key = keys.getKey(probeRow);
+      for (long buildRow : buildRows.getOrDefault(key, List.of(-1L))) {
+        checksum += hashPair(probeRow, buildRow);
+      }
+      if (key != NULL_KEY) {
+        unmatchedRows.remove(key);
+      }
+    }
+    return checksum
+        + unmatchedRows.values().stream().flatMap(List::stream).mapToLong(row -> hashPair(-1, row)).sum();
+  }
+
+  private static long hashPair(long probeRow, long buildRow) {
+    return KeyHasher.mix(KeyHasher.mix(probeRow) + buildRow);
+  }
+
+  private static long runJoin(KeyDistribution keys, DataType keyType, int laneCount, TestOperatorContext context) {
+    JoinSpec spec = createSpec(keyType);
+    CompletableFuture<ProbeGroup> group = new CompletableFuture<>();
+    List<BatchSink> builders =
+        JoinBuilder.create(spec, context, laneCount, build -> group.complete(new ProbeGroup(spec, build, context, laneCount)));
+    ChecksumSink output = new ChecksumSink(keys, new AtomicLong());
+    TestLanes.runLanes(
+        laneCount,
+        lane -> {
+          int start = ROW_COUNT / laneCount * lane;
+          int count = ROW_COUNT / laneCount;
+          pushRows(keys, keyType, start, count, builders.get(lane));
+          pushRows(keys, keyType, start + ROW_COUNT / 2, count, group.join().openProber(output));
+        });
+    return output.checksum.get();
+  }
+
+  private static JoinSpec createSpec(DataType keyType) {
+    List<Column> left = List.of(new Column(0, "key", keyType), new Column(1, "row", DataType.BIGINT));
+    List<Column> right = List.of(new Column(2, "key", keyType), new Column(3, "row", DataType.BIGINT));
+    List<Field> fields =
+        List.of(
+            new Field(keyType, keyType.isLong() ? Domain.ofRange(true, 0, 1L << 40) : Domain.ANY),
+            new Field(DataType.BIGINT, Domain.ofRange(false, 0, 2 * ROW_COUNT)));
+    Join join =
+        new Join(
+            1,
+            JoinType.FULL,
+            new Values(left, List.of()),
+            new Values(right, List.of()),
+            List.of(new JoinKey(left.getFirst(), right.getFirst(), false)),
+            Constant.TRUE,
+            List.of(left.getLast(), right.getLast(), right.getFirst()),
+            null,
+            List.of(),
+            Join.NO_MEMORY_LIMIT);
+    return new JoinSpec(join, fields, fields);
+  }
+
+  private static void pushRows(KeyDistribution keys, DataType keyType, int start, int count, BatchSink sink) {
+    BatchBuilder batch = new BatchBuilder(List.of(keyType, DataType.BIGINT));
+    for (int row = start; row < start + count; row++) {
+      long key = keys.getKey(row);
+      if (key == NULL_KEY) {
+        batch.getColumn(0).appendNull();
+      } else if (batch.getColumn(0) instanceof BytesVectorBuilder strings) {
+        strings.append(formatKey(key));
+      } else {
+        ((LongVectorBuilder) batch.getColumn(0)).append(key);
+      }
+      ((LongVectorBuilder) batch.getColumn(1)).append(row);
+      batch.endRow();
+      if (batch.isFull(1000) || row == start + count - 1) {
+        sink.accept(batch.build());
+        batch.clear();
+      }
+    }
+    sink.finish();
+  }
+
+  /** The lengths cover each way in which strings are stored, hashed and compared. */
+  private static byte[] formatKey(long key) {
+    int paddingLength = (int) (key % 97 == 0 ? 235 + key % 25 : key % 23);
+    return Bytes.of("-".repeat(paddingLength) + key).data();
+  }
+
+  /** Receives the probe row's index, and the build row's index and key. */
+  private record ChecksumSink(KeyDistribution keys, AtomicLong checksum) implements BatchSink {
+    @Override
+    public void accept(Batch batch) {
+      for (int row = 0; row < batch.rowCount(); row++) {
+        long buildRow = readLong(batch.getColumn(1), row);
+        long key = buildRow < 0 ? NULL_KEY : keys.getKey(buildRow);
+        boolean hasKey =
+            batch.getColumn(2) instanceof ByteStringVector strings && !strings.isNull(row)
+                ? Arrays.equals(strings.copyValue(row), formatKey(key))
+                : readLong(batch.getColumn(2), row) == key;
+        checksum.addAndGet(hasKey ? hashPair(readLong(batch.getColumn(0), row), buildRow) : 1);
+      }
+    }
+
+    @Override
+    public void finish() {}
+
+    private static long readLong(Vector column, int row) {
+      return column.isNull(row) ? -1 : ((LongVector) column).values()[row];
+    }
+  }
+}
