@@ -89,21 +89,6 @@ public final class BatchBuilder {
     return new Batch(rowCount, vectors);
   }
 
-  /**
-   * Like {@link #build}, but copies a column's strings if over an eighth of their array is unused.
-   */
-  public Batch buildTrimmed() {
-    Vector[] vectors = build().columns();
-    for (int i = 0; i < vectors.length; i++) {
-      if (vectors[i] instanceof BytesVector flat
-          && flat.offsets()[rowCount] < flat.data().length / 8 * 7) {
-        byte[] data = HeapAccount.copyBytes(flat.data(), 0, flat.offsets()[rowCount]);
-        vectors[i] = new BytesVector(data, flat.offsets(), flat.nulls());
-      }
-    }
-    return new Batch(rowCount, vectors);
-  }
-
   public void clear() {
     for (VectorBuilder column : columns) {
       column.clear();

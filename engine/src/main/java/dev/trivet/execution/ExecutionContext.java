@@ -39,6 +39,16 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
   }
 
   @Override
+  public long getMemoryLimitBytes() {
+    return grant.getLimitBytes();
+  }
+
+  @Override
+  public int getSpillRequestBytes() {
+    return space.buffers.getRequestBytes();
+  }
+
+  @Override
   public MemoryReservation createReservation() {
     return grant.createReservation();
   }

@@ -98,6 +98,10 @@ public final class MemoryPool {
     }
   }
 
+  public long getLimitBytes() {
+    return limitBytes;
+  }
+
   public long getUsedBytes() {
     synchronized (root) {
       return usedBytes;

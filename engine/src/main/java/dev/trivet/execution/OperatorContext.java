@@ -13,7 +13,13 @@ public interface OperatorContext {
    */
   int getBatchRowCount();
 
+  /** Returns the node's {@code memory_bytes}. */
+  long getMemoryLimitBytes();
+
   MemoryReservation createReservation();
+
+  /** Returns the buffer that a spill file needs for seeks to take little of the disk's time. */
+  int getSpillRequestBytes();
 
   SpillFile createSpillFile(List<DataType> types);
 

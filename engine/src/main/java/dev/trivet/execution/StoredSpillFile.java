@@ -53,8 +53,8 @@ final class StoredSpillFile implements SpillFile {
 
   @Override
   public void finish() {
-    // The disk serves this file's reads after its queued writes, so there is no need to wait.
     ownWriter.finish();
+    var _ = store.flushAsync();
     spilledBytes.addAndGet(getBytes());
   }
 
@@ -70,7 +70,7 @@ final class StoredSpillFile implements SpillFile {
 
   @Override
   public List<Reader> openReaders(int readerCount) {
-    ReadPass pass = new ReadPass();
+    ReadPass pass = new ReadPass(readerCount);
     return Stream.<Reader>generate(() -> new BlockReader(pass)).limit(readerCount).toList();
   }
 
@@ -92,19 +92,26 @@ final class StoredSpillFile implements SpillFile {
   private final class ReadPass {
     private final long[] blockFirstRows = firstRows.build().values();
     private final int blockCount = store.getBlockCount();
+    private final BlockReadAhead readAhead = store.openPass(account);
+    private int readerCount;
     private int nextIndex;
-    private @Nullable PendingBlock requested = requestBlock();
 
-    synchronized @Nullable PendingBlock takeBlock() {
-      PendingBlock block = requested;
-      requested = requestBlock();
-      return block;
+    ReadPass(int readerCount) {
+      this.readerCount = readerCount;
     }
 
-    private @Nullable PendingBlock requestBlock() {
-      return nextIndex == blockCount
-          ? null
-          : new PendingBlock(blockFirstRows[nextIndex], store.readAsync(nextIndex++, account));
+    synchronized @Nullable PendingBlock takeBlock() {
+      if (nextIndex == blockCount) {
+        return null;
+      }
+      int index = nextIndex++;
+      return new PendingBlock(blockFirstRows[index], store.continuePass(readAhead, index, account));
+    }
+
+    synchronized void removeReader() {
+      if (--readerCount == 0) {
+        store.closePass(readAhead);
+      }
     }
   }
 
@@ -113,6 +120,7 @@ final class StoredSpillFile implements SpillFile {
     private BatchReader decoder = () -> null;
     private long firstRow;
     private long nextRow;
+    private boolean isClosed;
 
     BlockReader(ReadPass pass) {
       this.pass = pass;
@@ -122,8 +130,9 @@ final class StoredSpillFile implements SpillFile {
     public @Nullable Batch read() {
       Batch batch;
       while ((batch = decoder.read()) == null) {
-        PendingBlock block = pass.takeBlock();
+        PendingBlock block = isClosed ? null : pass.takeBlock();
         if (block == null) {
+          close();
           return null;
         }
         decoder = new BlockDecoder(types, 1, 0, _ -> block.data);
@@ -137,6 +146,14 @@ final class StoredSpillFile implements SpillFile {
     @Override
     public long getFirstRow() {
       return firstRow;
+    }
+
+    @Override
+    public void close() {
+      if (!isClosed) {
+        isClosed = true;
+        pass.removeReader();
+      }
     }
   }
 }

@@ -18,6 +18,7 @@ public final class TemporarySpace {
   private static final Logger LOG = LoggerFactory.getLogger(TemporarySpace.class);
   private static final String DIRECTORY = "temporary";
 
+  final SpillBuffers buffers;
   private final List<Disk> disks;
   private final long limitBytes;
   private final AtomicLong nextFileNumber = new AtomicLong();
@@ -26,14 +27,15 @@ public final class TemporarySpace {
   /** An open temporary file. */
   record File(Disk disk, DiskFile contents) {}
 
-  public TemporarySpace(List<Disk> disks) {
-    this(disks, DEFAULT_LIMIT_BYTES_PER_DISK * disks.size());
+  public TemporarySpace(List<Disk> disks, MemoryPool pool) {
+    this(disks, pool, DEFAULT_LIMIT_BYTES_PER_DISK * disks.size());
   }
 
   /** Deletes the files that an earlier process left on {@code disks}. */
-  public TemporarySpace(List<Disk> disks, long limitBytes) {
+  public TemporarySpace(List<Disk> disks, MemoryPool pool, long limitBytes) {
     this.disks = disks;
     this.limitBytes = limitBytes;
+    buffers = new SpillBuffers(disks, pool);
     disks.forEach(disk -> runCleanup(() -> disk.deleteDirectory(DIRECTORY)));
   }
 
@@ -58,6 +60,11 @@ public final class TemporarySpace {
         }
       }
     }
+  }
+
+  /** Runs {@code submission}, whose disk requests no other temporary file's may come between. */
+  synchronized void submitRun(Runnable submission) {
+    submission.run();
   }
 
   void reserveBytes(long byteCount) {

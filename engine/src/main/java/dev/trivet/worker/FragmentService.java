@@ -76,7 +76,7 @@ public final class FragmentService implements AutoCloseable {
     this.memoryPool = memoryPool;
     this.cpu = cpu;
     this.sizing = sizing;
-    space = new TemporarySpace(disks);
+    space = new TemporarySpace(disks, memoryPool);
     queries = new WorkerQueries(transport, clock, space, memoryPool);
 
     transport.registerWithPayload(RunFragment.class, call -> new Reply<>(runFragment(call)));

@@ -1,5 +1,11 @@
 package dev.trivet.execution;
 
+import java.util.ArrayList;
+import dev.trivet.io.Clock;
+import dev.trivet.io.DiskRates;
+import java.util.stream.Stream;
+import dev.trivet.io.Usage;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,7 +33,7 @@ class BlockStoreTest {
   @Test
   void hybridStoreKeepsItsFractionInMemoryAndReturnsAllBlocksInOrder() {
     List<Disk> disks = List.of(new Disk(directory.resolve("a")), new Disk(directory.resolve("b")));
-    TemporarySpace space = new TemporarySpace(disks);
+    TemporarySpace space = new TemporarySpace(disks, pool);
     try (BlockStore store = new BlockStore(space, pool.createReservation(), 0.25)) {
       for (byte i = 0; i < 40; i++) {
         store.append(new byte[] {i, i}, account);
@@ -42,6 +48,43 @@ class BlockStoreTest {
     assertThat(disks).allSatisfy(disk -> assertThat(disk.list("temporary")).isEmpty());
   }
 
+  /** The throttle computes the busy time from the bytes and the seeks. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void interleavedStoresLoseLittleTimeToSeeks(int diskCount) {
+    long bytesPerSecond = 1_000_000_000;
+    long seekBytes = 50_000;
+    List<Disk> disks = new ArrayList<>();
+    for (int i = 0; i < diskCount; i++) {
+      disks.add(new Disk(directory.resolve("disk-" + i), Clock.getSystemClock(), bytesPerSecond, seekBytes));
+      disks.getLast().setRates(new DiskRates(bytesPerSecond, (double) seekBytes / bytesPerSecond));
+    }
+    MemoryPool largePool = new MemoryPool(1 << 28);
+    TemporarySpace space = new TemporarySpace(disks, largePool);
+    List<BlockStore> stores =
+        Stream.generate(() -> new BlockStore(space, largePool.createReservation(), 0)).limit(8).toList();
+    int blockCount = 120;
+    for (int index = 0; index < blockCount; index++) {
+      for (BlockStore store : stores) {
+        store.append(new byte[32_000 + index], account);
+      }
+    }
+    stores.forEach(BlockStore::flush);
+    for (int index = 0; index < blockCount; index++) {
+      for (BlockStore store : stores) {
+        assertThat(Futures.await(store.readAsync(index, account))).hasSize(32_000 + index);
+      }
+    }
+    for (Disk disk : disks) {
+      Usage usage = disk.getUsage();
+      assertThat(usage.bytes() / usage.busySeconds()).isGreaterThan(0.85 * bytesPerSecond);
+      assertThat((double) usage.bytes()).isGreaterThan(0.7 * account.getDiskBytes() / diskCount);
+    }
+    assertThat(largePool.takePeakBytes()).isBetween(1L, largePool.getLimitBytes() / 16);
+    assertThat(largePool.getUsedBytes()).isZero();
+    stores.forEach(BlockStore::close);
+  }
+
   /** The second block has a flipped bit, is zeroed, is a copy of the first, or is truncated. */
   @ParameterizedTest
   @CsvSource({
@@ -51,7 +94,7 @@ class BlockStoreTest {
     "010203, truncated"
   })
   void corruptBlockIsADiskError(String fileHex, String expectedMessage) throws IOException {
-    TemporarySpace space = new TemporarySpace(List.of(new Disk(directory)));
+    TemporarySpace space = new TemporarySpace(List.of(new Disk(directory)), pool);
     try (BlockStore store = new BlockStore(space, pool.createReservation(), 0)) {
       store.append(new byte[] {1, 2}, account);
       store.append(new byte[] {3, 4}, account);
@@ -67,7 +110,7 @@ class BlockStoreTest {
 
   @Test
   void writePastTheSpillLimitIsRefusedAndItsSpaceIsReleased() {
-    TemporarySpace space = new TemporarySpace(List.of(new Disk(directory)), 1000);
+    TemporarySpace space = new TemporarySpace(List.of(new Disk(directory)), pool, 1000);
     try (BlockStore store = new BlockStore(space, pool.createReservation(), 0)) {
       store.append(new byte[1000], account);
       assertThatThrownBy(() -> store.append(new byte[1], account))

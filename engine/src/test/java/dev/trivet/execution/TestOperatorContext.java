@@ -41,6 +41,16 @@ public final class TestOperatorContext implements OperatorContext {
   }
 
   @Override
+  public long getMemoryLimitBytes() {
+    return pool.getLimitBytes();
+  }
+
+  @Override
+  public int getSpillRequestBytes() {
+    return SpillFile.BUFFER_BYTES;
+  }
+
+  @Override
   public MemoryReservation createReservation() {
     return pool.createReservation();
   }

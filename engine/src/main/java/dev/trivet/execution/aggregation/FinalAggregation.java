@@ -106,8 +106,9 @@ final class FinalAggregation implements BatchSink {
     }
     GroupStates groups = getStates();
     if (partitions == null && !tryReserve(groups, batch.rowCount())) {
-      // The write buffers take about an eighth of the table's memory.
-      long affordableCount = groups.getReservedBytes() / 8 / SpillFile.BUFFER_BYTES;
+      // The write buffers take about an eighth of the table's memory. Half a request is enough.
+      int bufferBytes = Math.max(SpillFile.BUFFER_BYTES, context.getSpillRequestBytes() / 2);
+      long affordableCount = groups.getReservedBytes() / 8 / bufferBytes;
       int count = Math.clamp(affordableCount, MIN_SPILL_PARTITION_COUNT, MAX_SPILL_PARTITION_COUNT);
       partitions = new SpillPartitions(context, Field.getTypes(fields), count, level);
       spillWriter = partitions.openWriter();

@@ -7,7 +7,7 @@ import java.util.stream.LongStream;
  * A Bloom filter of key hashes. All of a key's bits lie in one word, so a test costs one cache
  * miss, and they are a rotation of a precomputed pattern, so it costs few instructions.
  */
-final class BloomFilter implements KeyFilter.KeySet {
+final class BloomFilter extends KeySet {
   private static final int BITS_PER_KEY = 12;
 
   /** A sparse filter is cheap while it fits the first-level cache, and passes almost nothing. */
@@ -21,21 +21,12 @@ final class BloomFilter implements KeyFilter.KeySet {
           .map(hash -> 1L | 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12))
           .toArray();
 
-  private final long[] words;
-
-  BloomFilter(long[] hashes, int count) {
-    long bitCount =
-        Math.max(
-            (long) count * BITS_PER_KEY,
-            Math.min((long) count * SMALL_BITS_PER_KEY, MAX_SMALL_BITS));
-    words = new long[(int) (bitCount / Long.SIZE) + 1];
-    for (int i = 0; i < count; i++) {
-      words[getWordIndex(hashes[i], words.length)] |= getMask(hashes[i]);
-    }
+  BloomFilter(long keyCount) {
+    super(Math.max(keyCount * BITS_PER_KEY, Math.min(keyCount * SMALL_BITS_PER_KEY, MAX_SMALL_BITS)));
   }
 
   @Override
-  public void testKeys(long[] hashes, int count, int[] flags) {
+  void testKeys(long[] hashes, int count, int[] flags) {
     long[] input = words;
     findWordIndexes(hashes, count, input.length, flags);
     for (int i = 0; i < count; i++) {
@@ -44,8 +35,11 @@ final class BloomFilter implements KeyFilter.KeySet {
   }
 
   @Override
-  public long getRetainedBytes() {
-    return (long) words.length * Long.BYTES;
+  void locateKeys(long[] hashes, int count, int[] wordIndexes) {
+    findWordIndexes(hashes, count, words.length, wordIndexes);
+    for (int i = 0; i < count; i++) {
+      hashes[i] = getMask(hashes[i]);
+    }
   }
 
   private static void findWordIndexes(long[] hashes, int count, long wordCount, int[] indexes) {

@@ -21,12 +21,6 @@ public final class JoinBuilder implements BatchSink {
   private final BatchGatherer gatherer;
   private int[] matchableRows = new int[0];
 
-  /** Creates the builder of a join on one lane. */
-  public JoinBuilder(JoinSpec spec, OperatorContext context, Consumer<BuildSide> consumer) {
-    HybridBuild build = new HybridBuild(spec, context, new LaneTeam(1), 0);
-    this(spec, packed -> build.addRows(0, packed), () -> consumer.accept(build.buildSide()));
-  }
-
   private JoinBuilder(JoinSpec spec, Consumer<Batch> packedRows, Runnable onFinish) {
     this.spec = spec;
     this.packedRows = packedRows;

@@ -1,34 +1,32 @@
 package dev.trivet.execution.join;
 
 /** An exact set of values from a narrow range. */
-final class KeyBitmap implements KeyFilter.KeySet {
+final class KeyBitmap extends KeySet {
   private final SlotFunction.Direct slotFunction;
 
-  /** The bit after the maximum is present and clear. */
-  private final long[] bits;
-
-  KeyBitmap(long minimum, long maximum, long[] values, int count) {
+  KeyBitmap(long minimum, long maximum) {
+    // The bit after the maximum is present and clear.
+    super(maximum - minimum + 1);
     slotFunction = new SlotFunction.Direct(minimum, maximum - minimum + 1, 0);
-    bits = new long[(int) (slotFunction.slotCount() / Long.SIZE) + 1];
-    for (int i = 0; i < count; i++) {
-      long offset = values[i] - minimum;
-      bits[(int) (offset >>> 6)] |= 1L << offset;
-    }
   }
 
   @Override
-  public void testKeys(long[] keys, int count, int[] flags) {
+  void testKeys(long[] keys, int count, int[] flags) {
     slotFunction.findSlots(keys, count, flags);
-    long[] words = bits;
+    long[] input = words;
     for (int i = 0; i < count; i++) {
       int slot = flags[i];
-      flags[i] = (int) (words[slot >>> 6] >>> slot) & 1;
+      flags[i] = (int) (input[slot >>> 6] >>> slot) & 1;
     }
   }
 
   @Override
-  public long getRetainedBytes() {
-    return (long) bits.length * Long.BYTES;
+  void locateKeys(long[] keys, int count, int[] wordIndexes) {
+    for (int i = 0; i < count; i++) {
+      long offset = keys[i] - slotFunction.minimumCode();
+      wordIndexes[i] = (int) (offset >>> 6);
+      keys[i] = 1L << offset;
+    }
   }
 
   /** Returns whether the set has a value between two bounds within its range, inclusive. */
@@ -38,7 +36,7 @@ final class KeyBitmap implements KeyFilter.KeySet {
     for (long word = first >>> 6; word <= last >>> 6; word++) {
       long low = word == first >>> 6 ? -1L << first : -1L;
       long high = word == last >>> 6 ? -1L >>> ~last : -1L;
-      if ((bits[(int) word] & low & high) != 0) {
+      if ((words[(int) word] & low & high) != 0) {
         return true;
       }
     }

@@ -1,5 +1,6 @@
 package dev.trivet.execution.join;
 
+import dev.trivet.execution.LaneTeam;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.KeyHasher;
@@ -20,6 +21,9 @@ public final class KeyFilter {
   private static final int BITMAP_BITS_PER_KEY = 32;
   private static final int MAX_LISTED_KEY_COUNT = 2048;
 
+  /** Lanes that fill a smaller set together would take its cache lines from each other. */
+  private static final int MIN_PARALLEL_KEY_COUNT = 1 << 20;
+
   private final long[] minimums;
   private final long[] maximums;
   private final boolean isEmpty;
@@ -27,45 +31,38 @@ public final class KeyFilter {
   private final long @Nullable [] sortedValues;
   private final long @Nullable [] listedHashes;
 
-  /** A superset of the keys. */
-  sealed interface KeySet permits KeyBitmap, BloomFilter {
-    /** Sets each flag to 1 if its key may be in the set, and otherwise to 0. */
-    void testKeys(long[] keys, int count, int[] flags);
-
-    long getRetainedBytes();
-  }
-
   /**
-   * Creates a filter of {@code count} keys.
+   * Creates a filter, as the leader of {@code team}.
    *
-   * @param keys the values if {@link #usesValues}, and otherwise their {@link KeyHasher} hashes
+   * @param keys the values if {@link #usesValues}, and otherwise their hashes; overwritten
    */
-  KeyFilter(List<DataType> types, long[] minimums, long[] maximums, long[] keys, int count) {
+  KeyFilter(List<DataType> types, long[] minimums, long[] maximums, List<RowChunk> keys, LaneTeam team) {
     this.minimums = minimums;
     this.maximums = maximums;
+    long count = keys.stream().mapToLong(chunk -> chunk.rowCount).sum();
     isEmpty = count == 0;
     boolean usesValues = usesValues(types);
-    boolean isListed = count <= MAX_LISTED_KEY_COUNT;
+    long[] listed =
+        count > MAX_LISTED_KEY_COUNT
+            ? null
+            : keys.stream().flatMapToLong(chunk -> Arrays.stream(chunk.words, 0, chunk.rowCount)).sorted().toArray();
+    sortedValues = usesValues ? listed : null;
+    listedHashes =
+        usesValues && listed != null ? hashValues(createHasher(types), listed, listed.length) : listed;
     long range = maximums[0] - minimums[0];
-    long maxBitmapBits = Math.max(MIN_BITMAP_BITS, (long) count * BITMAP_BITS_PER_KEY);
-    long[] hashes = keys;
+    long maxBitmapBits =
+        Math.clamp(count * BITMAP_BITS_PER_KEY, MIN_BITMAP_BITS, SlotFunction.MAX_SLOT_COUNT);
     boolean isBitmap = usesValues && !isEmpty && range >= 0 && range < maxBitmapBits;
-    if (usesValues && (isListed || !isBitmap)) {
-      hashes = createHasher(types).hash(new Batch(count, new LongVector(keys, null)));
-    }
-    keySet =
-        isBitmap
-            ? new KeyBitmap(minimums[0], maximums[0], keys, count)
-            : new BloomFilter(hashes, count);
-    sortedValues = usesValues && isListed ? Arrays.stream(keys, 0, count).sorted().toArray() : null;
-    listedHashes = isListed ? Arrays.copyOf(hashes, count) : null;
+    keySet = isBitmap ? new KeyBitmap(minimums[0], maximums[0]) : new BloomFilter(count);
+    fillKeySet(types, keys, count < MIN_PARALLEL_KEY_COUNT ? new LaneTeam(1) : team);
   }
 
   static boolean usesValues(List<DataType> types) {
     return types.size() == 1 && types.getFirst().isOrderedLong();
   }
 
-  static KeyHasher createHasher(List<DataType> types) {
+  /** Returns the hasher of batches whose first columns are the keys. */
+  public static KeyHasher createHasher(List<DataType> types) {
     return new KeyHasher(types, IntStream.range(0, types.size()).toArray());
   }
 
@@ -115,6 +112,25 @@ public final class KeyFilter {
         return true;
       }
     };
+  }
+
+  private void fillKeySet(List<DataType> types, List<RowChunk> chunks, LaneTeam team) {
+    boolean needsHashing = usesValues(types) && keySet instanceof BloomFilter;
+    team.forEachIndex(
+        chunks.size(),
+        () -> {
+          KeyHasher hasher = createHasher(types);
+          int[] scratch = new int[RowChunk.WORD_CAPACITY];
+          return index -> {
+            RowChunk chunk = chunks.get(index);
+            long[] keys = needsHashing ? hashValues(hasher, chunk.words, chunk.rowCount) : chunk.words;
+            keySet.addKeys(keys, chunk.rowCount, scratch, team.getLaneCount() > 1);
+          };
+        });
+  }
+
+  private static long[] hashValues(KeyHasher hasher, long[] values, int count) {
+    return hasher.hash(new Batch(count, new LongVector(values, null)));
   }
 
   private boolean overlaps(long[] pageMinimums, long[] pageMaximums) {

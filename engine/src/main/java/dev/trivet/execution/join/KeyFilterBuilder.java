@@ -1,89 +1,150 @@
 package dev.trivet.execution.join;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import dev.trivet.columnar.Batch;
+import java.util.function.Consumer;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.KeyHasher;
-import dev.trivet.columnar.LongVector;
-import dev.trivet.columnar.LongVectorBuilder;
-import dev.trivet.execution.MemoryReservation;
-import java.util.Arrays;
+import dev.trivet.execution.LaneTeam;
 import java.util.List;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.execution.MemoryReservation;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-
-/** Collects keys for a {@link KeyFilter}, and gives up on too many: a filter is never needed. */
+import java.util.stream.Stream;
+/**
+ * Collects the keys of all lanes for a {@link KeyFilter}, and gives up on too many: a filter is
+ * never needed.
+ */
 public final class KeyFilterBuilder {
-  public static final int MAX_KEY_COUNT = 1 << 21;
-
   private final List<DataType> types;
   private final MemoryReservation memory;
-  private final KeyHasher hasher;
-  private final long[] minimums;
-  private final long[] maximums;
-  private @Nullable LongVectorBuilder keys = new LongVectorBuilder();
+  private final long maxKeyCount;
+  private final LaneTeam team;
+  private final List<Lane> lanes;
+  private long keyCount;
+  private volatile boolean isAbandoned;
 
   /** Creates a builder whose filter stays in {@code memory}, which the caller closes. */
-  public KeyFilterBuilder(List<DataType> types, MemoryReservation memory) {
+  public KeyFilterBuilder(
+      List<DataType> types, MemoryReservation memory, long maxKeyCount, int laneCount) {
     this.types = types;
     this.memory = memory;
-    hasher = KeyFilter.createHasher(types);
-    minimums = new long[types.size()];
-    maximums = new long[types.size()];
-    Arrays.setAll(
-        minimums, key -> types.get(key).isOrderedLong() ? Long.MAX_VALUE : Long.MIN_VALUE);
-    Arrays.setAll(maximums, key -> ~minimums[key]);
+    this.maxKeyCount = maxKeyCount;
+    team = new LaneTeam(laneCount);
+    lanes = Stream.generate(Lane::new).limit(laneCount).toList();
+  }
+
+  /** Returns the most keys of a filter on a node with {@code memoryBytes}. */
+  public static long getMaxFilterKeyCount(long memoryBytes) {
+    return Math.min(memoryBytes / 3 / Long.BYTES, 1 << 29);
   }
 
   /** Adds a batch whose first columns are the keys. */
-  public void add(Batch batch) {
-    LongVectorBuilder collected = keys;
-    if (collected == null) {
-      return;
-    }
-    boolean usesValues = KeyFilter.usesValues(types);
-    long[] values = usesValues ? ((LongVector) batch.getColumn(0)).values() : hasher.hash(batch);
-    for (int row = 0; row < batch.rowCount(); row++) {
-      if (!(usesValues && batch.getColumn(0).isNull(row))) {
-        collected.append(values[row]);
+  public void addKeys(int lane, Batch batch) {
+    if (tryReserveKeys(lane, batch.rowCount())) {
+      Lane target = lanes.get(lane);
+      if (KeyFilter.usesValues(types)) {
+        target.addKeys(batch, (LongVector) batch.getColumn(0));
+      } else {
+        target.addKeys(batch, new LongVector(target.hasher.hash(batch), null));
       }
-    }
-    for (int key = 0; key < types.size(); key++) {
-      if (types.get(key).isOrderedLong()) {
-        extendRange(key, (LongVector) batch.getColumn(key), batch.rowCount());
-      }
-    }
-    if (collected.getRowCount() > MAX_KEY_COUNT
-        || !memory.tryResizeBriefly(collected.getRetainedBytes())) {
-      abandon();
     }
   }
 
-  /** Makes {@link #build} return no filter. */
-  public void abandon() {
-    keys = null;
+  /** Like {@link #addKeys}, with their {@link KeyFilter#createHasher} hashes. Reads no string. */
+  public void addHashedKeys(int lane, Batch batch, LongVector hashes) {
+    if (tryReserveKeys(lane, batch.rowCount())) {
+      lanes.get(lane).addKeys(batch, hashes);
+    }
+  }
+
+  /** Makes the result empty. */
+  public synchronized void abandon() {
+    isAbandoned = true;
     memory.close();
   }
 
-  public Optional<KeyFilter> build() {
-    LongVectorBuilder collected = keys;
-    if (collected == null) {
+  /** Ends a lane's keys. Returns after one of the lanes has passed the result to {@code consumer}. */
+  public void finishLane(int lane, Consumer<Optional<KeyFilter>> consumer) {
+    team.joinTeam(lane, () -> consumer.accept(buildFilter()));
+  }
+
+  private synchronized boolean tryReserveKeys(int lane, int count) {
+    keyCount += count;
+    if (isAbandoned || keyCount > maxKeyCount || !memory.tryResizeBriefly(keyCount * Long.BYTES)) {
+      abandon();
+      lanes.get(lane).chunks.clear();
+    }
+    return !isAbandoned;
+  }
+
+  private Optional<KeyFilter> buildFilter() {
+    List<RowChunk> chunks = new ArrayList<>();
+    long[] minimums = lanes.getFirst().minimums;
+    long[] maximums = lanes.getFirst().maximums;
+    for (Lane lane : lanes) {
+      chunks.addAll(lane.chunks);
+      lane.chunks.clear();
+      Arrays.setAll(minimums, key -> Math.min(minimums[key], lane.minimums[key]));
+      Arrays.setAll(maximums, key -> Math.max(maximums[key], lane.maximums[key]));
+    }
+    if (isAbandoned) {
       return Optional.empty();
     }
-    KeyFilter filter =
-        new KeyFilter(
-            types, minimums, maximums, collected.build().values(), collected.getRowCount());
-    abandon();
+    KeyFilter filter = new KeyFilter(types, minimums, maximums, chunks, team);
+    chunks.forEach(RowChunk::recycle);
+    memory.close();
     return memory.tryResizeBriefly(filter.getRetainedBytes())
         ? Optional.of(filter)
         : Optional.empty();
   }
 
-  private void extendRange(int key, LongVector vector, int rowCount) {
-    for (int row = 0; row < rowCount; row++) {
-      if (!vector.isNull(row)) {
-        minimums[key] = Math.min(minimums[key], vector.values()[row]);
-        maximums[key] = Math.max(maximums[key], vector.values()[row]);
+  private final class Lane {
+    final KeyHasher hasher = KeyFilter.createHasher(types);
+    final List<RowChunk> chunks = new ArrayList<>();
+    final long[] minimums = new long[types.size()];
+    final long[] maximums = new long[types.size()];
+
+    Lane() {
+      Arrays.setAll(
+          minimums, key -> types.get(key).isOrderedLong() ? Long.MAX_VALUE : Long.MIN_VALUE);
+      Arrays.setAll(maximums, key -> ~minimums[key]);
+    }
+
+    void addKeys(Batch batch, LongVector keys) {
+      for (int start = 0, end; start < batch.rowCount(); start = end) {
+        RowChunk chunk = RowChunk.getOpenChunk(chunks, 1);
+        end = Math.min(batch.rowCount(), start + chunk.getFreeRowCount());
+        appendKeys(keys, start, end, chunk);
       }
+      for (int key = 0; key < types.size(); key++) {
+        if (types.get(key).isOrderedLong()) {
+          extendRange(key, (LongVector) batch.getColumn(key), batch.rowCount());
+        }
+      }
+    }
+
+    private static void appendKeys(LongVector keys, int start, int end, RowChunk chunk) {
+      int count = chunk.rowCount;
+      for (int row = start; row < end; row++) {
+        chunk.words[count] = keys.values()[row];
+        count += keys.isNull(row) ? 0 : 1;
+      }
+      chunk.rowCount = count;
+    }
+
+    private void extendRange(int key, LongVector vector, int rowCount) {
+      long minimum = minimums[key];
+      long maximum = maximums[key];
+      for (int row = 0; row < rowCount; row++) {
+        if (!vector.isNull(row)) {
+          minimum = Math.min(minimum, vector.values()[row]);
+          maximum = Math.max(maximum, vector.values()[row]);
+        }
+      }
+      minimums[key] = minimum;
+      maximums[key] = maximum;
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.trivet.execution.pipeline;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.DataType;
@@ -100,6 +101,11 @@ public final class FragmentAnalysis {
         join.right().outputs());
   }
 
+  FilterKeyFormat getKeyFormat(Join join, RuntimeFilter filter) {
+    List<Field> fields = getFields(join.right());
+    return new FilterKeyFormat(Arrays.stream(getKeyIndexes(join, filter)).mapToObj(fields::get).toList());
+  }
+
   static boolean isExchanged(Join join, RuntimeFilter filter) {
     return filter.global() && !join.isReplicated();
   }
@@ -135,11 +141,7 @@ public final class FragmentAnalysis {
         if (level == Level.BUCKET) {
           throw new IllegalArgumentException("join " + join.id() + " is per bucket and global");
         }
-        List<Field> fields = new ArrayList<>();
-        for (int index : getKeyIndexes(join, filter)) {
-          fields.add(buildFields.get(index));
-        }
-        fields.add(new Field(DataType.BOOLEAN, Domain.ofRange(false, 0, 1)));
+        List<Field> fields = getKeyFormat(join, filter).getFields();
         Routing routing = new Routing.Broadcast(ESTIMATED_FILTER_BYTES);
         exchanges.add(new ExchangeSpec(getExchangeId(filter), fields, routing, new int[0]));
       }

@@ -38,13 +38,6 @@ public final class LaneSinks {
             });
   }
 
-  /** Returns sinks that take turns to push into {@code sink}. The last to finish finishes it. */
-  static List<BatchSink> shareSink(BatchSink sink, int laneCount) {
-    return laneCount == 1
-        ? List.of(sink)
-        : runAfterFinish(Collections.nCopies(laneCount, serializeCalls(sink)), sink::finish);
-  }
-
   /** Returns a sink that any threads may use at once. The caller finishes {@code sink}. */
   static BatchSink serializeCalls(BatchSink sink) {
     return new ForwardingSink(sink) {

@@ -1,5 +1,12 @@
 package dev.trivet.execution.pipeline;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import dev.trivet.execution.join.KeyFilter;
+import dev.trivet.columnar.KeyHasher;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import dev.trivet.io.Sizing;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
@@ -42,7 +49,7 @@ final class RuntimeFilterSinks {
       Iterator<BatchSink> keySinks =
           (FragmentAnalysis.isExchanged(join, filter)
                   ? startExchange(filter, types)
-                  : createCollectors(filter, types))
+                  : createCollectors(filter, types, null))
               .iterator();
       chain = LaneSinks.wrapEach(chain, sink -> copyKeys(keyIndexes, keySinks.next(), sink));
     }
@@ -65,72 +72,68 @@ final class RuntimeFilterSinks {
     };
   }
 
-  private List<BatchSink> createCollectors(RuntimeFilter filter, List<DataType> types) {
-    return LaneSinks.shareSink(new Collector(filter, types), executor.getLaneCount());
+  /** Returns sinks that build and publish a filter, from keys or from rows in {@code format}. */
+  private List<BatchSink> createCollectors(RuntimeFilter filter, List<DataType> types, @Nullable FilterKeyFormat format) {
+    Scope owner = scope.find(executor.analysis.getFilterLevel(filter.id()));
+    MemoryReservation memory = executor.context.createReservation();
+    owner.addFilterMemory(memory);
+    KeyFilterBuilder builder = new KeyFilterBuilder(types, memory, getMaxKeyCount(), executor.getLaneCount());
+    return IntStream.range(0, executor.getLaneCount())
+        .<BatchSink>mapToObj(lane -> new Collector(builder, lane, format, owner.getFilter(filter.id())))
+        .toList();
+  }
+
+  private long getMaxKeyCount() {
+    return KeyFilterBuilder.getMaxFilterKeyCount(executor.context.getMemoryLimitBytes());
   }
 
   private List<BatchSink> startExchange(RuntimeFilter filter, List<DataType> types) {
     int exchangeId = FragmentAnalysis.getExchangeId(filter);
+    FilterKeyFormat format = executor.analysis.getKeyFormat(join, filter);
     if (scope.isFirstTask()) {
       executor.fork(
           () ->
               executor.drainReaders(
                   executor.inputs.openReceivers(exchangeId, scope.task),
-                  createCollectors(filter, types)));
+                  createCollectors(filter, types, format)));
     }
-    int keyLimit = KeyFilterBuilder.MAX_KEY_COUNT / executor.getTaskCount();
+    long keyLimit = getMaxKeyCount() / executor.getTaskCount();
     AtomicLong keyCount = new AtomicLong();
     return LaneSinks.wrapEach(
         executor.inputs.openSenders(exchangeId, scope.task),
         sender ->
             new ForwardingSink(sender) {
+              private final KeyHasher hasher = KeyFilter.createHasher(types);
+
               @Override
               public void accept(Batch keys) {
                 long earlierCount = keyCount.getAndAdd(keys.rowCount());
-                if (earlierCount > keyLimit) {
-                  return;
+                if (earlierCount <= keyLimit) {
+                  boolean overflows = earlierCount + keys.rowCount() > keyLimit;
+                  downstream.accept(format.encodeKeys(keys, hasher, overflows));
                 }
-                long[] flags =
-                    earlierCount + keys.rowCount() > keyLimit
-                        ? new long[] {1}
-                        : new long[keys.rowCount()];
-                Vector[] columns = Arrays.copyOf(keys.columns(), types.size() + 1);
-                columns[types.size()] = new LongVector(flags, null);
-                downstream.accept(new Batch(flags.length, columns));
               }
             });
   }
 
-  /** Builds and publishes one filter. A column after the keys holds overflow flags. */
-  private final class Collector implements BatchSink {
-    private final int filterId;
-    private final int keyCount;
-    private final Scope owner;
-    private final KeyFilterBuilder builder;
-
-    Collector(RuntimeFilter filter, List<DataType> types) {
-      filterId = filter.id();
-      keyCount = types.size();
-      owner = scope.find(executor.analysis.getFilterLevel(filterId));
-      MemoryReservation memory = executor.context.createReservation();
-      owner.addFilterMemory(memory);
-      builder = new KeyFilterBuilder(types, memory);
-    }
-
+  private record Collector(
+      KeyFilterBuilder builder,
+      int lane,
+      @Nullable FilterKeyFormat format,
+      CompletableFuture<Optional<KeyFilter>> result)
+      implements BatchSink {
     @Override
-    public void accept(Batch keys) {
-      if (keys.columns().length > keyCount) {
-        long[] flags = ((LongVector) keys.getColumn(keyCount)).values();
-        if (Arrays.stream(flags, 0, keys.rowCount()).sum() > 0) {
-          builder.abandon();
-        }
+    public void accept(Batch rows) {
+      if (format == null) {
+        builder.addKeys(lane, rows);
+      } else {
+        format.decodeKeys(rows, builder, lane);
       }
-      builder.add(keys);
     }
 
     @Override
     public void finish() {
-      owner.getFilter(filterId).complete(builder.build());
+      builder.finishLane(lane, result::complete);
     }
   }
 }

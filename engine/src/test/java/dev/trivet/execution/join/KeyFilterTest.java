@@ -1,5 +1,10 @@
 package dev.trivet.execution.join;
 
+import java.util.concurrent.CompletableFuture;
+import dev.trivet.execution.MemoryReservation;
+import java.util.Optional;
+import dev.trivet.io.Sizing;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.columnar.Batch;
@@ -57,6 +62,24 @@ class KeyFilterTest {
             Arrays.stream(hashes, 0, 20).mapToInt(hash -> KeyHasher.getBucket(hash, 96)).toArray());
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 30000000", "1, 4000000000000", "2, 30000000"})
+  void lanesBuildAFilterAsLargeAsMemoryAllows(int keyCount, long range) {
+    Random random = new Random(range);
+    List<Batch> laneKeys =
+        Stream.generate(() -> createBatch(keyCount, random.longs(800_000, -range, range).toArray())).limit(3).toList();
+    assertThat(buildFilter(laneKeys, KeyFilterBuilder.getMaxFilterKeyCount(48_000_000))).isEmpty();
+    ScanFilter filter =
+        buildFilter(laneKeys, KeyFilterBuilder.getMaxFilterKeyCount(480_000_000))
+            .orElseThrow()
+            .bind(getTypes(laneKeys.getFirst()), IntStream.range(0, keyCount).toArray());
+    for (Batch keys : laneKeys) {
+      assertThat(filter.select(keys, new int[keys.rowCount()])).isEqualTo(keys.rowCount());
+    }
+    Batch others = createBatch(keyCount, random.longs(1000, -range, range).toArray());
+    assertThat(filter.select(others, new int[1000])).isLessThan(80);
+  }
+
   @Test
   void emptyBuildSideRejectsEverything() {
     ScanFilter filter = createFilter(createBatch(1, new long[0]));
@@ -70,10 +93,21 @@ class KeyFilterTest {
   }
 
   private static KeyFilter buildFilter(Batch keys) {
+    return buildFilter(List.of(keys), Long.MAX_VALUE).orElseThrow();
+  }
+
+  private static Optional<KeyFilter> buildFilter(List<Batch> laneKeys, long maxKeyCount) {
+    MemoryReservation memory = new MemoryPool(1 << 30).createReservation();
     KeyFilterBuilder builder =
-        new KeyFilterBuilder(getTypes(keys), new MemoryPool(1 << 20).createReservation());
-    builder.add(keys);
-    return builder.build().orElseThrow();
+        new KeyFilterBuilder(getTypes(laneKeys.getFirst()), memory, maxKeyCount, laneKeys.size());
+    CompletableFuture<Optional<KeyFilter>> result = new CompletableFuture<>();
+    TestLanes.runLanes(
+        laneKeys.size(),
+        lane -> {
+          builder.addKeys(lane, laneKeys.get(lane));
+          builder.finishLane(lane, result::complete);
+        });
+    return result.join();
   }
 
   private static List<DataType> getTypes(Batch keys) {

@@ -66,7 +66,7 @@ public final class QueryRunner {
     this.membership = membership;
     this.stalls = stalls;
     this.diagnoser = diagnoser;
-    space = new TemporarySpace(List.of(disk));
+    space = new TemporarySpace(List.of(disk), memoryPool);
     this.admission = admission;
     prober = new SlowWorkerProber(transport, clock);
     transport.registerOnEventLoop(
