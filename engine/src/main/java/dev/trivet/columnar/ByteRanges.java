@@ -1,9 +1,9 @@
 package dev.trivet.columnar;
 
-import java.util.Arrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * Operations on short ranges of byte arrays, a word at a time. The JDK's equivalents cost a call
@@ -47,12 +47,14 @@ public final class ByteRanges {
         && areEqual(left, leftStart, right, rightStart, leftEnd - leftStart);
   }
 
-  public static boolean areEqual(byte[] left, int leftStart, byte[] right, int rightStart, int length) {
+  public static boolean areEqual(
+      byte[] left, int leftStart, byte[] right, int rightStart, int length) {
     if (length < Long.BYTES) {
       return readPrefix(left, leftStart, length) == readPrefix(right, rightStart, length);
     }
     if (length > SHORT_BYTES) {
-      return Arrays.equals(left, leftStart, leftStart + length, right, rightStart, rightStart + length);
+      return Arrays.equals(
+          left, leftStart, leftStart + length, right, rightStart, rightStart + length);
     }
     // Three overlapping words cover the range, with no branch that depends on its length.
     int last = length - Long.BYTES;
@@ -64,7 +66,8 @@ public final class ByteRanges {
   }
 
   /** Copies {@code length} bytes. May overwrite the bytes after them, which must be unused. */
-  public static void copyWithOverrun(byte[] source, int start, byte[] target, int offset, int length) {
+  public static void copyWithOverrun(
+      byte[] source, int start, byte[] target, int offset, int length) {
     if (length <= SHORT_BYTES
         && start <= source.length - SHORT_BYTES
         && offset <= target.length - SHORT_BYTES) {

@@ -164,7 +164,11 @@ public final class BytesVectorBuilder extends VectorBuilder {
     for (int i = 0; i < count; i++) {
       int offset = ends[firstRow + i];
       ByteRanges.copyWithOverrun(
-          flat.data(), sourceOffsets[rows[start + i]], data, offset, ends[firstRow + 1 + i] - offset);
+          flat.data(),
+          sourceOffsets[rows[start + i]],
+          data,
+          offset,
+          ends[firstRow + 1 + i] - offset);
     }
     rowCount += count;
   }

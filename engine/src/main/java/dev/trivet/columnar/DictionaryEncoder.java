@@ -74,7 +74,8 @@ public final class DictionaryEncoder {
       int slot = hash & (slots.length - 1);
       int index = slots[slot];
       if (index < 0
-          || ByteRanges.areEqual(entries.data(), entries.getStart(index), entries.getEnd(index), data, start, end)) {
+          || ByteRanges.areEqual(
+              entries.data(), entries.getStart(index), entries.getEnd(index), data, start, end)) {
         return slot;
       }
     }

@@ -99,7 +99,8 @@ public final class KeyHasher {
     long[] output = scratch;
     if (vector instanceof LongVector longs) {
       System.arraycopy(longs.values(), 0, output, 0, rowCount);
-    } else if (vector instanceof DictionaryVector coded && hashEntries(key, coded.dictionary(), rowCount)) {
+    } else if (vector instanceof DictionaryVector coded
+        && hashEntries(key, coded.dictionary(), rowCount)) {
       long[] entryHashes = dictionaryHashes[key];
       for (int row = 0; row < rowCount; row++) {
         output[row] = entryHashes[(int) coded.codes()[row]];
@@ -114,7 +115,8 @@ public final class KeyHasher {
   }
 
   /**
-   * Hashes a dictionary's entries once it has had as many rows, and returns whether they are hashed.
+   * Hashes a dictionary's entries once it has had as many rows, and returns whether they are
+   * hashed.
    */
   @SuppressWarnings("ReferenceEquality") // Dictionaries are cached by identity.
   private boolean hashEntries(int key, Dictionary dictionary, int rowCount) {

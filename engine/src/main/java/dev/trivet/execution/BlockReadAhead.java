@@ -1,10 +1,12 @@
 package dev.trivet.execution;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import dev.trivet.io.IoAccount;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
+
+import dev.trivet.io.IoAccount;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
 /** Reads ahead of one pass over a {@link BlockStore}, in runs. The store's lock guards it. */
 final class BlockReadAhead {
   /** Concurrent requests of one pass may arrive this many blocks out of order. */

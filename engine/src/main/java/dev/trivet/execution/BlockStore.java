@@ -1,6 +1,7 @@
 package dev.trivet.execution;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
@@ -96,7 +97,9 @@ public final class BlockStore implements AutoCloseable {
     Futures.await(flushAsync());
   }
 
-  /** Writes the last run. A read need not wait for the result: it follows the write, or its error. */
+  /**
+   * Writes the last run. A read need not wait for the result: it follows the write, or its error.
+   */
   synchronized CompletableFuture<Void> flushAsync() {
     writeRun();
     CompletableFuture<Void> written =
@@ -140,7 +143,8 @@ public final class BlockStore implements AutoCloseable {
     return pass;
   }
 
-  synchronized CompletableFuture<byte[]> continuePass(BlockReadAhead pass, int index, IoAccount account) {
+  synchronized CompletableFuture<byte[]> continuePass(
+      BlockReadAhead pass, int index, IoAccount account) {
     checkOpen();
     return pass.takeBlock(index, account);
   }
@@ -203,7 +207,8 @@ public final class BlockStore implements AutoCloseable {
   }
 
   private synchronized @Nullable PendingWrite pollExcessWrite() {
-    PendingWrite write = unwrittenBytes + pendingBytes > writeLimitBytes ? pendingWrites.poll() : null;
+    PendingWrite write =
+        unwrittenBytes + pendingBytes > writeLimitBytes ? pendingWrites.poll() : null;
     pendingBytes -= write == null ? 0 : write.length;
     return write;
   }
@@ -231,7 +236,8 @@ public final class BlockStore implements AutoCloseable {
     CompletableFuture<Void> write =
         file.contents().appendAsync(data, 0, data.length, requireNonNull(writeAccount));
     pendingWrites.add(new PendingWrite(write, data.length));
-    blocks.set(index, new FileBlock(file, position, data.length, Checksums.compute(data, 0, data.length)));
+    blocks.set(
+        index, new FileBlock(file, position, data.length, Checksums.compute(data, 0, data.length)));
     unwrittenBytes -= data.length;
     pendingBytes += data.length;
   }

@@ -4,6 +4,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.Sizing;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,8 +40,13 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
   }
 
   @Override
-  public long getMemoryLimitBytes() {
-    return grant.getLimitBytes();
+  public int getTablePageBytes() {
+    return Sizing.getTablePageBytes(grant.getLimitBytes());
+  }
+
+  @Override
+  public long getMaxFilterKeyCount() {
+    return Sizing.getMaxFilterKeyCount(grant.getLimitBytes());
   }
 
   @Override

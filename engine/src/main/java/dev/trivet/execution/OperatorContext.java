@@ -13,8 +13,11 @@ public interface OperatorContext {
    */
   int getBatchRowCount();
 
-  /** Returns the node's {@code memory_bytes}. */
-  long getMemoryLimitBytes();
+  /** Returns the size of the largest arrays of a join table. */
+  int getTablePageBytes();
+
+  /** Returns the most keys of a runtime filter. */
+  long getMaxFilterKeyCount();
 
   MemoryReservation createReservation();
 

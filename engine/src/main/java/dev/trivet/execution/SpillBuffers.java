@@ -1,10 +1,11 @@
 package dev.trivet.execution;
 
+import dev.trivet.io.Disk;
+import dev.trivet.io.Sizing;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import dev.trivet.io.Disk;
-import java.util.List;
-import dev.trivet.io.Sizing;
+
 /**
  * The memory in which a node's temporary files are written behind and read ahead. The streams that
  * are open share a budget equally, and reserve what they use of it in the memory pool.
@@ -19,7 +20,7 @@ final class SpillBuffers {
   SpillBuffers(List<Disk> disks, MemoryPool pool) {
     this.disks = disks;
     this.pool = pool;
-    budgetBytes = pool.getLimitBytes() / 16;
+    budgetBytes = Sizing.getSpillBufferBytes(pool.getLimitBytes());
   }
 
   /** Returns the length of a run on one disk beyond which seeks hardly matter. */
@@ -58,7 +59,8 @@ final class SpillBuffers {
       } else if (memory.getBytes() < minBytes) {
         resizeReservation(Math.min(shareBytes, Math.max(minBytes, 2 * memory.getBytes())));
       }
-      return SpillFile.BUFFER_BYTES + (memory.getBytes() < minBytes ? memory.getBytes() : shareBytes);
+      return SpillFile.BUFFER_BYTES
+          + (memory.getBytes() < minBytes ? memory.getBytes() : shareBytes);
     }
 
     synchronized void close() {

@@ -75,4 +75,25 @@ public record Sizing(long memoryBytes, int laneCount) {
   public long getLoadBufferBytes() {
     return Math.min(16 << 20, memoryBytes / 30 / laneCount);
   }
+
+  /**
+   * Returns the size of a join table's pages, a power of two. Probes are fastest with few pages,
+   * but a build needs a spare one, and no collection can start while one is being cleared.
+   */
+  public static int getTablePageBytes(long memoryBytes) {
+    return Integer.highestOneBit(Math.clamp(memoryBytes / 32, 8 << 20, 128 << 20));
+  }
+
+  /** Returns the part of the pool in which temporary files are written behind and read ahead. */
+  public static long getSpillBufferBytes(long memoryBytes) {
+    return memoryBytes / 16;
+  }
+
+  /**
+   * Returns the most keys of a runtime filter. They take 8 bytes each until it is built, and the
+   * filter is one array. Each task may contribute an equal share to a global filter.
+   */
+  public static long getMaxFilterKeyCount(long memoryBytes) {
+    return Math.min(memoryBytes / 3 / Long.BYTES, 1 << 29);
+  }
 }

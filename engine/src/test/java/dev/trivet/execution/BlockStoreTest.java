@@ -1,28 +1,28 @@
 package dev.trivet.execution;
 
-import java.util.ArrayList;
-import dev.trivet.io.Clock;
-import dev.trivet.io.DiskRates;
-import java.util.stream.Stream;
-import dev.trivet.io.Usage;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
+import dev.trivet.io.DiskRates;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.Usage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockStoreTest {
   private final MemoryPool pool = new MemoryPool(1 << 20);
@@ -56,13 +56,17 @@ class BlockStoreTest {
     long seekBytes = 50_000;
     List<Disk> disks = new ArrayList<>();
     for (int i = 0; i < diskCount; i++) {
-      disks.add(new Disk(directory.resolve("disk-" + i), Clock.getSystemClock(), bytesPerSecond, seekBytes));
+      disks.add(
+          new Disk(
+              directory.resolve("disk-" + i), Clock.getSystemClock(), bytesPerSecond, seekBytes));
       disks.getLast().setRates(new DiskRates(bytesPerSecond, (double) seekBytes / bytesPerSecond));
     }
     MemoryPool largePool = new MemoryPool(1 << 28);
     TemporarySpace space = new TemporarySpace(disks, largePool);
     List<BlockStore> stores =
-        Stream.generate(() -> new BlockStore(space, largePool.createReservation(), 0)).limit(8).toList();
+        Stream.generate(() -> new BlockStore(space, largePool.createReservation(), 0))
+            .limit(8)
+            .toList();
     int blockCount = 120;
     for (int index = 0; index < blockCount; index++) {
       for (BlockStore store : stores) {

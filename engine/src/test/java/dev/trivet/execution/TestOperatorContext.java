@@ -7,6 +7,7 @@ import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.encoding.BatchCodec;
+import dev.trivet.io.Sizing;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -41,8 +42,13 @@ public final class TestOperatorContext implements OperatorContext {
   }
 
   @Override
-  public long getMemoryLimitBytes() {
-    return pool.getLimitBytes();
+  public int getTablePageBytes() {
+    return 256 << 10;
+  }
+
+  @Override
+  public long getMaxFilterKeyCount() {
+    return Sizing.getMaxFilterKeyCount(pool.getLimitBytes());
   }
 
   @Override

@@ -22,7 +22,8 @@ final class BloomFilter extends KeySet {
           .toArray();
 
   BloomFilter(long keyCount) {
-    super(Math.max(keyCount * BITS_PER_KEY, Math.min(keyCount * SMALL_BITS_PER_KEY, MAX_SMALL_BITS)));
+    super(
+        Math.max(keyCount * BITS_PER_KEY, Math.min(keyCount * SMALL_BITS_PER_KEY, MAX_SMALL_BITS)));
   }
 
   @Override

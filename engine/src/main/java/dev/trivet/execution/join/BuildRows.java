@@ -1,18 +1,20 @@
 package dev.trivet.execution.join;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.BytesVectorBuilder;
-import java.util.function.Consumer;
-import java.util.List;
 import dev.trivet.columnar.LongVector;
-import java.util.Queue;
-import java.util.stream.Stream;
 import dev.trivet.columnar.Vector;
+import dev.trivet.execution.OperatorContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
 /** One lane's build rows, which wait to become part of a {@link JoinTable}. */
 final class BuildRows {
   final StringPages stringPages;
@@ -38,8 +40,9 @@ final class BuildRows {
   }
 
   /** Returns the empty rows of each lane of one table. */
-  static List<BuildRows> createForLanes(JoinSpec spec, int laneCount) {
-    StringPages pages = new StringPages(spec.buildLayout.getStringCount());
+  static List<BuildRows> createForLanes(JoinSpec spec, OperatorContext context, int laneCount) {
+    StringPages pages =
+        new StringPages(spec.buildLayout.getStringCount(), context.getTablePageBytes());
     return Stream.generate(() -> new BuildRows(spec, pages)).limit(laneCount).toList();
   }
 
@@ -104,7 +107,7 @@ final class BuildRows {
       }
       chunk.recycle();
     }
-    strings.recycleAllPages();
+    strings.releaseAllPages();
   }
 
   private Batch assembleBatch(
@@ -118,7 +121,7 @@ final class BuildRows {
           string < 0 ? new LongVector(words[i], null) : cursor.readColumn(string, builders[string]);
     }
     if (builders.length > 0) {
-      strings.recyclePagesBefore(lastWords[count - 1] >>> StringPages.REFERENCE_SHIFT);
+      strings.releasePagesBefore(lastWords[count - 1] >>> StringPages.REFERENCE_SHIFT);
       for (int row = 0; row < count; row++) {
         lastWords[row] &= -1L >>> StringPages.REFERENCE_BITS;
       }
@@ -140,7 +143,7 @@ final class BuildRows {
     }
     Arrays.setAll(stringColumns, i -> (ByteStringVector) packed.getColumn(packedWordCount + i));
     strings.writeRecords(stringColumns, packed.rowCount(), references);
-    stringBytes = strings.getUsedBytes();
+    stringBytes = strings.getAllocatedBytes();
   }
 
   private void appendRows(Batch packed, int start, int end, RowChunk chunk) {

@@ -58,7 +58,6 @@ public final class BuildSide {
 
   void releaseTable() {
     if (tableUserCount.decrementAndGet() == 0) {
-      getTable().recycle();
       table = null;
       memory.close();
     }

@@ -9,7 +9,6 @@ import dev.trivet.execution.SpillPartitions;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +37,10 @@ final class HybridBuild {
     memory = context.createReservation();
     spilled =
         new SpillPartitions(context, spec.buildLayout.getPackedTypes(), PARTITION_COUNT, depth);
-    lanes = BuildRows.createForLanes(spec, team.getLaneCount()).stream().map(Lane::new).toList();
+    lanes =
+        BuildRows.createForLanes(spec, context, team.getLaneCount()).stream()
+            .map(Lane::new)
+            .toList();
   }
 
   /** Adds rows that are packed with their codes. */
@@ -67,7 +69,8 @@ final class HybridBuild {
     }
     spilled.finish();
     JoinTable table = TableBuilder.build(spec, getResidentRows(), team);
-    memory.resize(table.getRetainedBytes() + (long) table.summary.rowCount() * spec.getMatchFlagBytes());
+    memory.resize(
+        table.getRetainedBytes() + (long) table.summary.rowCount() * spec.getMatchFlagBytes());
     return new BuildSide(table, memory, spilled, residentCount.get(), depth, rowCount.get());
   }
 
@@ -97,8 +100,8 @@ final class HybridBuild {
     private long[] codes = new long[0];
 
     Lane(BuildRows resident) {
- this.resident = resident;
- }
+      this.resident = resident;
+    }
 
     synchronized void addRows(Batch packed) {
       applyEvictions();

@@ -1,19 +1,17 @@
 package dev.trivet.execution.join;
 
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** What all builders and operators of one join derive from its plan node. */
 public final class JoinSpec {
@@ -77,7 +75,8 @@ public final class JoinSpec {
     probeLayout = new RowLayout(probeFields);
     stringIndexes = new int[payloadIndexes.length];
     for (int i = 0, stringCount = 0; i < payloadIndexes.length; i++) {
-      stringIndexes[i] = RowLayout.isPacked(buildFields.get(payloadIndexes[i])) ? -1 : stringCount++;
+      stringIndexes[i] =
+          RowLayout.isPacked(buildFields.get(payloadIndexes[i])) ? -1 : stringCount++;
     }
     for (int keyIndex : keyFormat.hashedKeys) {
       JoinKey key = join.keys().get(keyIndex);
@@ -107,12 +106,14 @@ public final class JoinSpec {
 
   private static RowFormat chooseFormat(Join join, List<Field> buildFields, List<Field> keyFields) {
     RowFormat wide =
-        createFormat(join, buildFields, new KeyFormat(join.keys(), keyFields, KeyFormat.MAX_CODE_BITS));
+        createFormat(
+            join, buildFields, new KeyFormat(join.keys(), keyFields, KeyFormat.MAX_CODE_BITS));
     if (wide.keys.hashedKeys.length == 0 || wide.layout.getStringCount() > 0) {
       return wide;
     }
     RowFormat narrow =
-        createFormat(join, buildFields, new KeyFormat(join.keys(), keyFields, KeyFormat.SHORT_CODE_BITS));
+        createFormat(
+            join, buildFields, new KeyFormat(join.keys(), keyFields, KeyFormat.SHORT_CODE_BITS));
     return narrow.getWordCount() < wide.getWordCount() ? narrow : wide;
   }
 

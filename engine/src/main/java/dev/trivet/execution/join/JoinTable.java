@@ -24,55 +24,24 @@ final class JoinTable {
   final RankDirectory directory;
   final StringPages strings;
   final Summary summary;
-  private final int wordCount;
-
-  /** The rows, after one of zeros for index -1. Row 0 can be read even if there are none. */
-  private final WordPages words;
+  final WordPages words;
 
   JoinTable(
-      JoinSpec spec, RankDirectory directory, WordPages words, StringPages strings, Summary summary) {
+      JoinSpec spec,
+      RankDirectory directory,
+      WordPages words,
+      StringPages strings,
+      Summary summary) {
     this.directory = directory;
     this.words = words;
     this.strings = strings;
     this.summary = summary;
     codeMask = spec.codeMask;
-    wordCount = spec.wordCount;
   }
 
   long getRetainedBytes() {
     return words.getRetainedBytes()
         + strings.getRetainedBytes()
         + directory.entries.getRetainedBytes();
-  }
-
-  /** Copies one word of each of {@code rows}. Row -1 reads as all-zero bits. */
-  void gatherWords(int word, int[] rows, int count, long[] output) {
-    if (words.pages.length == 1) {
-      gatherWords(words.pages[0], wordCount, wordCount + word, rows, count, output);
-    } else {
-      gatherWords(words.pages, wordCount, wordCount + word, rows, count, output);
-    }
-  }
-
-  /** Gives the pages to later tables. Call it only after every thread's last read. */
-  void recycle() {
-    words.recycle();
-    strings.recycle();
-    directory.entries.recycle();
-  }
-
-  private static void gatherWords(
-      long[] page, int stride, int offset, int[] rows, int count, long[] output) {
-    for (int i = 0; i < count; i++) {
-      output[i] = page[rows[i] * stride + offset];
-    }
-  }
-
-  private static void gatherWords(
-      long[][] pages, int stride, int offset, int[] rows, int count, long[] output) {
-    for (int i = 0; i < count; i++) {
-      long index = (long) rows[i] * stride + offset;
-      output[i] = pages[(int) (index >>> WordPages.PAGE_SHIFT)][(int) index & WordPages.OFFSET_MASK];
-    }
   }
 }

@@ -1,18 +1,18 @@
 package dev.trivet.execution.join;
 
-import java.util.ArrayList;
+import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.DictionaryEncoder;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.trivet.columnar.Vector;
-import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reduces a row's join keys to one long. A negative code means that the row matches nothing: a key

@@ -1,19 +1,20 @@
 package dev.trivet.execution.join;
 
-import java.util.Arrays;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.ByteStringVector;
+import java.util.Arrays;
+
 /** Compares the hashed string keys of (probe row, build row) pairs, without copying them. */
 final class KeyComparator {
   private final JoinSpec spec;
-  private final JoinTable table;
+  private final WordGatherer gatherer;
   private final StringCursor cursor;
   private long[] lastWords = new long[0];
   private int[] flags = new int[0];
 
   KeyComparator(JoinSpec spec, JoinTable table) {
     this.spec = spec;
-    this.table = table;
+    gatherer = new WordGatherer(table.words);
     cursor = new StringCursor(table.strings);
   }
 
@@ -23,8 +24,10 @@ final class KeyComparator {
       flags = new int[probeRows.length];
       lastWords = new long[probeRows.length];
     }
-    table.gatherWords(spec.wordCount - 1, buildRows, count, lastWords);
+    gatherer.selectRows(buildRows, count);
+    gatherer.gatherWords(spec.wordCount - 1, lastWords);
     cursor.selectRecords(lastWords, count);
+    cursor.prefetchRecords();
     Arrays.fill(flags, 0, count, 1);
     for (JoinSpec.StringKey key : spec.stringKeys) {
       ByteStringVector strings = (ByteStringVector) probe.getColumn(key.probeIndex());

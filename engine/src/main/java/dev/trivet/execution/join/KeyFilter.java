@@ -1,10 +1,10 @@
 package dev.trivet.execution.join;
 
-import dev.trivet.execution.LaneTeam;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.execution.LaneTeam;
 import dev.trivet.storage.ScanFilter;
 import java.util.Arrays;
 import java.util.List;
@@ -36,7 +36,8 @@ public final class KeyFilter {
    *
    * @param keys the values if {@link #usesValues}, and otherwise their hashes; overwritten
    */
-  KeyFilter(List<DataType> types, long[] minimums, long[] maximums, List<RowChunk> keys, LaneTeam team) {
+  KeyFilter(
+      List<DataType> types, long[] minimums, long[] maximums, List<RowChunk> keys, LaneTeam team) {
     this.minimums = minimums;
     this.maximums = maximums;
     long count = keys.stream().mapToLong(chunk -> chunk.rowCount).sum();
@@ -45,10 +46,15 @@ public final class KeyFilter {
     long[] listed =
         count > MAX_LISTED_KEY_COUNT
             ? null
-            : keys.stream().flatMapToLong(chunk -> Arrays.stream(chunk.words, 0, chunk.rowCount)).sorted().toArray();
+            : keys.stream()
+                .flatMapToLong(chunk -> Arrays.stream(chunk.words, 0, chunk.rowCount))
+                .sorted()
+                .toArray();
     sortedValues = usesValues ? listed : null;
     listedHashes =
-        usesValues && listed != null ? hashValues(createHasher(types), listed, listed.length) : listed;
+        usesValues && listed != null
+            ? hashValues(createHasher(types), listed, listed.length)
+            : listed;
     long range = maximums[0] - minimums[0];
     long maxBitmapBits =
         Math.clamp(count * BITMAP_BITS_PER_KEY, MIN_BITMAP_BITS, SlotFunction.MAX_SLOT_COUNT);
@@ -123,7 +129,8 @@ public final class KeyFilter {
           int[] scratch = new int[RowChunk.WORD_CAPACITY];
           return index -> {
             RowChunk chunk = chunks.get(index);
-            long[] keys = needsHashing ? hashValues(hasher, chunk.words, chunk.rowCount) : chunk.words;
+            long[] keys =
+                needsHashing ? hashValues(hasher, chunk.words, chunk.rowCount) : chunk.words;
             keySet.addKeys(keys, chunk.rowCount, scratch, team.getLaneCount() > 1);
           };
         });

@@ -1,17 +1,18 @@
 package dev.trivet.execution.join;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.trivet.columnar.Batch;
-import java.util.function.Consumer;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.KeyHasher;
-import dev.trivet.execution.LaneTeam;
-import java.util.List;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.execution.LaneTeam;
 import dev.trivet.execution.MemoryReservation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+
 /**
  * Collects the keys of all lanes for a {@link KeyFilter}, and gives up on too many: a filter is
  * never needed.
@@ -33,11 +34,6 @@ public final class KeyFilterBuilder {
     this.maxKeyCount = maxKeyCount;
     team = new LaneTeam(laneCount);
     lanes = Stream.generate(Lane::new).limit(laneCount).toList();
-  }
-
-  /** Returns the most keys of a filter on a node with {@code memoryBytes}. */
-  public static long getMaxFilterKeyCount(long memoryBytes) {
-    return Math.min(memoryBytes / 3 / Long.BYTES, 1 << 29);
   }
 
   /** Adds a batch whose first columns are the keys. */
@@ -65,7 +61,9 @@ public final class KeyFilterBuilder {
     memory.close();
   }
 
-  /** Ends a lane's keys. Returns after one of the lanes has passed the result to {@code consumer}. */
+  /**
+   * Ends a lane's keys. Returns after one of the lanes has passed the result to {@code consumer}.
+   */
   public void finishLane(int lane, Consumer<Optional<KeyFilter>> consumer) {
     team.joinTeam(lane, () -> consumer.accept(buildFilter()));
   }

@@ -1,21 +1,23 @@
 package dev.trivet.execution.join;
 
-import dev.trivet.plan.PlanNode.JoinKey;
-import java.util.ArrayList;
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Bytes;
-import java.util.Comparator;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.Field;
-import java.util.stream.IntStream;
 import dev.trivet.columnar.Keys;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.Vector;
-import static java.util.Objects.requireNonNull;
+import dev.trivet.plan.PlanNode.JoinKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How a join's keys become one code. If their domains fit, the code is the keys' own bits, and a
  * match needs no comparison. Otherwise only narrow keys keep their bits, above a hash of the rest.
@@ -95,7 +97,8 @@ final class KeyFormat {
       int[] changeCounts = new int[fields.size()];
       for (int i = 0; exactKeys.length > 1 && i < exactKeys.length; i++) {
         int key = exactKeys[i];
-        changeCounts[key] = countChanges(key, batch.getColumn(columnIndexes[key]), batch.rowCount());
+        changeCounts[key] =
+            countChanges(key, batch.getColumn(columnIndexes[key]), batch.rowCount());
       }
       orderedExactKeys =
           Arrays.stream(exactKeys)

@@ -2,6 +2,7 @@ package dev.trivet.execution.join;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+
 /** A superset of a runtime filter's keys, in which each key sets bits of one word. */
 abstract sealed class KeySet permits KeyBitmap, BloomFilter {
   private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);

@@ -13,7 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Checks what equal key codes do not prove: hashed keys other than plain strings, and the residual condition. */
+/**
+ * Checks what equal key codes do not prove: hashed keys other than plain strings, and the residual
+ * condition.
+ */
 final class PairFilter {
   private final PairProjector projector;
   private final CompiledFilter filter;

@@ -1,6 +1,5 @@
 package dev.trivet.execution.join;
 
-import java.util.Comparator;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.BytesVector;
@@ -10,6 +9,7 @@ import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.columnar.VectorGatherer;
 import dev.trivet.plan.Column;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -42,7 +42,12 @@ final class PairProjector {
     this.columns = columns;
     probeIndexes = columns.stream().mapToInt(spec.probeColumns::indexOf).toArray();
     payloadIndexes = columns.stream().mapToInt(spec.payloadColumns::indexOf).toArray();
-    readOrder = IntStream.range(0, columns.size()).boxed().sorted(Comparator.comparingInt(i -> payloadIndexes[i])).mapToInt(Integer::intValue).toArray();
+    readOrder =
+        IntStream.range(0, columns.size())
+            .boxed()
+            .sorted(Comparator.comparingInt(i -> payloadIndexes[i]))
+            .mapToInt(Integer::intValue)
+            .toArray();
     readsPayload = Arrays.stream(payloadIndexes).anyMatch(index -> index >= 0);
     gatherers = new VectorGatherer[columns.size()];
     Arrays.setAll(gatherers, _ -> new VectorGatherer());
@@ -69,9 +74,7 @@ final class PairProjector {
     }
     int[] buildBytes = payload.measureStrings(buildRows, count);
     IntToLongFunction pairBytes =
-        i ->
-            buildBytes[i]
-                + BatchSizes.getStringBytes(probe, probeRows == null ? i : probeRows[i]);
+        i -> buildBytes[i] + BatchSizes.getStringBytes(probe, probeRows == null ? i : probeRows[i]);
     for (int start = 0, end; start < count; start = end) {
       end = BatchSizes.findEnd(pairBytes, start, count);
       int[] probeSlice =

@@ -1,9 +1,10 @@
 package dev.trivet.execution.join;
 
+import dev.trivet.io.TimeSlice;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import dev.trivet.io.TimeSlice;
+
 /**
  * Fills the directory entries and the rows of a table's partitions, for one lane. A partition fits
  * the processor's cache, and shares no word with another.
@@ -24,6 +25,7 @@ final class PartitionBuilder {
 
   private int firstEntry;
   private int entryCount;
+  private int endRow;
 
   PartitionBuilder(long codeMask, SlotFunction function, int maxEntryCount, int maxRowCount) {
     this.codeMask = codeMask;
@@ -58,26 +60,25 @@ final class PartitionBuilder {
 
   /** Stores the computed entries and their rows, and removes {@code chunks} meanwhile. */
   void storePartition(List<RowChunk> chunks, WordPages directory, WordPages words) {
-    directory.setWords(firstEntry, entries, entryCount);
+    directory.storeRange(entries, entryCount, firstEntry);
     Collections.reverse(chunks);
     while (!chunks.isEmpty()) {
       RowChunk chunk = chunks.removeLast();
       findSlots(chunk);
       assignRows(chunk.rowCount);
-      for (int word = 0; word < chunk.wordCount; word++) {
-        storeWords(chunk.words, chunk.rowCount, chunk.wordCount, word, slots, words);
-      }
+      words.storeRows(
+          chunk.words, slots, chunk.rowCount, RankDirectory.getFirstRow(entries[0]), endRow - 1);
       chunk.recycle();
     }
   }
 
   /** Returns whether two rows of the stored partition may have the same code. */
-  boolean mayHaveDuplicates(WordPages words, int wordCount) {
+  boolean mayHaveDuplicates(WordPages words) {
     for (int i = 0; i < entryCount; i++) {
       if (entries[i] < 0) {
         int start = RankDirectory.getFirstSharedRow(entries[i]);
         int count = cursors[i] - start;
-        if (count > MAX_COMPARED_ROW_COUNT || hasDuplicate(words, wordCount, start, count)) {
+        if (count > MAX_COMPARED_ROW_COUNT || hasDuplicate(words, start, count)) {
           return true;
         }
       }
@@ -85,9 +86,9 @@ final class PartitionBuilder {
     return false;
   }
 
-  private boolean hasDuplicate(WordPages words, int wordCount, int start, int count) {
+  private boolean hasDuplicate(WordPages words, int start, int count) {
     for (int i = 0; i < count; i++) {
-      codes[i] = words.getWord((start + i + 1L) * wordCount) & codeMask;
+      codes[i] = words.getFirstWord(start + i) & codeMask;
       for (int other = 0; other < i; other++) {
         if (codes[other] == codes[i]) {
           return true;
@@ -126,6 +127,7 @@ final class PartitionBuilder {
       singleCount += Integer.bitCount(singleBits);
       row += rowCount;
     }
+    endRow = row;
     return row - firstRow - singleCount;
   }
 
@@ -140,13 +142,6 @@ final class PartitionBuilder {
       int sharedRow = cursors[index];
       cursors[index] = sharedRow + 1 + singleMask;
       slots[i] = (singleRow & singleMask) | (sharedRow & ~singleMask);
-    }
-  }
-
-  private static void storeWords(
-      long[] input, int count, int wordCount, int word, int[] rows, WordPages output) {
-    for (int i = 0; i < count; i++) {
-      output.setWord((rows[i] + 1L) * wordCount + word, input[i * wordCount + word]);
     }
   }
 }

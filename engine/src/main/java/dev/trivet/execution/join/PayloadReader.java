@@ -12,7 +12,7 @@ import java.util.Arrays;
 /** Turns rows of a {@link JoinTable} back into columns. Row -1 stands for a row of NULLs. */
 final class PayloadReader {
   private final JoinSpec spec;
-  private final JoinTable table;
+  private final WordGatherer gatherer;
   private final RowUnpacker unpacker;
   private final long[][] words;
   private final StringCursor cursor;
@@ -21,10 +21,11 @@ final class PayloadReader {
   private Batch packed = new Batch(0);
   private int[] rows = new int[0];
   private boolean hasMissingRows;
+  private boolean areStringsCached;
 
   PayloadReader(JoinSpec spec, JoinTable table) {
     this.spec = spec;
-    this.table = table;
+    gatherer = new WordGatherer(table.words);
     unpacker = new RowUnpacker(spec.buildLayout);
     words = new long[spec.wordCount][0];
     cursor = new StringCursor(table.strings);
@@ -36,11 +37,14 @@ final class PayloadReader {
   /** Selects the rows that {@link #readColumn} returns, and invalidates its earlier results. */
   void load(int[] newRows, int count, boolean mayBeMissing) {
     Vector[] columns = new Vector[words.length];
+    gatherer.selectRows(newRows, count);
+    // The comparison of string keys has just read the records.
+    areStringsCached = !spec.stringKeys.isEmpty();
     for (int word = 0; word < words.length; word++) {
       if (words[word].length < count) {
         words[word] = new long[Math.max(count, words[word].length * 2)];
       }
-      table.gatherWords(word, newRows, count, words[word]);
+      gatherer.gatherWords(word, words[word]);
       columns[word] = new LongVector(words[word], null);
     }
     if (strings.length > 0) {
@@ -65,6 +69,10 @@ final class PayloadReader {
 
   Vector readColumn(int payloadIndex) {
     int stringIndex = spec.stringIndexes[payloadIndex];
+    if (stringIndex >= 0 && !areStringsCached) {
+      cursor.prefetchRecords();
+      areStringsCached = true;
+    }
     Vector vector =
         stringIndex < 0
             ? unpacker.unpackField(packed, payloadIndex)

@@ -14,13 +14,12 @@ package dev.trivet.execution.join;
  */
 final class RankDirectory {
   static final int ENTRY_SHIFT = 5;
-  private static final int SIGN_SHIFT = Integer.SIZE - 1;
 
   final SlotFunction slotFunction;
   final WordPages entries;
 
   /** The row count if row {@code i} is alone in slot {@code i}, as in most small tables, or 0. */
-  private final int gaplessRowCount;
+  final int gaplessRowCount;
 
   RankDirectory(SlotFunction slotFunction, WordPages entries, int gaplessRowCount) {
     this.slotFunction = slotFunction;
@@ -53,81 +52,5 @@ final class RankDirectory {
   /** Returns whether all rows of an entry have the same code. */
   boolean hasEntryPerCode() {
     return slotFunction instanceof SlotFunction.Direct direct && direct.shift() == ENTRY_SHIFT;
-  }
-
-  /**
-   * Sets each slot's range to its only row, or to an empty range.
-   *
-   * @param sharedFlags set to 1 if the range is empty and the slot may have several rows, else to
-   *     0; undefined if the table has no shared rows
-   */
-  void findRanges(int[] slots, int count, int[] starts, int[] ends, int[] sharedFlags) {
-    if (gaplessRowCount > 0) {
-      System.arraycopy(slots, 0, starts, 0, count);
-      computeGaplessEnds(gaplessRowCount, count, starts, ends);
-      return;
-    }
-    if (entries.pages.length == 1) {
-      readEntries(entries.pages[0], slots, count, ends, sharedFlags);
-    } else {
-      readEntries(entries.pages, slots, count, ends, sharedFlags);
-    }
-    computeStarts(ends, sharedFlags, count, starts);
-    computeFlagsAndEnds(starts, count, ends, sharedFlags);
-  }
-
-  /** Sets range {@code i} to the shared rows of the entry of {@code slots[indexes[i]]}. */
-  void findSharedRanges(int[] slots, int[] indexes, int count, int[] starts, int[] ends) {
-    for (int i = 0; i < count; i++) {
-      int entryIndex = slots[indexes[i]] >>> ENTRY_SHIFT;
-      starts[i] = getFirstSharedRow(entries.getWord(entryIndex));
-      ends[i] = getFirstRow(entries.getWord(entryIndex + 1));
-    }
-  }
-
-  private static void computeGaplessEnds(int rowCount, int count, int[] starts, int[] ends) {
-    for (int i = 0; i < count; i++) {
-      ends[i] = starts[i] + ((starts[i] - rowCount) >>> SIGN_SHIFT);
-    }
-  }
-
-  /**
-   * Outputs each entry's high half, and its low half with the slot's own bit as the sign. The other
-   * steps are separate loops so that the compiler vectorizes them.
-   */
-  private static void readEntries(long[] entries, int[] slots, int count, int[] lows, int[] highs) {
-    for (int i = 0; i < count; i++) {
-      int slot = slots[i];
-      long entry = entries[slot >>> ENTRY_SHIFT];
-      lows[i] = (int) entry << ~slot;
-      highs[i] = (int) (entry >>> Integer.SIZE);
-    }
-  }
-
-  private static void readEntries(long[][] pages, int[] slots, int count, int[] lows, int[] highs) {
-    for (int i = 0; i < count; i++) {
-      int slot = slots[i];
-      int index = slot >>> ENTRY_SHIFT;
-      long entry = pages[index >>> WordPages.PAGE_SHIFT][index & WordPages.OFFSET_MASK];
-      lows[i] = (int) entry << ~slot;
-      highs[i] = (int) (entry >>> Integer.SIZE);
-    }
-  }
-
-  /** An empty range starts at row 0, so that reading its row misses no cache. */
-  private static void computeStarts(int[] lows, int[] highs, int count, int[] starts) {
-    for (int i = 0; i < count; i++) {
-      int rank = (highs[i] & Integer.MAX_VALUE) + Integer.bitCount(lows[i] << 1);
-      starts[i] = rank & (lows[i] >> SIGN_SHIFT);
-    }
-  }
-
-  /** Replaces {@code lows} with the ends, and {@code highs} with the shared flags. */
-  private static void computeFlagsAndEnds(int[] starts, int count, int[] lows, int[] highs) {
-    for (int i = 0; i < count; i++) {
-      int low = lows[i];
-      highs[i] = (highs[i] & ~low) >>> SIGN_SHIFT;
-      lows[i] = starts[i] + (low >>> SIGN_SHIFT);
-    }
   }
 }

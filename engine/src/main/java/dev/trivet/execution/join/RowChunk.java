@@ -1,10 +1,20 @@
 package dev.trivet.execution.join;
 
+import java.lang.ref.WeakReference;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
 /** Packed rows, each with adjacent words, that fit the first-level cache together. */
 final class RowChunk {
   static final int WORD_CAPACITY = 2048;
-  private static final ArrayPool<long[]> POOL = new ArrayPool<>(() -> new long[WORD_CAPACITY]);
+
+  /**
+   * Recycled arrays, which the collector then copies at most once however many tables use them. A
+   * young one dies at the next collection, which is free, and an old one stays until the old
+   * generation is collected. They therefore need no memory budget.
+   */
+  private static final Deque<WeakReference<long[]>> FREE_ARRAYS = new ConcurrentLinkedDeque<>();
 
   final long[] words;
   final int wordCount;
@@ -13,7 +23,7 @@ final class RowChunk {
   /** Creates an empty chunk with room for at least one row of {@code wordCount} words. */
   RowChunk(int wordCount) {
     this.wordCount = wordCount;
-    words = wordCount > WORD_CAPACITY ? new long[wordCount] : POOL.takeArray();
+    words = wordCount > WORD_CAPACITY ? new long[wordCount] : takeArray();
   }
 
   /** Returns the last of {@code chunks}, after adding one if none has room. */
@@ -48,7 +58,18 @@ final class RowChunk {
   /** Ends the use of this chunk. */
   void recycle() {
     if (words.length == WORD_CAPACITY) {
-      POOL.returnArray(words);
+      FREE_ARRAYS.addLast(new WeakReference<>(words));
     }
+  }
+
+  /** Returns an array with arbitrary contents. */
+  private static long[] takeArray() {
+    for (WeakReference<long[]> reference; (reference = FREE_ARRAYS.pollLast()) != null; ) {
+      long[] array = reference.get();
+      if (array != null) {
+        return array;
+      }
+    }
+    return new long[WORD_CAPACITY];
   }
 }

@@ -8,7 +8,8 @@ package dev.trivet.execution.join;
  */
 final class RowFinder {
   private final JoinTable table;
-  private int[] slots = new int[0];
+  private final DirectoryReader directory;
+  private final WordGatherer gatherer;
   private int[] starts = new int[0];
   private int[] ends = new int[0];
   private long[] scratch = new long[0];
@@ -24,6 +25,8 @@ final class RowFinder {
 
   RowFinder(JoinTable table) {
     this.table = table;
+    directory = new DirectoryReader(table.directory);
+    gatherer = new WordGatherer(table.words);
   }
 
   /** Returns the first row that has each code, or {@link #getEnds}'s element if there is none. */
@@ -36,23 +39,22 @@ final class RowFinder {
     return ends;
   }
 
-  void findRanges(long[] codes, int count) {
+  /** Unless {@code findsFirstMatch}, a range may also start with rows of other codes. */
+  void findRanges(long[] codes, int count, boolean findsFirstMatch) {
     if (starts.length < count) {
       int capacity = Math.max(count, starts.length * 2);
-      slots = new int[capacity];
       starts = new int[capacity];
       ends = new int[capacity];
       scratch = new long[capacity];
       sharedIndexes = new int[capacity];
     }
-    table.directory.slotFunction.findSlots(codes, count, slots);
-    table.directory.findRanges(slots, count, starts, ends, sharedIndexes);
+    directory.findRanges(codes, count, starts, ends, sharedIndexes, scratch);
     if (!table.directory.isDirect()) {
-      table.gatherWords(0, starts, count, scratch);
+      readFirstWords(starts, count);
       clearMismatches(scratch, table.codeMask, codes, count, starts, ends);
     }
     if (table.summary.hasSharedRows()) {
-      findSharedRanges(codes, compactFlags(sharedIndexes, count));
+      findSharedRanges(codes, compactFlags(sharedIndexes, count), findsFirstMatch);
     }
   }
 
@@ -64,7 +66,7 @@ final class RowFinder {
     if (scratch.length < count) {
       scratch = new long[buildRows.length];
     }
-    table.gatherWords(0, buildRows, count, scratch);
+    readFirstWords(buildRows, count);
     int equalCount = 0;
     for (int i = 0; i < count; i++) {
       long difference = (scratch[i] & table.codeMask) ^ codes[probeRows[i]];
@@ -86,6 +88,11 @@ final class RowFinder {
     return setCount;
   }
 
+  private void readFirstWords(int[] rows, int count) {
+    gatherer.selectRows(rows, count);
+    gatherer.gatherWords(0, scratch);
+  }
+
   /** Empties each range of at most one row whose first word does not have the code. */
   private static void clearMismatches(
       long[] firstWords, long codeMask, long[] codes, int count, int[] starts, int[] ends) {
@@ -96,7 +103,7 @@ final class RowFinder {
     }
   }
 
-  private void findSharedRanges(long[] codes, int count) {
+  private void findSharedRanges(long[] codes, int count, boolean findsFirstMatch) {
     if (sharedCodes.length < count) {
       int capacity = Math.min(2 * count, starts.length);
       sharedCodes = new long[capacity];
@@ -108,8 +115,9 @@ final class RowFinder {
     for (int i = 0; i < count; i++) {
       sharedCodes[i] = codes[sharedIndexes[i]];
     }
-    table.directory.findSharedRanges(slots, sharedIndexes, count, sharedStarts, sharedEnds);
-    int pendingCount = table.directory.hasEntryPerCode() ? 0 : collectNonEmptyRanges(count);
+    directory.findSharedRanges(sharedIndexes, count, sharedStarts, sharedEnds, scratch);
+    int pendingCount =
+        !findsFirstMatch || table.directory.hasEntryPerCode() ? 0 : collectNonEmptyRanges(count);
     while (pendingCount > 0) {
       pendingCount = skipMismatches(pendingCount);
     }
@@ -133,11 +141,12 @@ final class RowFinder {
     for (int index = 0; index < pendingCount; index++) {
       pendingRows[index] = sharedStarts[pending[index]];
     }
-    table.gatherWords(0, pendingRows, pendingCount, scratch);
+    readFirstWords(pendingRows, pendingCount);
     int remaining = 0;
     for (int index = 0; index < pendingCount; index++) {
       int i = pending[index];
-      int differs = (int) (-((scratch[index] & table.codeMask) ^ sharedCodes[i]) >>> (Long.SIZE - 1));
+      int differs =
+          (int) (-((scratch[index] & table.codeMask) ^ sharedCodes[i]) >>> (Long.SIZE - 1));
       int row = sharedStarts[i] + differs;
       sharedStarts[i] = row;
       pending[remaining] = i;

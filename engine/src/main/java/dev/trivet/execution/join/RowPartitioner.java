@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+
 /** Moves the rows that one lane reads into chunks by partition, which is a range of slots. */
 final class RowPartitioner {
   private final JoinSpec spec;

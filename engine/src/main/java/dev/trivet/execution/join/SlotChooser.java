@@ -1,8 +1,9 @@
 package dev.trivet.execution.join;
 
-import java.util.Arrays;
 import dev.trivet.columnar.KeyHasher;
+import java.util.Arrays;
 import java.util.List;
+
 /** Chooses a table's {@link SlotFunction} from the number and the range of its key codes. */
 record SlotChooser(JoinSpec spec, int rowCount, long minimumCode, long codeRange) {
   /** About 12% of distinct codes then share their slot. */
@@ -13,7 +14,7 @@ record SlotChooser(JoinSpec spec, int rowCount, long minimumCode, long codeRange
   private static final int MIN_HASH_SLOT_COUNT = 1 << 14;
 
   /** A smaller table stays cached as a whole. */
-  private static final int MIN_RANGED_ROW_COUNT = 1 << 16;
+  private static final int MIN_RANGED_ROW_COUNT = 1 << 18;
 
   private static final int MIN_ROWS_PER_RANGE = 1 << 11;
   private static final int MAX_RANGE_COUNT = 1 << 11;

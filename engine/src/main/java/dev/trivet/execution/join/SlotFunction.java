@@ -1,6 +1,7 @@
 package dev.trivet.execution.join;
 
 import java.util.Arrays;
+
 /**
  * Maps key codes to the slots of a directory. Slots are unsigned. A code that no row can have maps
  * to {@link #slotCount}.
@@ -66,7 +67,10 @@ sealed interface SlotFunction {
     /** Each range's first slot in the high half and its slot count in the low one. */
     private final long[] ranges;
 
-    /** Range {@code i} starts {@code i << rangeShift} above {@code minimumCode}. */
+    /**
+     * Range {@code i} starts {@code i << rangeShift} above {@code minimumCode}; the shift is
+     * positive.
+     */
     Ranged(long minimumCode, int rangeShift, long[] rangeSlotCounts) {
       this.minimumCode = minimumCode;
       this.rangeShift = rangeShift;
@@ -86,21 +90,23 @@ sealed interface SlotFunction {
 
     @Override
     public void findSlots(long[] codes, int count, int[] slots) {
-      findRanges(codes, count, minimumCode, rangeShift, ranges.length - 1, slots);
-      long[] table = ranges;
+      hashCodes(codes, count, slots);
+      scaleHashes(codes, count, minimumCode, rangeShift, ranges, slots);
+    }
+
+    private static void hashCodes(long[] codes, int count, int[] hashes) {
       for (int i = 0; i < count; i++) {
-        long range = table[slots[i]];
-        long scaledHash = computeHash(codes[i]) * (range & 0xFFFF_FFFFL);
-        slots[i] = (int) (range >>> 32) + (int) (scaledHash >>> 32);
+        hashes[i] = (int) computeHash(codes[i]);
       }
     }
 
-    private static void findRanges(
-        long[] codes, int count, long minimumCode, int shift, long rangeCount, int[] output) {
+    /** Replaces each hash with its slot. */
+    private static void scaleHashes(
+        long[] codes, int count, long minimumCode, int shift, long[] ranges, int[] hashes) {
       for (int i = 0; i < count; i++) {
-        long range = (codes[i] - minimumCode) >> shift;
-        long outside = (range | (rangeCount - range)) >> (Long.SIZE - 1);
-        output[i] = (int) ((range & ~outside) | (rangeCount & outside));
+        long range = ranges[(int) Math.min((codes[i] - minimumCode) >>> shift, ranges.length - 1)];
+        long scaledHash = Integer.toUnsignedLong(hashes[i]) * (range & 0xFFFF_FFFFL);
+        hashes[i] = (int) (range >>> 32) + (int) (scaledHash >>> 32);
       }
     }
   }

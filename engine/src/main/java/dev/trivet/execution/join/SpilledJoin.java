@@ -13,7 +13,6 @@ import dev.trivet.plan.JoinType;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Joins spilled partitions one after another, each on all lanes. The team's leader runs it. */
@@ -99,8 +98,7 @@ final class SpilledJoin {
       boolean isLastPiece = false;
       while (!isLastPiece && needsOutput()) {
         try (MemoryReservation memory = context.createReservation()) {
-          List<BuildRows> piece =
-              BuildRows.createForLanes(spec, team.getLaneCount());
+          List<BuildRows> piece = BuildRows.createForLanes(spec, context, team.getLaneCount());
           isLastPiece = buildFile == null || !fillPiece(buildReaders, piece, memory);
           probePiece(TableBuilder.build(spec, piece, team), probeFile, matches, isLastPiece);
         }
@@ -157,7 +155,6 @@ final class SpilledJoin {
     if (needsOutput()) {
       team.runOnAllLanes(lane -> probers.get(lane).emitBuildRows(lane, probers.size()));
     }
-    table.recycle();
   }
 
   private List<SpillFile.Reader> openReaders(@Nullable SpillFile file) {

@@ -1,13 +1,15 @@
 package dev.trivet.execution.join;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
 import dev.trivet.columnar.ByteRanges;
 import dev.trivet.columnar.ByteStringVector;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
+
 /** Appends one lane's records to {@link StringPages}. */
 final class StringAppender {
   private static final int MIN_PAGE_BYTES = 1024;
+  private static final int ARRAY_HEADER_BYTES = 32;
 
   private final StringPages pages;
   private final Queue<Integer> pageIndexes = new ArrayDeque<>();
@@ -22,9 +24,8 @@ final class StringAppender {
     this.pages = pages;
   }
 
-  /** Returns the size of the pages, without the free end of the last. */
-  long getUsedBytes() {
-    return allocatedBytes - (page.length - position);
+  long getAllocatedBytes() {
+    return allocatedBytes;
   }
 
   int getMaxRecordBytes() {
@@ -41,8 +42,8 @@ final class StringAppender {
       addLengths(column, rowCount);
     }
     for (int row = 0; row < rowCount; row++) {
-      if (recordBytes[row] > page.length - position) {
-        addPage(recordBytes[row]);
+      if (recordBytes[row] > page.length - position - StringPages.PADDING_BYTES) {
+        addPage(recordBytes[row] + StringPages.PADDING_BYTES);
       }
       maxRecordBytes = Math.max(maxRecordBytes, recordBytes[row]);
       references[row] = pageReference + position;
@@ -52,16 +53,16 @@ final class StringAppender {
     }
   }
 
-  /** Recycles this writer's pages that precede the record at {@code reference}. */
-  void recyclePagesBefore(long reference) {
+  /** Releases this writer's pages that precede the record at {@code reference}. */
+  void releasePagesBefore(long reference) {
     while (pageIndexes.element() < reference >>> StringPages.OFFSET_BITS) {
-      pages.recyclePage(pageIndexes.remove());
+      pages.releasePage(pageIndexes.remove());
     }
   }
 
-  void recycleAllPages() {
+  void releaseAllPages() {
     while (!pageIndexes.isEmpty()) {
-      pages.recyclePage(pageIndexes.remove());
+      pages.releasePage(pageIndexes.remove());
     }
   }
 
@@ -91,12 +92,13 @@ final class StringAppender {
     return dataOffset + length;
   }
 
-  /** Pages grow with the data, so that at most an eighth is unused. */
+  /** Pages grow with the data, so that they are few and at most a fifth is unused. */
   private void addPage(int minLength) {
-    int length = Math.clamp(allocatedBytes / 8, MIN_PAGE_BYTES, StringPages.PAGE_BYTES);
-    int index = pages.addPage(minLength > length / 8 ? minLength : length);
+    int maxLength = Math.min(pages.maxPageBytes, 1 << StringPages.OFFSET_BITS);
+    int length = Integer.highestOneBit(Math.clamp(allocatedBytes / 4, MIN_PAGE_BYTES, maxLength));
+    page = new byte[minLength > length / 8 ? minLength : length - ARRAY_HEADER_BYTES];
+    int index = pages.addPage(page);
     pageIndexes.add(index);
-    page = pages.getPages()[index];
     pageReference = (long) index << StringPages.OFFSET_BITS;
     position = 0;
     allocatedBytes += page.length;

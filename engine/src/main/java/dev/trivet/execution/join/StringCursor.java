@@ -1,15 +1,20 @@
 package dev.trivet.execution.join;
 
-import java.util.Arrays;
 import dev.trivet.columnar.ByteRanges;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.BytesVectorBuilder;
-/** Reads a batch of records of {@link StringPages}, one column at a time, best in ascending order. */
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a batch of records of {@link StringPages}, one column at a time, best in ascending order.
+ */
 final class StringCursor {
   private static final int NULL_LENGTH = -1;
 
   private final byte[][] pages;
+  private final @Nullable PageSorter sorter;
   private long[] lastWords = new long[0];
   private int[] pageIndexes = new int[0];
   private int[] starts = new int[0];
@@ -19,6 +24,10 @@ final class StringCursor {
 
   StringCursor(StringPages strings) {
     pages = strings.getPages();
+    sorter =
+        strings.getRetainedBytes() > WordGatherer.CACHED_BYTES
+            ? new PageSorter(pages.length)
+            : null;
   }
 
   /** Selects the records of rows whose last words are {@code words}, which must stay unchanged. */
@@ -30,6 +39,18 @@ final class StringCursor {
       pageIndexes = new int[words.length];
       starts = new int[words.length];
       lengths = new int[words.length];
+    }
+  }
+
+  /** Loads the selected records into the cache, for the reason that {@link WordGatherer} gives. */
+  void prefetchRecords() {
+    if (sorter == null) {
+      return;
+    }
+    rewindRecords();
+    sorter.sortReads(pageIndexes, starts, count);
+    for (int page = 0, start = 0; start < count; start = sorter.ends[page++]) {
+      readRecordEnds(pages[page], sorter.sortedOffsets, start, sorter.ends[page]);
     }
   }
 
@@ -68,6 +89,14 @@ final class StringCursor {
     }
   }
 
+  /** Overwrites {@code offsets}, so that the compiler keeps the loads. */
+  private static void readRecordEnds(byte[] page, int[] offsets, int start, int end) {
+    for (int i = start; i < end; i++) {
+      int offset = offsets[i];
+      offsets[i] = page[offset] + page[offset + StringPages.PADDING_BYTES];
+    }
+  }
+
   private void seekColumn(int newColumn) {
     if (newColumn < column) {
       rewindRecords();
@@ -81,13 +110,12 @@ final class StringCursor {
     for (int i = 0; i < count; i++) {
       long reference = lastWords[i] >>> StringPages.REFERENCE_SHIFT;
       pageIndexes[i] = (int) (reference >>> StringPages.OFFSET_BITS);
-      starts[i] = (int) reference & (StringPages.PAGE_BYTES - 1);
+      starts[i] = (int) reference & ((1 << StringPages.OFFSET_BITS) - 1);
     }
     Arrays.fill(lengths, 0, count, 0);
     column = -1;
   }
 
-  /** A short loop of its own, so that the records' cache misses overlap. */
   private void readHeaders() {
     for (int i = 0; i < count; i++) {
       byte[] page = pages[pageIndexes[i]];

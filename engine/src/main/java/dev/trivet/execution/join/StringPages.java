@@ -2,6 +2,7 @@ package dev.trivet.execution.join;
 
 import java.util.Arrays;
 import java.util.Objects;
+
 /**
  * The strings of a table's rows, in arrival order. All strings of a row form one record, so they
  * cost one cache miss together, and the row's words hold its reference: a page index and an offset.
@@ -11,62 +12,53 @@ import java.util.Objects;
  * #LONG_HEADER} before a word that holds the length.
  */
 final class StringPages {
-  static final int REFERENCE_BITS = 42;
+  static final int REFERENCE_BITS = 44;
 
   /** A reference is stored in the highest bits of a row's last word. */
   static final int REFERENCE_SHIFT = Long.SIZE - REFERENCE_BITS;
 
-  static final int OFFSET_BITS = 20;
+  static final int OFFSET_BITS = 25;
 
-  /** A larger record has a page of its own. */
-  static final int PAGE_BYTES = 1 << OFFSET_BITS;
+  /** Unused bytes after a page's records, since a short string is read as three words. */
+  static final int PADDING_BYTES = 3 * Long.BYTES;
 
   static final int LONG_HEADER = 255;
-  private static final ArrayPool<byte[]> POOL = new ArrayPool<>(() -> new byte[PAGE_BYTES]);
-  private static final byte[] RECYCLED = new byte[0];
+  private static final byte[] RELEASED = new byte[0];
+
+  /** The limit for all pages of the table. A larger record has a page of its own. */
+  final int maxPageBytes;
 
   private byte[][] pages;
   private int pageCount = 1;
   private long retainedBytes;
 
-  StringPages(int stringCount) {
-    pages = new byte[][] {new byte[stringCount]};
+  StringPages(int stringCount, int maxPageBytes) {
+    this.maxPageBytes = maxPageBytes;
+    pages = new byte[][] {new byte[stringCount + PADDING_BYTES]};
   }
 
-  /** Returns an array that has every page added so far. */
+  /** Returns every page added so far. */
   synchronized byte[][] getPages() {
-    return pages;
+    return Arrays.copyOf(pages, pageCount);
   }
 
   synchronized long getRetainedBytes() {
     return retainedBytes;
   }
 
-  /** Returns the index of a new page. */
-  int addPage(int length) {
-    byte[] page = length == PAGE_BYTES ? POOL.takeArray() : new byte[length];
-    synchronized (this) {
-      Objects.checkIndex(pageCount, 1 << (REFERENCE_BITS - OFFSET_BITS));
-      if (pageCount == pages.length) {
-        pages = Arrays.copyOf(pages, 2 * pageCount);
-      }
-      pages[pageCount] = page;
-      retainedBytes += length;
-      return pageCount++;
+  /** Returns the index of {@code page}. */
+  synchronized int addPage(byte[] page) {
+    Objects.checkIndex(pageCount, 1 << (REFERENCE_BITS - OFFSET_BITS));
+    if (pageCount == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * pageCount);
     }
+    pages[pageCount] = page;
+    retainedBytes += page.length;
+    return pageCount++;
   }
 
-  synchronized void recyclePage(int index) {
+  synchronized void releasePage(int index) {
     retainedBytes -= pages[index].length;
-    if (pages[index].length == PAGE_BYTES) {
-      POOL.returnArray(pages[index]);
-    }
-    pages[index] = RECYCLED;
-  }
-
-  synchronized void recycle() {
-    for (int index = 1; index < pageCount; index++) {
-      recyclePage(index);
-    }
+    pages[index] = RELEASED;
   }
 }

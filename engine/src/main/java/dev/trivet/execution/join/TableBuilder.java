@@ -1,11 +1,12 @@
 package dev.trivet.execution.join;
 
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import dev.trivet.execution.LaneTeam;
+import dev.trivet.io.TimeSlice;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import dev.trivet.io.TimeSlice;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
 /**
  * Turns the rows of all lanes into one {@link JoinTable}. The lanes first move the rows into
  * partitions, and then build a partition each at a time. Neither step takes a lock or misses the
@@ -16,7 +17,10 @@ public final class TableBuilder {
   private static final int PARTITION_WORD_COUNT = 1 << 15;
 
   /** A smaller table is built by one lane, without the first step. */
-  private static final int MIN_PARTITIONED_WORD_COUNT = WordPages.PAGE_LENGTH;
+  private static final int MIN_PARTITIONED_WORD_COUNT = 1 << 17;
+
+  /** With one lane, the first step pays only for a table that exceeds the third-level cache. */
+  private static final int MIN_SERIAL_PARTITIONED_WORD_COUNT = 1 << 20;
 
   private static final int MAX_PARTITION_COUNT = 1024;
 
@@ -57,18 +61,19 @@ public final class TableBuilder {
       tableBytes += rows.getTableBytes();
       wordCount += rows.getRowCount() * spec.wordCount;
     }
-    return tableBytes + getScratchBytes(wordCount, laneRows.size());
+    return tableBytes
+        + getScratchBytes(wordCount, laneRows.size(), laneRows.getFirst().stringPages.maxPageBytes);
   }
 
   /** Returns the memory that building a table of {@code wordCount} words needs beside the table. */
-  public static long getScratchBytes(long wordCount, int laneCount) {
+  public static long getScratchBytes(long wordCount, int laneCount, int pageBytes) {
     int partitionCount = getMaxPartitionCount(wordCount, laneCount);
     if (partitionCount == 1) {
       return wordCount * Long.BYTES;
     }
     // Each lane leaves a half-empty chunk in each partition, and has one partition twice.
     long unusedWordCount = (long) laneCount * partitionCount * RowChunk.WORD_CAPACITY / 2;
-    long copiedWordCount = laneCount * (2 * wordCount / partitionCount + WordPages.PAGE_LENGTH);
+    long copiedWordCount = laneCount * 2 * wordCount / partitionCount + pageBytes / Long.BYTES;
     return (unusedWordCount + Math.min(wordCount, copiedWordCount)) * Long.BYTES;
   }
 
@@ -91,10 +96,13 @@ public final class TableBuilder {
 
   /** A lane has at least four chunks in a partition, so that little of them is unused. */
   private static int getMaxPartitionCount(long wordCount, int laneCount) {
-    long partitionWordCount = Math.max(PARTITION_WORD_COUNT, 4 * RowChunk.WORD_CAPACITY * laneCount);
-    return wordCount < MIN_PARTITIONED_WORD_COUNT
+    long partitionWordCount =
+        Math.max(PARTITION_WORD_COUNT, 4 * RowChunk.WORD_CAPACITY * laneCount);
+    return wordCount
+            < (laneCount == 1 ? MIN_SERIAL_PARTITIONED_WORD_COUNT : MIN_PARTITIONED_WORD_COUNT)
         ? 1
-        : Math.clamp(wordCount / partitionWordCount, laneCount + 1, MAX_PARTITION_COUNT + laneCount);
+        : Math.clamp(
+            wordCount / partitionWordCount, laneCount + 1, MAX_PARTITION_COUNT + laneCount);
   }
 
   private List<RowChunk> takeChunks() {
@@ -136,7 +144,9 @@ public final class TableBuilder {
     }
   }
 
-  /** Returns whether adjacent codes share entries, and the largest partition has many duplicates. */
+  /**
+   * Returns whether adjacent codes share entries, and the largest partition has many duplicates.
+   */
   private boolean hasCrowdedEntries() {
     if (!(function instanceof SlotFunction.Direct direct) || direct.shift() > 0) {
       return false;
@@ -155,9 +165,8 @@ public final class TableBuilder {
   private JoinTable buildPartitions(StringPages strings, int maxRecordBytes) {
     int[] firstRows = computeFirstRows();
     int entryCount = RankDirectory.getEntryCount(function);
-    WordPages entries = new WordPages(entryCount);
-    WordPages words = new WordPages((Math.max(1, rowCount) + 1L) * spec.wordCount);
-    words.setWords(0, new long[spec.wordCount], spec.wordCount);
+    WordPages entries = new WordPages(entryCount, 1, strings.maxPageBytes);
+    WordPages words = new WordPages(rowCount, spec.wordCount, strings.maxPageBytes);
     team.forEachIndex(
         partitions.size(),
         () -> {
@@ -168,13 +177,13 @@ public final class TableBuilder {
             builder.storePartition(chunks, entries, words);
             if (sharedCount > 0) {
               hasSharedRows = true;
-              if (!hasDuplicates && builder.mayHaveDuplicates(words, spec.wordCount)) {
+              if (!hasDuplicates && builder.mayHaveDuplicates(words)) {
                 hasDuplicates = true;
               }
             }
           };
         });
-    int matchableCount = RankDirectory.getFirstRow(entries.getWord(entryCount - 1));
+    int matchableCount = RankDirectory.getFirstRow(entries.getFirstWord(entryCount - 1));
     boolean isGapless =
         function instanceof SlotFunction.Direct direct
             && direct.shift() == 0

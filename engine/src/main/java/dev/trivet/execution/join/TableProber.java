@@ -54,12 +54,13 @@ final class TableProber {
     finder = new RowFinder(table);
     filter = PairFilter.create(spec, table);
     comparator = spec.stringKeys.isEmpty() ? null : new KeyComparator(spec, table);
-    trustsCodes = comparator == null && filter  == null;
+    trustsCodes = comparator == null && filter == null;
     projector = new PairProjector(spec, table, spec.join.outputs());
     needsOneMatch = type == JoinType.SEMI || type == JoinType.ANTI || type == JoinType.MARK;
     emitsPairs = !needsOneMatch && type != JoinType.RIGHT_SEMI && type != JoinType.RIGHT_ANTI;
     this.buildMatches = buildMatches;
-    isLookup = emitsPairs && trustsCodes && table.summary.hasUniqueCodes() && !type.tracksRightMatches();
+    isLookup =
+        emitsPairs && trustsCodes && table.summary.hasUniqueCodes() && !type.tracksRightMatches();
   }
 
   static boolean[] createBuildMatches(JoinSpec spec, JoinTable table) {
@@ -131,7 +132,7 @@ final class TableProber {
 
   private void findRanges(long[] codes, int rowCount) {
     reserveRows(rowCount);
-    finder.findRanges(codes, rowCount);
+    finder.findRanges(codes, rowCount, !emitsPairs || table.summary.hasUniqueCodes());
     starts = finder.getStarts();
     ends = finder.getEnds();
   }
@@ -198,7 +199,9 @@ final class TableProber {
       count = comparator.retainMatches(batch, probeRows, buildRows, count);
     }
     if (filter != null && count > 0) {
-      count = filter.retainMatches(batch, probeRows, buildRows, count, isIdentity && count == pairCount);
+      count =
+          filter.retainMatches(
+              batch, probeRows, buildRows, count, isIdentity && count == pairCount);
     }
     for (int i = 0; type != JoinType.INNER && i < count; i++) {
       if (type == JoinType.SINGLE && matches[probeRows[i]] >= 0) {

@@ -1,75 +1,104 @@
 package dev.trivet.execution.join;
 
-import java.util.Arrays;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 /**
- * An array of longs of any length, in pages. A page is allocated when any thread first writes to
- * it, so that a table grows while its input is released. Unwritten words are arbitrary.
+ * Rows of equally many words, in few large pages. A page is allocated when any thread first writes
+ * to it, so that a table grows while its input is released. Each page starts with a row of zeros,
+ * which stands for row -1.
  */
 final class WordPages {
-  static final int PAGE_SHIFT = 17;
-  static final int PAGE_LENGTH = 1 << PAGE_SHIFT;
-  static final int OFFSET_MASK = PAGE_LENGTH - 1;
-  private static final ArrayPool<long[]> POOL = new ArrayPool<>(() -> new long[PAGE_LENGTH]);
-  private static final VarHandle PAGE = MethodHandles.arrayElementVarHandle(long[][].class);
-  private static final long[] UNALLOCATED = new long[0];
+  /** With its header, a page then fills whole regions of the collector. */
+  private static final int HEADER_WORD_COUNT = 4;
 
-  /** For reading. Kernels have a loop without this indirection for the case of one page. */
-  final long[][] pages;
+  final int wordCount;
+  private final int rowCount;
+  private final int pageRowCount;
+  private final long pageMultiplier;
+  private final long[][] pages;
 
-  private final long length;
-
-  WordPages(long length) {
-    this.length = length;
-    pages = new long[Math.toIntExact(Math.ceilDiv(length, PAGE_LENGTH))][];
-    Arrays.fill(pages, UNALLOCATED);
+  WordPages(int rowCount, int wordCount, int pageBytes) {
+    this.rowCount = rowCount;
+    this.wordCount = wordCount;
+    pageRowCount = Math.max(2, (pageBytes / Long.BYTES - HEADER_WORD_COUNT) / wordCount - 1);
+    pageMultiplier = Long.divideUnsigned(-1, pageRowCount) + 1;
+    pages = new long[Math.max(1, Math.ceilDiv(rowCount, pageRowCount))][0];
+    allocatePage(0);
   }
 
   long getRetainedBytes() {
-    return length * Long.BYTES;
+    return ((long) rowCount + pages.length) * wordCount * Long.BYTES;
   }
 
-  long getWord(long index) {
-    return pages[(int) (index >>> PAGE_SHIFT)][(int) index & OFFSET_MASK];
+  int getPageCount() {
+    return pages.length;
   }
 
-  void setWord(long index, long value) {
-    getWritablePage((int) (index >>> PAGE_SHIFT))[(int) index & OFFSET_MASK] = value;
+  long[] getPage(int page) {
+    return pages[page];
   }
 
-  /** Copies the first {@code count} of {@code values} to {@code firstIndex} and following. */
-  void setWords(long firstIndex, long[] values, int count) {
-    for (int start = 0, copiedCount; start < count; start += copiedCount) {
-      long index = firstIndex + start;
-      int offset = (int) index & OFFSET_MASK;
-      copiedCount = Math.min(count - start, PAGE_LENGTH - offset);
-      long[] page = getWritablePage((int) (index >>> PAGE_SHIFT));
-      System.arraycopy(values, start, page, offset, copiedCount);
-    }
+  /** Returns the page of a row that is not -1. */
+  int findPage(int row) {
+    return (int) Math.unsignedMultiplyHigh(row, pageMultiplier);
   }
 
-  /** Ends the use of this array. A later read throws. */
-  void recycle() {
-    for (int i = 0; i < pages.length; i++) {
-      long[] page = pages[i];
-      pages[i] = UNALLOCATED;
-      if (page.length == PAGE_LENGTH) {
-        POOL.returnArray(page);
+  /** Returns the index of the row that precedes those of {@code page}. */
+  int getBaseRow(int page) {
+    return page * pageRowCount - 1;
+  }
+
+  long getFirstWord(int row) {
+    int page = findPage(row);
+    return pages[page][(row - getBaseRow(page)) * wordCount];
+  }
+
+  /**
+   * Copies the first {@code count} rows of {@code input} to the indexes {@code rows}, which lie
+   * from {@code firstRow} to {@code lastRow}.
+   */
+  void storeRows(long[] input, int[] rows, int count, int firstRow, int lastRow) {
+    int page = findPage(firstRow);
+    if (page == findPage(lastRow)) {
+      long[] output = allocatePage(page);
+      for (int word = 0; word < wordCount; word++) {
+        storeWords(input, wordCount, word, rows, count, getBaseRow(page), output);
       }
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      page = findPage(rows[i]);
+      long[] output = pages[page].length > 0 ? pages[page] : allocatePage(page);
+      int offset = (rows[i] - getBaseRow(page)) * wordCount;
+      System.arraycopy(input, i * wordCount, output, offset, wordCount);
     }
   }
 
-  private long[] getWritablePage(int pageIndex) {
-    long[] page = pages[pageIndex];
-    return page.length > 0 ? page : allocatePage(pageIndex);
+  /** Copies the first {@code count} rows of {@code input} to {@code firstRow} and following. */
+  void storeRange(long[] input, int count, int firstRow) {
+    for (int start = 0, copiedCount; start < count; start += copiedCount) {
+      int page = findPage(firstRow + start);
+      int pageRow = firstRow + start - getBaseRow(page);
+      copiedCount = Math.min(count - start, pageRowCount + 1 - pageRow);
+      System.arraycopy(
+          input,
+          start * wordCount,
+          allocatePage(page),
+          pageRow * wordCount,
+          copiedCount * wordCount);
+    }
   }
 
-  private long[] allocatePage(int pageIndex) {
-    long remainingLength = length - ((long) pageIndex << PAGE_SHIFT);
-    long[] page =
-        remainingLength < PAGE_LENGTH ? new long[(int) remainingLength] : POOL.takeArray();
-    PAGE.compareAndSet(pages, pageIndex, UNALLOCATED, page);
-    return (long[]) PAGE.getVolatile(pages, pageIndex);
+  private static void storeWords(
+      long[] input, int stride, int word, int[] rows, int count, int baseRow, long[] output) {
+    for (int i = 0; i < count; i++) {
+      output[(rows[i] - baseRow) * stride + word] = input[i * stride + word];
+    }
+  }
+
+  private synchronized long[] allocatePage(int page) {
+    if (pages[page].length == 0) {
+      int count = Math.min(pageRowCount, rowCount - page * pageRowCount);
+      pages[page] = new long[(count + 1) * wordCount];
+    }
+    return pages[page];
   }
 }

@@ -1,17 +1,18 @@
 package dev.trivet.execution.pipeline;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
-import dev.trivet.execution.join.KeyFilterBuilder;
 import dev.trivet.columnar.KeyHasher;
-import java.util.List;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.Vector;
+import dev.trivet.execution.join.KeyFilterBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * The rows in which a global runtime filter's keys are sent: the keys, then an overflow flag. If a
  * key is a string without a value list, it is replaced by zero, and the keys' hash follows.

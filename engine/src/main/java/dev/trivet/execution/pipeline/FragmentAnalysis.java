@@ -1,10 +1,7 @@
 package dev.trivet.execution.pipeline;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
 import dev.trivet.exchange.ExchangeSpec;
 import dev.trivet.execution.join.JoinSpec;
@@ -22,6 +19,7 @@ import dev.trivet.plan.Routing;
 import dev.trivet.plan.RuntimeFilter;
 import dev.trivet.storage.ScanFilter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,7 +101,8 @@ public final class FragmentAnalysis {
 
   FilterKeyFormat getKeyFormat(Join join, RuntimeFilter filter) {
     List<Field> fields = getFields(join.right());
-    return new FilterKeyFormat(Arrays.stream(getKeyIndexes(join, filter)).mapToObj(fields::get).toList());
+    return new FilterKeyFormat(
+        Arrays.stream(getKeyIndexes(join, filter)).mapToObj(fields::get).toList());
   }
 
   static boolean isExchanged(Join join, RuntimeFilter filter) {

@@ -3,7 +3,6 @@ package dev.trivet.execution.pipeline;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;

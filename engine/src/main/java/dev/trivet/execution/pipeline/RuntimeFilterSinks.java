@@ -1,25 +1,22 @@
 package dev.trivet.execution.pipeline;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import dev.trivet.execution.join.KeyFilter;
-import dev.trivet.columnar.KeyHasher;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import dev.trivet.io.Sizing;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.LongVector;
-import dev.trivet.columnar.Vector;
+import dev.trivet.columnar.KeyHasher;
 import dev.trivet.execution.MemoryReservation;
+import dev.trivet.execution.join.KeyFilter;
 import dev.trivet.execution.join.KeyFilterBuilder;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.RuntimeFilter;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds a join's build keys into its runtime filters.
@@ -73,18 +70,18 @@ final class RuntimeFilterSinks {
   }
 
   /** Returns sinks that build and publish a filter, from keys or from rows in {@code format}. */
-  private List<BatchSink> createCollectors(RuntimeFilter filter, List<DataType> types, @Nullable FilterKeyFormat format) {
+  private List<BatchSink> createCollectors(
+      RuntimeFilter filter, List<DataType> types, @Nullable FilterKeyFormat format) {
     Scope owner = scope.find(executor.analysis.getFilterLevel(filter.id()));
     MemoryReservation memory = executor.context.createReservation();
     owner.addFilterMemory(memory);
-    KeyFilterBuilder builder = new KeyFilterBuilder(types, memory, getMaxKeyCount(), executor.getLaneCount());
+    KeyFilterBuilder builder =
+        new KeyFilterBuilder(
+            types, memory, executor.context.getMaxFilterKeyCount(), executor.getLaneCount());
     return IntStream.range(0, executor.getLaneCount())
-        .<BatchSink>mapToObj(lane -> new Collector(builder, lane, format, owner.getFilter(filter.id())))
+        .<BatchSink>mapToObj(
+            lane -> new Collector(builder, lane, format, owner.getFilter(filter.id())))
         .toList();
-  }
-
-  private long getMaxKeyCount() {
-    return KeyFilterBuilder.getMaxFilterKeyCount(executor.context.getMemoryLimitBytes());
   }
 
   private List<BatchSink> startExchange(RuntimeFilter filter, List<DataType> types) {
@@ -97,7 +94,7 @@ final class RuntimeFilterSinks {
                   executor.inputs.openReceivers(exchangeId, scope.task),
                   createCollectors(filter, types, format)));
     }
-    long keyLimit = getMaxKeyCount() / executor.getTaskCount();
+    long keyLimit = executor.context.getMaxFilterKeyCount() / executor.getTaskCount();
     AtomicLong keyCount = new AtomicLong();
     return LaneSinks.wrapEach(
         executor.inputs.openSenders(exchangeId, scope.task),

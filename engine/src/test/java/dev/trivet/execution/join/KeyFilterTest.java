@@ -1,10 +1,5 @@
 package dev.trivet.execution.join;
 
-import java.util.concurrent.CompletableFuture;
-import dev.trivet.execution.MemoryReservation;
-import java.util.Optional;
-import dev.trivet.io.Sizing;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.columnar.Batch;
@@ -13,13 +8,18 @@ import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.MemoryPool;
+import dev.trivet.execution.MemoryReservation;
+import dev.trivet.io.Sizing;
 import dev.trivet.storage.ScanFilter;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,10 +67,12 @@ class KeyFilterTest {
   void lanesBuildAFilterAsLargeAsMemoryAllows(int keyCount, long range) {
     Random random = new Random(range);
     List<Batch> laneKeys =
-        Stream.generate(() -> createBatch(keyCount, random.longs(800_000, -range, range).toArray())).limit(3).toList();
-    assertThat(buildFilter(laneKeys, KeyFilterBuilder.getMaxFilterKeyCount(48_000_000))).isEmpty();
+        Stream.generate(() -> createBatch(keyCount, random.longs(800_000, -range, range).toArray()))
+            .limit(3)
+            .toList();
+    assertThat(buildFilter(laneKeys, Sizing.getMaxFilterKeyCount(48_000_000))).isEmpty();
     ScanFilter filter =
-        buildFilter(laneKeys, KeyFilterBuilder.getMaxFilterKeyCount(480_000_000))
+        buildFilter(laneKeys, Sizing.getMaxFilterKeyCount(480_000_000))
             .orElseThrow()
             .bind(getTypes(laneKeys.getFirst()), IntStream.range(0, keyCount).toArray());
     for (Batch keys : laneKeys) {

@@ -1,42 +1,44 @@
 package dev.trivet.execution.join;
 
-import dev.trivet.plan.Expression.Constant;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.BytesVectorBuilder;
-import java.util.stream.Collectors;
-import dev.trivet.plan.Column;
-import java.util.concurrent.CompletableFuture;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
-import java.util.HashMap;
-import dev.trivet.plan.PlanNode.Join;
-import dev.trivet.plan.PlanNode.JoinKey;
-import dev.trivet.plan.JoinType;
 import dev.trivet.columnar.KeyHasher;
-import java.util.List;
-import java.util.stream.LongStream;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.LongVectorBuilder;
+import dev.trivet.columnar.Vector;
+import dev.trivet.execution.TestOperatorContext;
+import dev.trivet.io.Sizing;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.JoinKey;
+import dev.trivet.plan.PlanNode.Values;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import dev.trivet.execution.TestOperatorContext;
-import dev.trivet.plan.PlanNode.Values;
-import dev.trivet.columnar.Vector;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Joins tables of several partitions and pages, for every kind of directory and key. */
 class LargeJoinTest {
-  private static final int ROW_COUNT = 150_000;
+  private static final int ROW_COUNT = 270_000;
   private static final long NULL_KEY = -1;
 
   /** The build row's key, from its index. */
@@ -67,7 +69,9 @@ class LargeJoinTest {
 
   static Stream<Object[]> listCases() {
     return Stream.of(KeyDistribution.values())
-        .flatMap(keys -> Stream.of(DataType.BIGINT, DataType.TEXT).map(type -> new Object[] {keys, type}));
+        .flatMap(
+            keys ->
+                Stream.of(DataType.BIGINT, DataType.TEXT).map(type -> new Object[] {keys, type}));
   }
 
   @ParameterizedTest
@@ -86,7 +90,8 @@ class LargeJoinTest {
   @Test
   void largeTableIsBuiltWithLittleMoreThanItsOwnMemory() {
     long wordCount = 1L << 29;
-    assertThat(TableBuilder.getScratchBytes(wordCount, 16)).isLessThan(wordCount * Long.BYTES / 8);
+    assertThat(TableBuilder.getScratchBytes(wordCount, 16, Sizing.getTablePageBytes(48L << 30)))
+        .isLessThan(wordCount * Long.BYTES / 8);
   }
 
   @Test
@@ -116,18 +121,26 @@ class LargeJoinTest {
       }
     }
     return checksum
-        + unmatchedRows.values().stream().flatMap(List::stream).mapToLong(row -> hashPair(-1, row)).sum();
+        + unmatchedRows.values().stream()
+            .flatMap(List::stream)
+            .mapToLong(row -> hashPair(-1, row))
+            .sum();
   }
 
   private static long hashPair(long probeRow, long buildRow) {
     return KeyHasher.mix(KeyHasher.mix(probeRow) + buildRow);
   }
 
-  private static long runJoin(KeyDistribution keys, DataType keyType, int laneCount, TestOperatorContext context) {
+  private static long runJoin(
+      KeyDistribution keys, DataType keyType, int laneCount, TestOperatorContext context) {
     JoinSpec spec = createSpec(keyType);
     CompletableFuture<ProbeGroup> group = new CompletableFuture<>();
     List<BatchSink> builders =
-        JoinBuilder.create(spec, context, laneCount, build -> group.complete(new ProbeGroup(spec, build, context, laneCount)));
+        JoinBuilder.create(
+            spec,
+            context,
+            laneCount,
+            build -> group.complete(new ProbeGroup(spec, build, context, laneCount)));
     ChecksumSink output = new ChecksumSink(keys, new AtomicLong());
     TestLanes.runLanes(
         laneCount,
@@ -141,8 +154,10 @@ class LargeJoinTest {
   }
 
   private static JoinSpec createSpec(DataType keyType) {
-    List<Column> left = List.of(new Column(0, "key", keyType), new Column(1, "row", DataType.BIGINT));
-    List<Column> right = List.of(new Column(2, "key", keyType), new Column(3, "row", DataType.BIGINT));
+    List<Column> left =
+        List.of(new Column(0, "key", keyType), new Column(1, "row", DataType.BIGINT));
+    List<Column> right =
+        List.of(new Column(2, "key", keyType), new Column(3, "row", DataType.BIGINT));
     List<Field> fields =
         List.of(
             new Field(keyType, keyType.isLong() ? Domain.ofRange(true, 0, 1L << 40) : Domain.ANY),
@@ -162,7 +177,8 @@ class LargeJoinTest {
     return new JoinSpec(join, fields, fields);
   }
 
-  private static void pushRows(KeyDistribution keys, DataType keyType, int start, int count, BatchSink sink) {
+  private static void pushRows(
+      KeyDistribution keys, DataType keyType, int start, int count, BatchSink sink) {
     BatchBuilder batch = new BatchBuilder(List.of(keyType, DataType.BIGINT));
     for (int row = start; row < start + count; row++) {
       long key = keys.getKey(row);
