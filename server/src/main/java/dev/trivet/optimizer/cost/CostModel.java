@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.exchange.RoutePrediction;
 import dev.trivet.io.Sizing;
 import dev.trivet.node.ExecutionOptions;
+import dev.trivet.io.DiskRates;
 import dev.trivet.optimizer.ClusterResources;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.optimizer.estimate.RowSize;
@@ -12,7 +13,9 @@ import dev.trivet.plan.Routing.Owners;
 import dev.trivet.plan.TaskLayout;
 import java.util.Collections;
 import java.util.Comparator;
+import dev.trivet.storage.StoredLoad;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -33,6 +36,7 @@ public final class CostModel {
   private static final double RECEIVER_NANOS_PER_ROW = 100;
 
   private final TaskLayout layout;
+  private final double seekBytes;
   private final Map<String, Worker> workers = new HashMap<>();
   private final Map<Integer, Tasks> firstTasks = new HashMap<>();
   private final double totalCpuCores;
@@ -46,6 +50,7 @@ public final class CostModel {
 
   public CostModel(ClusterResources resources, TaskLayout layout) {
     this.layout = layout;
+    seekBytes = resources.seekBytes();
     resources.workers().forEach(worker -> workers.put(worker.nodeId(), worker));
     totalCpuCores = resources.workers().stream().mapToDouble(Worker::cpuCores).sum();
     cpuTimeFactor = resources.cpuTimeFactor();
@@ -128,6 +133,27 @@ public final class CostModel {
   /** Returns whether bytes take clearly longer on the hash tasks' disks than on the scan tasks'. */
   public boolean hasUnevenHashTaskDisks() {
     return hashTasks.diskSecondsPerByte() > UNEVEN_DISK_RATIO * scanTasks.diskSecondsPerByte();
+  }
+
+  /**
+   * Returns the bytes that the disks could read in the time of a scan's seeks. Each worker seeks to
+   * each column of each load. Then it seeks to each section's pages, or reads through what it skips
+   * if that is less, and ends a run only after many seek times.
+   *
+   * @param columnBytes the stored bytes of the scan's columns, of which it needs {@code readBytes}
+   */
+  public double getScanSeekBytes(
+      List<StoredLoad> loads, int columnCount, double columnBytes, double readBytes) {
+    double fileCount = 0;
+    double sectionCount = 0;
+    for (StoredLoad load : loads) {
+      fileCount += Math.min(workers.size(), load.buckets().size());
+      sectionCount += load.buckets().size();
+    }
+    double gapBytes = Math.min((sectionCount - fileCount) * columnCount * seekBytes, columnBytes);
+    return Math.max(
+        fileCount * columnCount * seekBytes + gapBytes,
+        seekBytes > 0 ? readBytes / DiskRates.SEEKS_PER_RUN : 0);
   }
 
   public int getBucketCount() {

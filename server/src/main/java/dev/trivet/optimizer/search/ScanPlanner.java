@@ -41,13 +41,21 @@ final class ScanPlanner {
         CpuCosts.getScanNanos(readRowCount * scan.columns().size(), storedBytes)
             + CpuCosts.getExpressionNanos(
                 readRowCount, Expressions.splitConjuncts(scan.filter()).size());
+    double seekBytes =
+        context
+            .model()
+            .getScanSeekBytes(
+                estimator.getTable().loads(),
+                scan.columns().size(),
+                estimator.getStoredBytes(),
+                storedBytes);
     List<Column> keys = findDistributionKeys(scan);
     return new Candidate(
         new Step.Source(scan),
         context.estimator().estimateSize(scan),
         new Distribution(
             tasks, Distribution.createKeys(keys), false, !keys.isEmpty() && !tasks.isSingle()),
-        Cost.ofSource(tasks.getDiskWork(storedBytes).add(tasks.getCpuWork(cpuNanos))),
+        Cost.ofSource(tasks.getDiskWork(storedBytes + seekBytes).add(tasks.getCpuWork(cpuNanos))),
         Distribution.getIds(scan.outputs()));
   }
 
