@@ -1,5 +1,6 @@
 package dev.trivet.optimizer;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.optimizer.ClusterResources.Worker;
@@ -29,6 +30,13 @@ class NodeSharesTest {
           .contains(layout.taskNodeIds().get(layout.scanTasks()[bucket]));
     }
     assertThat(Set.copyOf(countBuckets(layout, layout.hashTasks()).values())).hasSize(1);
+  }
+
+  @Test
+  void givesEachWorkerConsecutiveBucketsOfAReplicaPair() {
+    TestPlanner pair = TestPlanner.create(1, 1, 2e8, 1e9, 1_000_000_000);
+    int[] tasks = pair.plan(SCAN).plan().layout().scanTasks();
+    assertThat(IntStream.range(1, tasks.length).filter(i -> tasks[i] != tasks[i - 1])).hasSize(1);
   }
 
   @Test

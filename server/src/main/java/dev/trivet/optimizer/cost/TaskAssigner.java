@@ -1,5 +1,6 @@
 package dev.trivet.optimizer.cost;
 
+import java.util.stream.Collectors;
 import dev.trivet.optimizer.ClusterResources;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.plan.TaskLayout;
@@ -54,11 +55,29 @@ public final class TaskAssigner {
     int[][] unrestricted = new int[problem.replicas().size()][0];
     return new TaskLayout(
         workerOrder.stream().map(problem.nodeIds()::get).toList(),
-        findTasks(
-            new BucketMatcher(problem.weights().scanWeights(), findUsableReplicas(problem)).match(),
-            workerTasks),
+        findTasks(assignScans(problem), workerTasks),
         findTasks(
             new BucketMatcher(problem.weights().hashWeights(), unrestricted).match(), workerTasks));
+  }
+
+  /**
+   * Returns the worker that scans each bucket. Buckets with the same replicas are interchangeable,
+   * so each worker gets consecutive ones: they are adjacent in its files, which saves seeks.
+   */
+  private static int[] assignScans(Problem problem) {
+    int[][] replicas = findUsableReplicas(problem);
+    int[] workers = new BucketMatcher(problem.weights().scanWeights(), replicas).match();
+    Map<List<Integer>, List<Integer>> groups =
+        IntStream.range(0, workers.length)
+            .boxed()
+            .collect(Collectors.groupingBy(bucket -> Arrays.stream(replicas[bucket]).sorted().boxed().toList()));
+    for (List<Integer> buckets : groups.values()) {
+      int[] sorted = buckets.stream().mapToInt(bucket -> workers[bucket]).sorted().toArray();
+      for (int index = 0; index < sorted.length; index++) {
+        workers[buckets.get(index)] = sorted[index];
+      }
+    }
+    return workers;
   }
 
   private static int[][] findUsableReplicas(Problem problem) {
