@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.ChunkDecoder;
 import dev.trivet.columnar.encoding.PageRows;
+import dev.trivet.columnar.encoding.PageRuns;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the pages of one column of a scan. A chunk with no decoded page costs no decoding. */
@@ -31,5 +32,9 @@ final class ColumnReader {
       isHeaderRead = true;
     }
     return decoder.readPage(chunk.openBlock(page + 1), rows);
+  }
+
+  @Nullable PageRuns getRuns() {
+    return decoder.getRuns();
   }
 }

@@ -7,6 +7,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.PageRows;
+import dev.trivet.columnar.encoding.PageRuns;
 import dev.trivet.storage.MorselQueue.Morsel;
 import java.util.Arrays;
 import java.util.List;
@@ -73,6 +74,13 @@ final class PageCursor {
       vectors[i] = readColumn(columns[i], rows);
     }
     return new Batch(getRowCount(), vectors);
+  }
+
+  /** Returns the runs of a column that {@link #readColumns} has decoded, or null if it has none. */
+  @Nullable PageRuns getRuns(int column) {
+    return getRowGroup().getChunk(column).reference().isPresent()
+        ? null
+        : getReader(column).getRuns();
   }
 
   private Vector readColumn(int column, PageRows rows) {

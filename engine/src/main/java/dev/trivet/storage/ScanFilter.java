@@ -25,4 +25,12 @@ public interface ScanFilter {
   default boolean isOptional() {
     return false;
   }
+
+  /**
+   * Returns whether equal values pass alike and no value makes the filter throw. A scan may then
+   * test a run of equal values once, also if other filters have dropped its rows.
+   */
+  default boolean isPure() {
+    return true;
+  }
 }

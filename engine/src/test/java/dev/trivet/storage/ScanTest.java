@@ -269,6 +269,17 @@ class ScanTest {
   }
 
   @Test
+  void testsAColumnOfRunsOncePerRun() {
+    RangeFilter days = new RangeFilter(DAY, 20, 79);
+    int[] outputs = {ID, DAY};
+    assertThat(
+            countRows(
+                cluster.scanRows("a", createScan(table, outputs, List.of(days), 2048, false))))
+        .isEqualTo(countRows(selectRows(days::testRow, outputs)));
+    assertThat(days.inputRowCount).isLessThan(ROW_COUNT / 100);
+  }
+
+  @Test
   void suspendsOnlyAnOptionalFilterThatPassesNearlyEverything() {
     RangeFilter required = new RangeFilter(ITEM, 0, 4900);
     RangeFilter optional = new RangeFilter(ID, 100, ROW_COUNT);

@@ -66,6 +66,10 @@ final class BinDecoder {
     }
   }
 
+  boolean isConstant() {
+    return symbolCount == 1 && maxWidth == 0;
+  }
+
   /** Returns the values of {@code rows}, valid until the next call. */
   LongVector readValues(ByteInput input, PageRows rows) {
     int count = rows.rowCount();

@@ -38,7 +38,18 @@ public final class ChunkDecoder {
     if (!isLong && dictionary == null) {
       return stringDecoder.readPage(input, rows.rowCount());
     }
-    LongVector longs = longDecoder.readPage(input, rows);
+    return applyDictionary(longDecoder.readPage(input, rows));
+  }
+
+  /** Returns the last page as runs, or null unless it is stored so. */
+  public @Nullable PageRuns getRuns() {
+    PageRuns runs = isLong || dictionary != null ? longDecoder.getRuns() : null;
+    return runs == null
+        ? null
+        : new PageRuns(runs.count(), applyDictionary((LongVector) runs.values()), runs.lengths());
+  }
+
+  private Vector applyDictionary(LongVector longs) {
     return dictionary == null
         ? longs
         : new DictionaryVector(longs.values(), dictionary, longs.nulls());

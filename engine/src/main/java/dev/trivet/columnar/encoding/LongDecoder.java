@@ -3,6 +3,7 @@ package dev.trivet.columnar.encoding;
 import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.LongVector;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes what {@link LongEncoder} wrote, into reused arrays. */
 final class LongDecoder {
@@ -16,8 +17,10 @@ final class LongDecoder {
   private Transform transform = Transform.NONE;
   private long divisor;
   private boolean hasRuns;
+  private @Nullable PageRuns lastRuns;
 
   void readModel(ByteInput input) {
+    lastRuns = null;
     int flags = input.readByte();
     transform = TRANSFORMS[flags & LongEncoder.TRANSFORM_MASK];
     divisor = (flags & LongEncoder.HAS_DIVISOR) == 0 ? 1 : input.readVarLong();
@@ -31,6 +34,11 @@ final class LongDecoder {
   /** Returns a page, valid until the next call. */
   LongVector readPage(ByteInput input, PageRows rows) {
     int rowCount = rows.rowCount();
+    if (!hasRuns && transform != Transform.DELTA && residualDecoder.isConstant()) {
+      LongVector constant = readValues(input, PageRows.ofAll(rowCount));
+      lastRuns = new PageRuns(1, constant, new long[] {rowCount});
+      return constant;
+    }
     if (!hasRuns) {
       return readValues(input, transform == Transform.DELTA ? PageRows.ofAll(rowCount) : rows);
     }
@@ -41,6 +49,7 @@ final class LongDecoder {
     int runCount = input.readVarInt();
     long[] lengths = lengthDecoder.readValues(input, PageRows.ofAll(runCount)).values();
     LongVector runs = readValues(input, PageRows.ofAll(runCount));
+    lastRuns = new PageRuns(runCount, runs, lengths);
     expandValues(runs.values(), lengths, runCount, rowCount);
     boolean[] runNulls = runs.nulls();
     for (int run = 0, row = 0; runNulls != null && run < runCount; run++) {
@@ -48,6 +57,11 @@ final class LongDecoder {
       row += (int) lengths[run];
     }
     return new LongVector(expandedValues, runNulls == null ? null : expandedNulls);
+  }
+
+  /** Returns the runs of the last page, or null if the chunk stores single rows. */
+  @Nullable PageRuns getRuns() {
+    return lastRuns;
   }
 
   private LongVector readValues(ByteInput input, PageRows rows) {

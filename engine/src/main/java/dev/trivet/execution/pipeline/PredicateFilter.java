@@ -16,12 +16,15 @@ final class PredicateFilter implements ScanFilter {
   private final int[] columnIndexes;
   private final RangeAnalyzer analyzer;
   private final CompiledFilter filter;
+  private final boolean isPure;
 
   private PredicateFilter(Expression predicate, List<Column> scanColumns) {
     List<Column> columns = List.copyOf(Expressions.findColumns(predicate));
     columnIndexes = Column.findIndexes(columns, scanColumns);
     analyzer = new RangeAnalyzer(predicate, columns);
     filter = ExpressionCompiler.compileFilter(predicate, columns);
+    isPure =
+        !ExpressionProperties.canFail(predicate) && !ExpressionProperties.isVolatile(predicate);
   }
 
   /**
@@ -50,5 +53,10 @@ final class PredicateFilter implements ScanFilter {
   @Override
   public int select(Batch columns, int[] selection) {
     return filter.select(columns, selection);
+  }
+
+  @Override
+  public boolean isPure() {
+    return isPure;
   }
 }

@@ -5,6 +5,7 @@ import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.expression.CompiledExpression;
 import dev.trivet.expression.ExpressionCompiler;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
 import dev.trivet.plan.Expression;
@@ -76,5 +77,10 @@ final class ThresholdFilter implements ScanFilter {
   @Override
   public boolean isOptional() {
     return true;
+  }
+
+  @Override
+  public boolean isPure() {
+    return !ExpressionProperties.canFail(bound) && !ExpressionProperties.isVolatile(bound);
   }
 }

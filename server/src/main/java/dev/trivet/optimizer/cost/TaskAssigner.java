@@ -1,6 +1,5 @@
 package dev.trivet.optimizer.cost;
 
-import java.util.stream.Collectors;
 import dev.trivet.optimizer.ClusterResources;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.plan.TaskLayout;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -70,7 +70,9 @@ public final class TaskAssigner {
     Map<List<Integer>, List<Integer>> groups =
         IntStream.range(0, workers.length)
             .boxed()
-            .collect(Collectors.groupingBy(bucket -> Arrays.stream(replicas[bucket]).sorted().boxed().toList()));
+            .collect(
+                Collectors.groupingBy(
+                    bucket -> Arrays.stream(replicas[bucket]).sorted().boxed().toList()));
     for (List<Integer> buckets : groups.values()) {
       int[] sorted = buckets.stream().mapToInt(bucket -> workers[bucket]).sorted().toArray();
       for (int index = 0; index < sorted.length; index++) {
