@@ -30,7 +30,7 @@ public record ScanBenchmark(QueryBenchmark.Options options, PrintWriter output) 
               connection,
               "SELECT column_name FROM system.columns WHERE table_name = "
                   + Jdbc.quoteLiteral(table));
-      output.println("columns  worker       read_mb  elapsed_s  busy_s  share  share_while_busy");
+      new DiskShareReport(output).printHeader("columns");
       for (int stride : COLUMN_STRIDES) {
         List<String> selected =
             IntStream.iterate(0, index -> index < columns.size(), index -> index + stride)
@@ -75,7 +75,6 @@ public record ScanBenchmark(QueryBenchmark.Options options, PrintWriter output) 
 
   private void printRun(Connection connection, int columnCount, double storedBytes, JsonNode report)
       throws SQLException {
-    double seconds = report.required("elapsed_seconds").asDouble();
     // The gaps that a disk reads through do not count.
     double usefulFraction =
         storedBytes
@@ -84,26 +83,7 @@ public record ScanBenchmark(QueryBenchmark.Options options, PrintWriter output) 
                 .valueStream()
                 .mapToDouble(node -> node.required("disk_bytes").asDouble())
                 .sum();
-    for (JsonNode node : report.required("nodes")) {
-      double bytes = node.required("disk_bytes").asDouble();
-      String nodeId = node.required("node_id").asString();
-      for (String rate :
-          Jdbc.queryStrings(
-              connection,
-              "SELECT disk_bytes_per_second FROM system.nodes WHERE role = 'worker' AND node_id = "
-                  + Jdbc.quoteLiteral(nodeId))) {
-        double sequentialSeconds = usefulFraction * bytes / Double.parseDouble(rate);
-        double busySeconds = node.required("disk_busy_seconds").asDouble();
-        output.printf(
-            "%7d  %-10s %9.1f %10.2f %7.2f %6.3f %17.3f%n",
-            columnCount,
-            nodeId,
-            bytes / 1e6,
-            seconds,
-            busySeconds,
-            sequentialSeconds / seconds,
-            sequentialSeconds / busySeconds);
-      }
-    }
+    new DiskShareReport(output)
+        .printRun(connection, String.valueOf(columnCount), usefulFraction, report);
   }
 }

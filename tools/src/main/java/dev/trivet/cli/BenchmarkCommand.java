@@ -2,6 +2,7 @@ package dev.trivet.cli;
 
 import dev.trivet.benchmark.Dataset;
 import dev.trivet.benchmark.DirectoryWorkload;
+import dev.trivet.benchmark.DiskShareReport;
 import dev.trivet.benchmark.FileCache;
 import dev.trivet.benchmark.QueryBenchmark;
 import dev.trivet.benchmark.ScanBenchmark;
@@ -248,9 +249,21 @@ final class BenchmarkCommand {
   @Command(
       name = "spill",
       description =
-          "Run joins of 1 to 10 times the cluster's memory, and one with a key of 5 times a worker's.",
+          "Run joins of 1 to 10 times the cluster's memory, and one with a key of 5 times a worker's, and print each worker's share of its disks' sequential rate.",
       footer = EXAMPLE + "spill --profile low-memory-4")
   int runSpill(@Mixin BenchmarkOptions options) throws IOException, SQLException {
-    return options.run(new SpillWorkload(options.readProfile()));
+    QueryBenchmark benchmark =
+        options.createQueryBenchmark(new SpillWorkload(options.readProfile()));
+    boolean isCorrect =
+        options.runOnCluster(
+            benchmark.dataset(),
+            (url, cpuClock) -> {
+              if (!benchmark.run(url, cpuClock, options.getOutput())) {
+                return false;
+              }
+              new DiskShareReport(options.getOutput()).printQueries(benchmark, url);
+              return true;
+            });
+    return isCorrect ? 0 : 1;
   }
 }
