@@ -48,6 +48,10 @@ final class SyntheticCatalog {
       double nullFraction,
       double storedBits,
       List<String> names) {
+    ColumnSpec withLast(long value) {
+      return new ColumnSpec(kind, first, value, nullFraction, storedBits, names);
+    }
+
     String formatValue(long value) {
       return value < names.size() ? names.get((int) value) : "value " + value;
     }
@@ -57,6 +61,11 @@ final class SyntheticCatalog {
 
   /** Returns the tables in the keyed layout, or else in the random one. */
   static List<Table> createTables(boolean keyed) {
+    return createTables(keyed, 1);
+  }
+
+  /** Returns tables with {@code sizeFactor} times as many facts. */
+  static List<Table> createTables(boolean keyed, double sizeFactor) {
     String schema = readFile(SCHEMA);
     Map<String, List<String>> lines = readStatisticsLines();
     List<Table> tables = new ArrayList<>();
@@ -67,7 +76,11 @@ final class SyntheticCatalog {
           TableDefinitions.define((Statement.CreateTable) parsed.statement());
       List<String> fields = lines.get(definition.name());
       TableStatistics statistics =
-          createStatistics(definition, Long.parseLong(fields.getFirst()), lines);
+          createStatistics(
+              definition,
+              scaleCount(definition.name(), Long.parseLong(fields.getFirst()), sizeFactor),
+              lines,
+              sizeFactor);
       StoredLoad load =
           new StoredLoad(tables.size(), statistics.rowCount(), BucketSet.of(IntStream.of(0)), 0, 0);
       tables.add(
@@ -75,6 +88,17 @@ final class SyntheticCatalog {
               tables.size(), definition.name(), definition.layout(), List.of(load), statistics, 0));
     }
     return tables;
+  }
+
+  /** Scales a table's rows or a column's values as the generator does. */
+  private static long scaleCount(String name, long count, double sizeFactor) {
+    if (name.matches("(store|product|supplier|promotion)(s|_id|_name)|brand")) {
+      return Math.round(count * Math.sqrt(sizeFactor));
+    }
+    return name.matches(
+            "(customer|basket|lot)(s|_id)|(batch|receipt)_code|sales|returns|inventory|store_prices")
+        ? Math.round(count * sizeFactor)
+        : count;
   }
 
   static String readFile(Path path) {
@@ -102,7 +126,7 @@ final class SyntheticCatalog {
   }
 
   private static TableStatistics createStatistics(
-      TableDefinition table, long rowCount, Map<String, List<String>> lines) {
+      TableDefinition table, long rowCount, Map<String, List<String>> lines, double sizeFactor) {
     int sampleRowCount = (int) Math.min(rowCount, TableStatistics.SAMPLE_ROW_COUNT);
     List<ColumnStatistics> columns = new ArrayList<>();
     List<Vector> sample = new ArrayList<>();
@@ -112,6 +136,8 @@ final class SyntheticCatalog {
           fields == null
               ? CONSTANT
               : parseSpec(fields, column.type().equals(DataType.DATE) ? FIRST_DAY : 0);
+      long valueCount = scaleCount(column.name(), spec.last() - spec.first() + 1, sizeFactor);
+      spec = spec.withLast(spec.first() + valueCount - 1);
       columns.add(createColumnStatistics(column, spec, rowCount));
       sample.add(createSample(column, spec, sampleRowCount));
     }
