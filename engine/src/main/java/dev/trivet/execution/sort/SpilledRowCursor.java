@@ -78,7 +78,8 @@ final class SpilledRowCursor implements RowCursor {
 
   private boolean tryShareBatch(long position) {
     Map.Entry<Long, WeakReference<Batch>> entry = sharedBatches.floorEntry(position);
-    if (entry != null && entry.getValue().get() instanceof Batch shared) {
+    Batch shared = entry == null ? null : entry.getValue().get();
+    if (entry != null && shared != null) {
       batch = shared;
       batchStart = entry.getKey();
     }
