@@ -4,6 +4,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,14 +24,16 @@ final class RpcServer {
 
   private record Handler<Q>(
       Class<Q> requestClass, Mode mode, Function<Call<Q>, ? extends Reply<?>> function) {
-    Reply<?> invoke(Peer peer, Frame frame, IoAccount account, Deduplicator received) {
+    Reply<?> invoke(Peer peer, Frame frame, IoAccount account, RpcServer server) {
       if (peer.getTokenScope() != null && mode != Mode.VIRTUAL_THREAD_WITH_TOKENS) {
         throw new TrivetException(
             SqlState.INSUFFICIENT_PRIVILEGE, "a token does not permit " + frame.name());
       }
+      Q request = Serialization.fromBytes(frame.body(), requestClass, server.received);
+      server.interceptor.accept(request);
       return function.apply(
           new Call<>(
-              Serialization.fromBytes(frame.body(), requestClass, received),
+              request,
               frame.payload(),
               account,
               peer.getNodeId(),
@@ -43,8 +46,14 @@ final class RpcServer {
   private final Map<String, Handler<?>> handlers = new ConcurrentHashMap<>();
   private final Deduplicator received = new Deduplicator(Deduplicator.RECEIVER_CAPACITY_BYTES);
 
+  private volatile Consumer<Object> interceptor = _ -> {};
+
   RpcServer(Network network) {
     this.network = network;
+  }
+
+  void setInterceptor(Consumer<Object> newInterceptor) {
+    interceptor = newInterceptor;
   }
 
   <Q> void register(
@@ -73,7 +82,7 @@ final class RpcServer {
 
   private Frame runHandler(Handler<?> handler, Peer peer, Frame request, IoAccount account) {
     try {
-      Reply<?> reply = handler.invoke(peer, request, account, received);
+      Reply<?> reply = handler.invoke(peer, request, account, this);
       byte[] body = Serialization.toBytes(reply.response());
       return Transport.checkSize(
           new Frame(

@@ -134,6 +134,11 @@ public final class Transport implements AutoCloseable {
     network.setFault(fault);
   }
 
+  /** Has {@code interceptor} run before each handler, to inject a fault at an exact step. */
+  public void setRequestInterceptor(Consumer<Object> interceptor) {
+    server.setInterceptor(interceptor);
+  }
+
   /** Sets the tick of {@link DeliveryTracker}, 1 s by default, from the next tick on. */
   public void setProbeInterval(Duration interval) {
     network.getProber().setInterval(interval);

@@ -10,6 +10,7 @@ import dev.trivet.io.Clock;
 import dev.trivet.io.DiskFault;
 import dev.trivet.io.Futures;
 import dev.trivet.io.NetworkFault;
+import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.storage.WriteSummary;
 import java.sql.Connection;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +99,7 @@ class FailureAttributionTest extends LoadFixture {
   void onlyCrashesOfTwoWorkersEndAQuery(boolean isCrash) throws Exception {
     startClusterWithTable(InProcessOptions.ofWorkers(3));
     commitLoad(0);
+    List<AtomicInteger> runCounts = List.of(countRuns("worker-0"), countRuns("worker-1"));
     try (Connection connection = cluster.connect();
         Statement statement = connection.createStatement()) {
       Future<?> result =
@@ -107,8 +110,11 @@ class FailureAttributionTest extends LoadFixture {
                       isCrash ? "58000" : "57014",
                       isCrash ? "worker-0, worker-1 crashed" : "user request"),
               Thread::startVirtualThread);
-      for (String nodeId : List.of("worker-0", "worker-1")) {
-        waitUntilRunningOn(nodeId);
+      for (int index : List.of(0, 1)) {
+        String nodeId = "worker-" + index;
+        // Two crashes in one run count as one, so the second must wait for the restart.
+        InProcessCluster.waitUntil(
+            nodeId + " runs the query", () -> runCounts.get(index).get() > index);
         if (!isCrash) {
           cluster.getWorker(nodeId).close();
         }
@@ -121,6 +127,16 @@ class FailureAttributionTest extends LoadFixture {
       }
       result.get();
     }
+  }
+
+  private AtomicInteger countRuns(String nodeId) {
+    AtomicInteger runCount = new AtomicInteger();
+    cluster
+        .getNode(nodeId)
+        .getTransport()
+        .setRequestInterceptor(
+            request -> runCount.addAndGet(request instanceof RunFragment ? 1 : 0));
+    return runCount;
   }
 
   private void waitUntilRunningOn(String nodeId) {

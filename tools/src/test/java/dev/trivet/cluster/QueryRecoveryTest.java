@@ -10,6 +10,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.Link;
 import dev.trivet.io.NetworkFault;
 import dev.trivet.node.NodeConfig.Throttles;
+import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.worker.Worker;
 import java.io.IOException;
@@ -25,8 +26,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -83,16 +86,17 @@ class QueryRecoveryTest extends ClusterFixture {
   void mirroredOutputIsNeverRecomputed(Fault fault) throws SQLException {
     try (SqlClient client = startLoadedCluster()) {
       client.execute("SET trivet.strategy = materialize_all; SET trivet.mirror_outputs = on");
-      String explain = "EXPLAIN (ANALYZE, FORMAT JSON) " + QUERY;
+      injectBefore(VICTIM, RunFragment.class, RunFragment::isResult, () -> inject(fault));
       JsonNode plan =
-          JsonMapper.shared().readTree(runWithFault(client, explain, fault, 0.8).getFirst());
+          JsonMapper.shared()
+              .readTree(client.selectRows("EXPLAIN (ANALYZE, FORMAT JSON) " + QUERY).getFirst());
       Set<String> repeatedFragments =
           plan.get("segments")
               .valueStream()
               .filter(segment -> segment.get("attempt_count").asInt() > 1)
               .map(segment -> segment.get("fragment_id").asString())
               .collect(toSet());
-      assertThat(repeatedFragments).hasSize(1).doesNotContain("0");
+      assertThat(repeatedFragments).containsExactly("2");
     }
   }
 
@@ -294,6 +298,23 @@ class QueryRecoveryTest extends ClusterFixture {
     assertThat(rows).as("the query when the fault strikes").isNotDone();
     inject(fault);
     return rows.join();
+  }
+
+  /** Runs {@code fault} before {@code nodeId} handles the first request that matches. */
+  private <Q> void injectBefore(
+      String nodeId, Class<Q> requestClass, Predicate<Q> matches, Runnable fault) {
+    AtomicBoolean isInjected = new AtomicBoolean();
+    cluster
+        .getNode(nodeId)
+        .getTransport()
+        .setRequestInterceptor(
+            request -> {
+              if (requestClass.isInstance(request)
+                  && matches.test(requestClass.cast(request))
+                  && !isInjected.getAndSet(true)) {
+                fault.run();
+              }
+            });
   }
 
   private void inject(Fault fault) {
