@@ -70,3 +70,4 @@ later loads would dominate. Sketches (1 KB a column) and string domains (up to 8
 `trivet benchmark large-statements` on 8 cores, seeds 0 to 1,999, in 4 min 34 s: 2,634 sessions succeeded and
 44 failed with 53200. No node exited, and none of 2,951 small joins failed; the slowest took 2.5 s. Sizes
 were first drawn with less skew, which found the faults above but would have taken about 15 minutes.
+Seeds 2,000 to 3,999, which no fix had seen, took 4 min 11 s: 2,605 and 82 sessions, and no violation.
