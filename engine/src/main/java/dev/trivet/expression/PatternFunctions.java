@@ -27,13 +27,13 @@ final class PatternFunctions {
     registry
         .define("similar_to", BOOLEAN, TEXT, TEXT, TEXT)
         .withOptional(1)
-        .computeBoolean(row -> createSimilarMatcher(row).findNext());
+        .computeBoolean(row -> containsMatch(getSimilarMatcher(row), row));
     registry
         .define("~", BOOLEAN, TEXT, TEXT)
-        .computeBoolean(row -> createMatcher(row, "").findNext());
+        .computeBoolean(row -> containsMatch(getMatcher(row, ""), row));
     registry
         .define("~*", BOOLEAN, TEXT, TEXT)
-        .computeBoolean(row -> createMatcher(row, "i").findNext());
+        .computeBoolean(row -> containsMatch(getMatcher(row, "i"), row));
     registry
         .define("regexp_like", BOOLEAN, TEXT, TEXT, TEXT)
         .withOptional(1)
@@ -49,7 +49,7 @@ final class PatternFunctions {
         .computeObject(row -> findGroup(createMatcher(row, ""), 1));
     registry
         .define("substring", TEXT, TEXT, TEXT, TEXT)
-        .computeObject(row -> findGroup(createSimilarMatcher(row), 1));
+        .computeObject(row -> findGroup(getSimilarMatcher(row).resetText(row.getString(0)), 1));
     registry
         .define("regexp_replace", TEXT, TEXT, TEXT, TEXT, TEXT)
         .withOptional(1)
@@ -69,19 +69,30 @@ final class PatternFunctions {
     if (flags.contains("g")) {
       throw Errors.createInvalidParameter("regexp_like() does not support the \"global\" option");
     }
-    return createMatcher(row, flags).findNext();
+    return containsMatch(getMatcher(row, flags), row);
   }
 
-  /** Matches the second argument against the first. Only the last may determine {@code flags}. */
+  private static boolean containsMatch(RegexMatcher matcher, Arguments row) {
+    ByteStringVector text = (ByteStringVector) row.getVector(0);
+    return matcher.containsMatch(
+        text.data(), text.getStart(row.getRow()), text.getEnd(row.getRow()));
+  }
+
+  /** Matches the second argument against the first. */
   private static RegexMatcher createMatcher(Arguments row, String flags) {
-    return row.getParsed(1, row.getCount() - 1, pattern -> new RegexMatcher(pattern, flags))
-        .resetText(row.getString(0));
+    ByteStringVector text = (ByteStringVector) row.getVector(0);
+    return getMatcher(row, flags)
+        .resetText(text.data(), text.getStart(row.getRow()), text.getEnd(row.getRow()));
   }
 
-  private static RegexMatcher createSimilarMatcher(Arguments row) {
+  /** Only the last argument may determine {@code flags}. */
+  private static RegexMatcher getMatcher(Arguments row, String flags) {
+    return row.getParsed(1, row.getCount() - 1, pattern -> new RegexMatcher(pattern, flags));
+  }
+
+  private static RegexMatcher getSimilarMatcher(Arguments row) {
     return row.getParsed(
-            1, 2, pattern -> SimilarPattern.compile(pattern, row.getString(2, DEFAULT_ESCAPE)))
-        .resetText(row.getString(0));
+        1, 2, pattern -> SimilarPattern.compile(pattern, row.getString(2, DEFAULT_ESCAPE)));
   }
 
   private static long countMatches(Arguments row) {

@@ -87,29 +87,14 @@ final class Transcendentals {
     return sum.pow(1 << halvingCount, context);
   }
 
-  /** Takes square roots until the value is near 1, and sums the series of artanh there. */
   private static BigDecimal evaluateLogarithm(BigDecimal value, MathContext context) {
-    BigDecimal reduced = value;
-    long factor = 2;
-    for (; Math.abs(estimateLog10(reduced)) > 0.1; factor *= 2) {
-      reduced = reduced.sqrt(context);
-    }
-    BigDecimal ratio =
-        reduced.subtract(BigDecimal.ONE).divide(reduced.add(BigDecimal.ONE), context);
-    BigDecimal square = ratio.multiply(ratio, context);
-    BigDecimal sum = BigDecimal.ZERO;
-    BigDecimal power = ratio;
-    for (int index = 1; estimateLog10(power.abs()) > -context.getPrecision(); index += 2) {
-      sum = sum.add(power.divide(BigDecimal.valueOf(index), context), context);
-      power = power.multiply(square, context);
-    }
-    return sum.multiply(BigDecimal.valueOf(factor));
+    return Logarithms.computeLogarithm(value, context.getPrecision() + GUARD_DIGITS);
   }
 
   /** Returns the decimal exponent of ln(value), as PostgreSQL estimates it. */
   private static int estimateLogarithmDigits(BigDecimal value) {
     BigDecimal distance = value.subtract(BigDecimal.ONE).abs();
-    if (distance.compareTo(new BigDecimal("0.1")) <= 0) {
+    if (distance.compareTo(BigDecimal.valueOf(1, 1)) <= 0) {
       return distance.signum() == 0 ? 0 : distance.precision() - distance.scale() - 1;
     }
     // It reads only the first two digits in base 10,000.

@@ -4,6 +4,7 @@ import dev.trivet.expression.regex.RegexNode.Assertion;
 import dev.trivet.expression.regex.RegexNode.CharacterSet;
 import dev.trivet.io.TimeSlice;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,17 @@ final class Automaton {
   /** Returns the earliest origin of a match that ends at the current offset, or NO_MATCH. */
   int getMatchOrigin() {
     return matchOrigin;
+  }
+
+  /** Returns the states that the paths would enter by {@code code}, without their closures. */
+  BitSet findTargets(int code) {
+    BitSet states = new BitSet();
+    for (int index = 0; index < pathsLength; index += 2) {
+      if (characterSets[paths[index]].test(code)) {
+        states.set(targets[paths[index]]);
+      }
+    }
+    return states;
   }
 
   /** Advances the paths whose origins are at most {@code maxOrigin}, and drops the others. */

@@ -2,6 +2,7 @@ package dev.trivet.expression.regex;
 
 import static dev.trivet.expression.regex.Automaton.NO_MATCH;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -29,6 +30,9 @@ public final class RegexMatcher {
   private int searchOffset;
   private boolean hasCaptures;
 
+  /** Null until the second search, since one does not repay its transitions. */
+  private @Nullable LazyDfa dfa;
+
   /** {@code flags} are those of {@code regexp_like}. */
   public RegexMatcher(String pattern, String flags) {
     RegexParser parser = new RegexParser(pattern, flags);
@@ -45,6 +49,31 @@ public final class RegexMatcher {
     text = newText;
     searchOffset = 0;
     return this;
+  }
+
+  /** Like {@link #resetText(String)}, for the UTF-8 text from {@code start} up to {@code end}. */
+  public RegexMatcher resetText(byte[] data, int start, int end) {
+    if (searchWithDfa(data, start, end) != LazyDfa.MISMATCH) {
+      return resetText(new String(data, start, end - start, StandardCharsets.UTF_8));
+    }
+    searchOffset = text.length() + 1;
+    return this;
+  }
+
+  /** Returns whether the UTF-8 text from {@code start} up to {@code end} has a match. */
+  public boolean containsMatch(byte[] data, int start, int end) {
+    int result = searchWithDfa(data, start, end);
+    return result == LazyDfa.UNDECIDED
+        ? resetText(new String(data, start, end - start, StandardCharsets.UTF_8)).findNext()
+        : result == LazyDfa.MATCH;
+  }
+
+  private int searchWithDfa(byte[] data, int start, int end) {
+    if (dfa == null) {
+      dfa = new LazyDfa(forward, root);
+      return LazyDfa.UNDECIDED;
+    }
+    return dfa.searchText(data, start, end);
   }
 
   /** Finds the next match in one pass over the text. */
