@@ -34,6 +34,11 @@ public final class ExpressionCompiler {
   /** Reads a long of any type as a BIGINT. Only the optimizer creates calls of it. */
   public static final String PHYSICAL_VALUE_FUNCTION = "physical_value";
 
+  /**
+   * The last step of {@code percentile_cont}, on two values and a weight. For the optimizer too.
+   */
+  public static final String INTERPOLATE_FUNCTION = "interpolate";
+
   private static final Set<String> CALENDAR_FUNCTIONS =
       Set.of("extract", "date_part", "date_trunc");
 
@@ -154,8 +159,17 @@ public final class ExpressionCompiler {
       return new LongArithmeticEvaluator(
           LongOperator.ADD, arguments.getFirst(), offset, TIMESTAMP, true);
     }
-    return new RowEvaluator(
-        FunctionRegistry.findImplementation(call), call.arguments(), arguments, call.type());
+    Implementation implementation =
+        call.function().equals(INTERPOLATE_FUNCTION)
+            ? Implementation.ofDouble(
+                row -> interpolateValues(row.getDouble(0), row.getDouble(1), row.getDouble(2)))
+            : FunctionRegistry.findImplementation(call);
+    return new RowEvaluator(implementation, call.arguments(), arguments, call.type());
+  }
+
+  /** Unlike the SQL operators, this overflows without an error. */
+  public static double interpolateValues(double lower, double upper, double weight) {
+    return weight == 0 ? lower : lower + weight * (upper - lower);
   }
 
   private CompiledExpression compileArithmetic(Call call, LongOperator operator) {

@@ -128,10 +128,24 @@ public sealed interface PlanNode {
     }
   }
 
-  /** Sorts its input, and emits the input columns and then the calls' outputs. */
+  /**
+   * Sorts its input, and emits the input columns and then the calls' outputs.
+   *
+   * @param rankLimit if not null, a later filter drops the rows beyond it and no other row's result
+   *     depends on them, so the window may omit any of them
+   */
   record Window(
-      PlanNode input, List<Column> partitionKeys, List<SortKey> order, List<WindowCall> calls)
+      PlanNode input,
+      List<Column> partitionKeys,
+      List<SortKey> order,
+      List<WindowCall> calls,
+      @Nullable RankLimit rankLimit)
       implements Unary {
+    public Window(
+        PlanNode input, List<Column> partitionKeys, List<SortKey> order, List<WindowCall> calls) {
+      this(input, partitionKeys, order, calls, null);
+    }
+
     @Override
     public List<Column> outputs() {
       return Stream.concat(input.outputs().stream(), calls.stream().map(WindowCall::output))
@@ -154,6 +168,14 @@ public sealed interface PlanNode {
    * sort's, the limit also applies to the rows of all tasks together.
    */
   record TopFilter(PlanNode input, SortKey key, int limit) implements Unary {}
+
+  /**
+   * Drops rows that a later {@link Window} would rank beyond {@code limit}, in physical plans only.
+   * It may keep some of them, and emits in any order.
+   */
+  record RankFilter(
+      PlanNode input, List<Column> partitionKeys, List<SortKey> order, RankLimit limit)
+      implements Unary {}
 
   /** UNION ALL. Each input's columns match {@code outputs} by position and type. */
   record Union(List<PlanNode> children, List<Column> outputs) implements PlanNode {}

@@ -7,7 +7,12 @@ import org.jspecify.annotations.Nullable;
 public record WindowCall(
     Column output, String function, List<Column> arguments, @Nullable Column filter, Frame frame) {
   /** The rows that a function sees, relative to the current row. */
-  public record Frame(FrameUnit unit, Bound start, Bound end) {}
+  public record Frame(FrameUnit unit, Bound start, Bound end) {
+    public boolean coversPartition() {
+      return start.kind == BoundKind.UNBOUNDED_PRECEDING
+          && end.kind == BoundKind.UNBOUNDED_FOLLOWING;
+    }
+  }
 
   /** How offsets are counted. */
   public enum FrameUnit {

@@ -18,12 +18,12 @@ import dev.trivet.optimizer.estimate.RowCountCorrection;
 import dev.trivet.optimizer.rewrite.ColumnPruner;
 import dev.trivet.optimizer.rewrite.Rewriter;
 import dev.trivet.optimizer.search.FinishedFragments;
-import dev.trivet.optimizer.search.GlobalWindows;
 import dev.trivet.optimizer.search.LateMaterialization;
 import dev.trivet.optimizer.search.PlanSearch;
 import dev.trivet.optimizer.search.SearchContext;
 import dev.trivet.optimizer.search.SemiJoinReduction;
 import dev.trivet.optimizer.search.TopRejoin;
+import dev.trivet.optimizer.skew.SkewRewriter;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.PlanNode;
@@ -105,11 +105,20 @@ public final class Optimizer {
             allocator,
             scan -> snapshot.getTable(scan.tableId()).getRowCount());
     estimator = new Estimator(snapshot, settings.rowCountFactors());
-    root = GlobalWindows.distribute(rewritten, resultColumns, estimator, allocator);
+    int laneCount = resources.workers().stream().mapToInt(Worker::laneCount).sum();
+    root =
+        settings.allows(Optimization.PARTITION_SPLITTING)
+            ? SkewRewriter.rewritePlan(
+                rewritten,
+                resultColumns,
+                estimator,
+                allocator,
+                laneCount,
+                settings.forces(Optimization.PARTITION_SPLITTING))
+            : rewritten;
     replicas =
         Plans.findNodes(logicalRoot, Scan.class).isEmpty()
-            ? Collections.nCopies(
-                resources.workers().stream().mapToInt(Worker::laneCount).sum(), List.of())
+            ? Collections.nCopies(laneCount, List.of())
             : snapshot.getScanPlacement().replicas();
     largestTableRowCount =
         Plans.findNodes(logicalRoot, Scan.class).stream()

@@ -140,6 +140,8 @@ public record PlannerSettings(
     TOP_THRESHOLDS,
     /** Computing only those groups of a subquery that its join can match. */
     SEMI_JOIN_REDUCTION,
+    /** Spreading a large window partition, or a large group of a percentile, over all lanes. */
+    PARTITION_SPLITTING,
     EAGER_AGGREGATION,
     LATE_LOOKUPS
   }
@@ -177,6 +179,7 @@ public record PlannerSettings(
                 value,
                 Optimization.REPLANNING,
                 Optimization.SEMI_JOIN_REDUCTION,
+                Optimization.PARTITION_SPLITTING,
                 Optimization.LATE_LOOKUPS)
             : forcedOptimizations,
         name.equals(DISK_RATE_FACTOR) ? parseRateFactor(name, value) : diskRateFactor,

@@ -23,14 +23,20 @@ final class SqlFileTest {
   private static final List<PlanShape> SHAPES =
       List.of(
           new PlanShape("balanced", "auto", "on", 0, 2048),
-          new PlanShape("balanced", "auto", "on", 0, 7, "semi_join_reduction, late_lookups"),
+          new PlanShape(
+              "balanced",
+              "auto",
+              "on",
+              0,
+              7,
+              "semi_join_reduction, late_lookups, partition_splitting"),
           new PlanShape(
               "materialize_all",
               "auto",
               "on",
               0,
               2048,
-              "replanning, semi_join_reduction, late_lookups"),
+              "replanning, semi_join_reduction, late_lookups, partition_splitting"),
           new PlanShape("balanced", "repartition", "off", 1, 1),
           new PlanShape("left_deep", "auto", "off", 1, 2),
           new PlanShape("left_deep", "repartition", "on", 0, 5),

@@ -88,9 +88,12 @@ final class GroupStates implements AutoCloseable {
     return table.computeTags(table.pack(batch.selectColumns(keyIndexes)));
   }
 
-  void add(Batch batch) {
+  /** Returns each row's group, in an array that is valid until the next call. */
+  int[] add(Batch batch) {
     ensureCapacity(table.getNeededCapacity(batch.rowCount()));
-    accumulate(batch, table.findOrAdd(batch.selectColumns(keyIndexes)));
+    int[] groups = table.findOrAdd(batch.selectColumns(keyIndexes));
+    accumulate(batch, groups);
+    return groups;
   }
 
   /** Aggregates the rows of existing groups, and writes the others to {@code writer}. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A key that packs into few bits is its own tag in the {@link GroupIndex}. Any other key is
  * tagged by its hash, and each match is then verified one column at a time.
  */
-final class GroupTable {
+public final class GroupTable {
   private static final int MAX_CACHED_GROUP_COUNT = 1 << 14;
 
   private final List<DataType> types;
@@ -48,7 +48,7 @@ final class GroupTable {
   private int[] groups = new int[0];
   private int[] rows = new int[0];
 
-  GroupTable(List<Field> fields) {
+  public GroupTable(List<Field> fields) {
     this(fields, GroupIndex.MAX_TAG_BITS);
   }
 
@@ -71,7 +71,7 @@ final class GroupTable {
     gatherer = new BatchGatherer(originalKeys == null ? packedTypes.size() : types.size());
   }
 
-  int getGroupCount() {
+  public int getGroupCount() {
     return index.getGroupCount();
   }
 
@@ -80,7 +80,7 @@ final class GroupTable {
     return (int) Math.min(getGroupCount() + rowCount, isKeyTag ? 1L << tagBits : Long.MAX_VALUE);
   }
 
-  void grow(int capacity) {
+  public void grow(int capacity) {
     index.grow(capacity);
   }
 
@@ -97,7 +97,7 @@ final class GroupTable {
   }
 
   /** Returns each row's group, in an array that is valid until the next lookup. */
-  int[] findOrAdd(Batch keys) {
+  public int[] findOrAdd(Batch keys) {
     return lookUp(keys, true);
   }
 
@@ -135,11 +135,11 @@ final class GroupTable {
     }
   }
 
-  long getGrowthBytes() {
+  public long getGrowthBytes() {
     return packedKeys.getGrowthBytes() + (originalKeys == null ? 0 : originalKeys.getGrowthBytes());
   }
 
-  long getRetainedBytes() {
+  public long getRetainedBytes() {
     return index.getRetainedBytes()
         + packedKeys.getRetainedBytes()
         + (originalKeys == null ? 0 : originalKeys.getRetainedBytes());

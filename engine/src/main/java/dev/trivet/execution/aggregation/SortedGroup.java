@@ -13,6 +13,7 @@ import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.execution.sort.RowCursor;
 import dev.trivet.expression.ConstantFolder;
 import dev.trivet.expression.Constants;
+import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.expression.Functions;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Expression;
@@ -91,7 +92,8 @@ record SortedGroup(RowCursor cursor, long start, long count) {
     }
     Constant upper = getValue(type, 1, (long) index + 1);
     if (type.isFloatingPoint()) {
-      return Constants.ofDouble(toDouble(lower) + weight * (toDouble(upper) - toDouble(lower)));
+      return Constants.ofDouble(
+          ExpressionCompiler.interpolateValues(toDouble(lower), toDouble(upper), weight));
     }
     Expression distance = Functions.resolve("-", List.of(upper, lower));
     Expression step = Functions.resolve("*", List.of(distance, Constants.ofDouble(weight)));

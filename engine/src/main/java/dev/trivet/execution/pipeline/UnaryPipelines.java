@@ -8,6 +8,7 @@ import dev.trivet.execution.aggregation.AggregationOperator;
 import dev.trivet.execution.sort.ParallelSort;
 import dev.trivet.execution.sort.SortOperator;
 import dev.trivet.execution.sort.TopFilterOperator;
+import dev.trivet.execution.window.RankFilterOperator;
 import dev.trivet.execution.window.WindowOperator;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode.Aggregate;
@@ -16,6 +17,7 @@ import dev.trivet.plan.PlanNode.Expand;
 import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.RankFilter;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
@@ -75,18 +77,13 @@ final class UnaryPipelines {
     };
   }
 
-  /** All lanes sort, and lane 0 merges, so that later operators keep the order. */
+  /** All lanes sort and merge, into lane 0's sink, so that later operators keep the order. */
   private void sortRows(Sort node, Pipeline input, List<BatchSink> sinks) {
     ParallelSort sort =
         new ParallelSort(node, executor.analysis.getFields(node.input()), executor.context);
     input.run(LaneSinks.wrapEach(sinks, _ -> sort.openInput()));
-    executor.runLanes(
-        lane -> {
-          if (lane == 0) {
-            sort.emitRows(sinks.get(lane));
-          }
-          sinks.get(lane).finish();
-        });
+    sort.emitRows(sinks.getFirst(), task -> executor.runLanes(_ -> task.run()));
+    executor.runLanes(lane -> sinks.get(lane).finish());
   }
 
   private List<BatchSink> createOperators(Unary node, int task, List<BatchSink> sinks) {
@@ -106,6 +103,7 @@ final class UnaryPipelines {
       case Aggregate aggregate -> AggregationOperator.create(aggregate, fields, context, sink);
       case Sort sort -> SortOperator.create(sort, fields, context, sink);
       case TopFilter top -> new TopFilterOperator(top, context, sink);
+      case RankFilter filter -> RankFilterOperator.createPartial(filter, fields, context, sink);
       case Window window -> WindowOperator.create(window, fields, context, sink);
       case Shared _, PerBucket _, Exchange _ ->
           throw new IllegalArgumentException("not an operator: " + node);

@@ -116,7 +116,7 @@ public final class ExternalSorter implements AutoCloseable {
   }
 
   private int[] sortAndTruncate(Batch rows) {
-    int[] sortedRows = new RowSorter(rows, order, context).sort();
+    int[] sortedRows = new RowSorter(rows, order, context::checkpoint).sort();
     if (sortedRows.length < limit) {
       return sortedRows;
     }

@@ -9,6 +9,7 @@ import dev.trivet.execution.OperatorContext;
 import dev.trivet.plan.PlanNode;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 
 /** A {@link PlanNode.Sort} whose inputs are each sorted on their own thread, and then merged. */
 public final class ParallelSort {
@@ -44,16 +45,33 @@ public final class ParallelSort {
     };
   }
 
-  /** Pushes the result into {@code sink} without finishing it, once all inputs are finished. */
-  public void emitRows(BatchSink sink) {
-    try (BatchReader reader =
-        sortedInputs.size() == 1
-            ? sortedInputs.getFirst()
-            : new MergingReader(sortedInputs, types, order, context.getBatchRowCount())) {
-      reader.transferTo(new LimitSink(node.offset(), node.limit(), sink));
+  /**
+   * Pushes the result into {@code sink} without finishing it, once all inputs are finished.
+   *
+   * @param laneRunner runs its argument on all lanes at once, and waits for them
+   */
+  public void emitRows(BatchSink sink, Consumer<Runnable> laneRunner) {
+    int batchRowCount = context.getBatchRowCount();
+    try {
+      if (sortedInputs.size() == 1) {
+        sortedInputs.getFirst().transferTo(new LimitSink(node.offset(), node.limit(), sink));
+      } else {
+        RangeMerger merger =
+            new RangeMerger(sortedInputs, types, order, node.offset(), node.limit(), batchRowCount);
+        laneRunner.accept(
+            () ->
+                merger.mergeRanges(
+                    context::checkpoint, batches -> () -> pushBatches(batches, sink)));
+      }
     } finally {
+      sortedInputs.forEach(BatchReader::close);
       sorters.forEach(ExternalSorter::close);
       sortedInputs.clear();
     }
+  }
+
+  private static boolean pushBatches(List<Batch> batches, BatchSink sink) {
+    batches.stream().takeWhile(_ -> sink.needsInput()).forEach(sink::accept);
+    return sink.needsInput();
   }
 }

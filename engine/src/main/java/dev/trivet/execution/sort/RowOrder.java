@@ -23,6 +23,15 @@ public record RowOrder(Key... keys) {
           ? Keys.compare(type, right, rightRow, left, leftRow)
           : Keys.compare(type, left, leftRow, right, rightRow);
     }
+
+    /** Returns a long whose order never contradicts this key's. NULL ties with an extreme value. */
+    public long getPrefix(Vector vector, int row) {
+      if (vector.isNull(row)) {
+        return nullsFirst ? Long.MIN_VALUE : Long.MAX_VALUE;
+      }
+      long prefix = KeyPrefixes.getPrefix(type, vector, row, 0);
+      return descending ? ~prefix : prefix;
+    }
   }
 
   /** Returns the order of {@code keys} over batches of {@code columns}. */

@@ -2,7 +2,6 @@ package dev.trivet.execution.sort;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Vector;
-import dev.trivet.execution.OperatorContext;
 import java.util.Arrays;
 
 /**
@@ -11,8 +10,8 @@ import java.util.Arrays;
  * <p>Each step packs the differing high bits of a range's key prefixes above the row numbers, sorts
  * those longs, and refines each run of ties. Rows are compared one by one only in short runs.
  */
-final class RowSorter {
-  static final int BYTES_PER_ROW = Integer.BYTES + Long.BYTES;
+public final class RowSorter {
+  public static final int BYTES_PER_ROW = Integer.BYTES + Long.BYTES;
 
   private static final int MIN_PREFIX_SORT_LENGTH = 8;
 
@@ -21,15 +20,15 @@ final class RowSorter {
 
   private final Batch batch;
   private final RowOrder order;
-  private final OperatorContext context;
+  private final Runnable checkpoint;
   private final int[] rows;
   private final long[] entries;
   private final int rowBits;
 
-  RowSorter(Batch batch, RowOrder order, OperatorContext context) {
+  public RowSorter(Batch batch, RowOrder order, Runnable checkpoint) {
     this.batch = batch;
     this.order = order;
-    this.context = context;
+    this.checkpoint = checkpoint;
     rows = new int[batch.rowCount()];
     entries = new long[batch.rowCount()];
     rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(batch.rowCount());
@@ -38,6 +37,33 @@ final class RowSorter {
   int[] sort() {
     Arrays.setAll(rows, row -> row);
     sortByKey(0, rows.length, 0, 0);
+    return rows;
+  }
+
+  /**
+   * Sorts by each row's entry of {@code groups}, and then each group that has {@code minRowCount}.
+   *
+   * @param groupEnds zeros, one for each group number. Receives the groups' ends in the result.
+   */
+  public int[] sortGroups(int[] groups, int[] groupEnds, int minRowCount) {
+    for (int row = 0; row < rows.length; row++) {
+      groupEnds[groups[row]]++;
+    }
+    for (int group = 0, start = 0; group < groupEnds.length; group++) {
+      start += groupEnds[group];
+      groupEnds[group] = start - groupEnds[group];
+    }
+    for (int row = 0; row < rows.length; row++) {
+      rows[groupEnds[groups[row]]++] = row;
+    }
+    for (int group = 0, start = 0; group < groupEnds.length; start = groupEnds[group++]) {
+      if (group % Batch.DEFAULT_ROW_COUNT == 0) {
+        checkpoint.run();
+      }
+      if (groupEnds[group] - start >= minRowCount) {
+        sortByKey(start, groupEnds[group], 0, 0);
+      }
+    }
     return rows;
   }
 
@@ -73,7 +99,7 @@ final class RowSorter {
       return;
     }
     if (end - start >= Batch.DEFAULT_ROW_COUNT) {
-      context.checkpoint();
+      checkpoint.run();
     }
     int droppedBits = packPrefixes(start, end, order.keys()[keyIndex], offset);
     Arrays.sort(entries, start, end);

@@ -39,7 +39,7 @@ public final class SortOperator implements BatchSink {
   @Override
   public void finish() {
     input.finish();
-    sort.emitRows(downstream);
+    sort.emitRows(downstream, Runnable::run);
     downstream.finish();
   }
 

@@ -10,6 +10,7 @@ import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.sort.ExternalSorter;
 import dev.trivet.execution.sort.RowCursor;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.RankLimit;
 import java.util.Arrays;
 import java.util.List;
 
@@ -43,7 +44,15 @@ public final class WindowOperator implements BatchSink {
       List<Field> inputFields,
       OperatorContext context,
       BatchSink downstream) {
-    return new WindowOperator(node, inputFields, context, downstream);
+    BatchSink window = new WindowOperator(node, inputFields, context, downstream);
+    RankLimit limit = node.rankLimit();
+    return limit == null
+        ? window
+        : RankFilterOperator.createFinal(
+            new PlanNode.RankFilter(node.input(), node.partitionKeys(), node.order(), limit),
+            inputFields,
+            context,
+            window);
   }
 
   @Override

@@ -41,6 +41,7 @@ public final class CostModel {
   private final Map<Integer, Tasks> firstTasks = new HashMap<>();
   private final double totalCpuCores;
   private final double cpuTimeFactor;
+  private final int laneCount;
   private final double memoryLimitBytes;
   private final Sizing smallestWorker;
   private final int broadcastMessageBytes;
@@ -54,6 +55,7 @@ public final class CostModel {
     resources.workers().forEach(worker -> workers.put(worker.nodeId(), worker));
     totalCpuCores = resources.workers().stream().mapToDouble(Worker::cpuCores).sum();
     cpuTimeFactor = resources.cpuTimeFactor();
+    laneCount = resources.workers().stream().mapToInt(Worker::laneCount).max().orElseThrow();
     memoryLimitBytes =
         USABLE_MEMORY_FRACTION
             * resources.workers().stream().mapToDouble(Worker::memoryBytes).min().orElseThrow();
@@ -215,6 +217,19 @@ public final class CostModel {
         tasks.linkSecondsPerByte() * rest + single.linkSecondsPerByte() * fraction,
         tasks.cpuFactor() * rest + single.cpuFactor() * fraction,
         tasks.memoryFactor() * rest + fraction);
+  }
+
+  /** Returns the most lanes that a task has. */
+  public int getLaneCount() {
+    return laneCount;
+  }
+
+  /**
+   * Returns the CPU time that takes as long on {@code tasks} as {@code nanos} does if one lane has
+   * to spend {@code fraction} of it.
+   */
+  public double addLaneSkew(double nanos, double fraction, Tasks tasks) {
+    return nanos * Math.max(1, fraction * cpuTimeFactor / tasks.cpuFactor());
   }
 
   /** Returns the work of a repartitioning that grows with its rows. */

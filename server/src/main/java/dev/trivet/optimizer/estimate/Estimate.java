@@ -104,6 +104,18 @@ public record Estimate(
   }
 
   /**
+   * Returns the part of the rows that the most frequent value of {@code keys} has, NULL included.
+   */
+  public double findLargestFraction(List<Column> keys) {
+    double fraction = 1;
+    for (Column key : keys) {
+      ColumnEstimate column = getColumn(key);
+      fraction *= Math.max(column.nullFraction(), column.getLargestFraction());
+    }
+    return Math.max(fraction, 1 / Math.min(rowCount, countKeyCombinations(keys)));
+  }
+
+  /**
    * Returns the expected number of distinct values in {@code drawCount} draws from {@code
    * valueCount}.
    */

@@ -19,6 +19,7 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
 import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.RankFilter;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Shared;
@@ -28,6 +29,7 @@ import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.PlanNode.Window;
+import dev.trivet.plan.RankLimit;
 import dev.trivet.plan.Routing;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -177,7 +179,12 @@ final class PipelinePrinter {
           (aggregate.partial() ? "Partial aggregate" : "Aggregate")
               + (perBucket ? " per bucket" : "")
               + describeKeys(aggregate.keys());
-      case Window window -> "Window" + describeKeys(window.partitionKeys());
+      case Window window ->
+          "Window" + describeKeys(window.partitionKeys()) + describeLimit(window.rankLimit());
+      case RankFilter filter ->
+          "Partial rank filter"
+              + describeKeys(filter.partitionKeys())
+              + describeLimit(filter.limit());
       case Sort sort ->
           (sort.keys().isEmpty()
                   ? "Take rows"
@@ -189,6 +196,10 @@ final class PipelinePrinter {
       case Exchange exchange -> describeRouting(exchange.routing()) + describeRows(exchange.id());
       case Project _, PerBucket _, Shared _ -> node.getClass().getSimpleName();
     };
+  }
+
+  private static String describeLimit(@Nullable RankLimit limit) {
+    return limit == null ? "" : ", up to rank " + limit.maxRank();
   }
 
   private static String describeRouting(Routing routing) {

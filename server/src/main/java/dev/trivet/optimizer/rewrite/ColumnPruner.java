@@ -13,6 +13,7 @@ import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.RankFilter;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
@@ -76,7 +77,7 @@ public final class ColumnPruner {
               pruneExactly(top.input(), PlanNodes.concat(outputs, List.of(top.key().column()))));
       case Union union -> pruneUnion(union, outputs);
       case Shared shared -> pruneShared(shared, outputs);
-      case ReadOutput _, PerBucket _, Exchange _ ->
+      case ReadOutput _, PerBucket _, RankFilter _, Exchange _ ->
           throw new IllegalArgumentException(
               "not a logical node: " + node.getClass().getSimpleName());
     };
@@ -164,7 +165,11 @@ public final class ColumnPruner {
       }
     }
     return new Window(
-        pruneExactly(window.input(), read), window.partitionKeys(), window.order(), calls);
+        pruneExactly(window.input(), read),
+        window.partitionKeys(),
+        window.order(),
+        calls,
+        window.rankLimit());
   }
 
   private PlanNode pruneUnion(Union union, List<Column> outputs) {

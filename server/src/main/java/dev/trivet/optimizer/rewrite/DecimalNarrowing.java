@@ -19,7 +19,9 @@ import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.Values;
+import dev.trivet.plan.PlanNode.Window;
 import dev.trivet.plan.Plans;
+import dev.trivet.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -94,6 +96,7 @@ final class DecimalNarrowing {
       }
       case Project project -> narrowProject(project);
       case Aggregate aggregate -> narrowAggregate(aggregate);
+      case Window window -> narrowWindow(window);
       default -> PlanNodes.mapChildren(node, this::narrowPlan);
     };
   }
@@ -121,38 +124,72 @@ final class DecimalNarrowing {
   }
 
   private PlanNode narrowAggregate(Aggregate aggregate) {
-    boolean acceptsNarrowInput =
-        aggregate.calls().stream()
-            .allMatch(
-                call ->
-                    NARROW_ARGUMENT_FUNCTIONS.contains(call.function())
-                        || Column.getTypes(call.arguments()).stream()
-                            .noneMatch(
-                                type ->
-                                    ExpressionNarrowing.isWide(type)
-                                        || type.equals(DataType.NUMERIC)));
     PlanNode input =
-        acceptsNarrowInput ? narrowNode(aggregate.input()) : narrowPlan(aggregate.input());
+        aggregate.calls().stream()
+                .allMatch(call -> acceptsNarrowInput(call.function(), call.arguments()))
+            ? narrowNode(aggregate.input())
+            : narrowPlan(aggregate.input());
     List<AggregateCall> calls = new ArrayList<>();
     for (AggregateCall original : aggregate.calls()) {
       AggregateCall call = DistinctAggregates.bindCall(original, narrowColumns, original.filter());
-      Column output = call.output();
-      if (call.function().equals("sum")
-          && ExpressionNarrowing.isWide(output.type())
-          && fitsLong(call.arguments().getFirst(), input)) {
-        output = narrowColumns.computeIfAbsent(output, this::allocateNarrowColumn);
-      }
-      boolean isExtreme = call.function().equals("min") || call.function().equals("max");
-      if (isExtreme && !call.arguments().equals(original.arguments())) {
-        DataType type = call.arguments().getFirst().type();
-        output =
-            narrowColumns.computeIfAbsent(output, wide -> allocator.allocate(wide.name(), type));
-      }
+      Column output = narrowOutput(call.output(), call.function(), original.arguments(), input);
       calls.add(
           new AggregateCall(
               output, call.function(), call.arguments(), false, call.filter(), call.order()));
     }
     return new Aggregate(input, renameAll(aggregate.keys()), calls, false);
+  }
+
+  private PlanNode narrowWindow(Window window) {
+    // The offset of a RANGE frame has the type of the sort key.
+    PlanNode input =
+        window.calls().stream()
+                .allMatch(
+                    call ->
+                        acceptsNarrowInput(call.function(), call.arguments())
+                            && !hasRangeOffset(call.frame()))
+            ? narrowNode(window.input())
+            : narrowPlan(window.input());
+    List<WindowCall> calls = new ArrayList<>();
+    for (WindowCall call : window.calls()) {
+      Column output = narrowOutput(call.output(), call.function(), call.arguments(), input);
+      calls.add(
+          new WindowCall(
+              output, call.function(), renameAll(call.arguments()), call.filter(), call.frame()));
+    }
+    return new Window(
+        input,
+        renameAll(window.partitionKeys()),
+        DistinctAggregates.renameKeys(window.order(), narrowColumns),
+        calls,
+        window.rankLimit());
+  }
+
+  private static boolean hasRangeOffset(WindowCall.Frame frame) {
+    return frame.unit() == WindowCall.FrameUnit.RANGE
+        && (frame.start().offset() != null || frame.end().offset() != null);
+  }
+
+  private static boolean acceptsNarrowInput(String function, List<Column> arguments) {
+    return NARROW_ARGUMENT_FUNCTIONS.contains(function)
+        || Column.getTypes(arguments).stream()
+            .noneMatch(type -> ExpressionNarrowing.isWide(type) || type.equals(DataType.NUMERIC));
+  }
+
+  /** Returns the column that a call with the original {@code arguments} now emits. */
+  private Column narrowOutput(
+      Column output, String function, List<Column> arguments, PlanNode input) {
+    List<Column> narrowArguments = renameAll(arguments);
+    if (function.equals("sum")
+        && ExpressionNarrowing.isWide(output.type())
+        && fitsLong(narrowArguments.getFirst(), input)) {
+      return narrowColumns.computeIfAbsent(output, this::allocateNarrowColumn);
+    }
+    if ((function.equals("min") || function.equals("max")) && !narrowArguments.equals(arguments)) {
+      return narrowColumns.computeIfAbsent(
+          output, wide -> allocator.allocate(wide.name(), narrowArguments.getFirst().type()));
+    }
+    return output;
   }
 
   /** Returns whether the sum of {@code argument} over all rows of {@code input} fits 18 digits. */

@@ -177,12 +177,7 @@ final class DistinctAggregates {
 
   static List<SortKey> renameKeys(List<SortKey> keys, Map<Column, Column> renames) {
     return keys.stream()
-        .map(
-            key ->
-                new SortKey(
-                    renames.getOrDefault(key.column(), key.column()),
-                    key.descending(),
-                    key.nullsFirst()))
+        .map(key -> key.withColumn(renames.getOrDefault(key.column(), key.column())))
         .toList();
   }
 

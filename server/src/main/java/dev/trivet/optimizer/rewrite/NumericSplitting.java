@@ -246,7 +246,8 @@ final class NumericSplitting {
             splitting.defineArguments(window.input()),
             window.partitionKeys().stream().map(this::getValueColumn).toList(),
             getValueKeys(window.order()),
-            calls));
+            calls,
+            window.rankLimit()));
   }
 
   private Expression rewriteExpression(Expression expression) {

@@ -17,6 +17,7 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Leaf;
 import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.RankFilter;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
@@ -70,7 +71,10 @@ public final class PlanNodes {
       case Aggregate aggregate ->
           new Aggregate(input, aggregate.keys(), aggregate.calls(), aggregate.partial());
       case Window window ->
-          new Window(input, window.partitionKeys(), window.order(), window.calls());
+          new Window(
+              input, window.partitionKeys(), window.order(), window.calls(), window.rankLimit());
+      case RankFilter filter ->
+          new RankFilter(input, filter.partitionKeys(), filter.order(), filter.limit());
       case Sort sort -> new Sort(input, sort.keys(), sort.offset(), sort.limit());
       case TopFilter top -> new TopFilter(input, top.key(), top.limit());
       case Shared shared -> new Shared(shared.id(), input);

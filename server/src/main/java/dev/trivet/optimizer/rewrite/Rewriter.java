@@ -25,6 +25,7 @@ public final class Rewriter {
     plan = PlanNodes.transformBottomUp(plan, Simplifier::simplify);
     plan = SharedFilters.pushIntoSharedInputs(PredicatePushdown.push(plan, List.of()));
     plan = ColumnPruner.prune(plan, resultColumns);
+    plan = PlanNodes.transformBottomUp(plan, RankLimits::rewrite);
     plan = PlanNodes.transformBottomUp(plan, new DistinctAggregates(allocator)::rewrite);
     plan = PlanNodes.transformBottomUp(plan, new AggregateSimplifier(allocator)::rewrite);
     plan = new NumericSplitting(allocator).splitPlan(plan);

@@ -1,11 +1,11 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.execution.aggregation.ReductionPolicy;
 import dev.trivet.execution.aggregation.SplitAggregates;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
 import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.optimizer.cost.Work;
-import dev.trivet.optimizer.estimate.ColumnEstimate;
 import dev.trivet.optimizer.estimate.Estimate;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.optimizer.rewrite.PlanNodes;
@@ -25,10 +25,14 @@ final class AggregatePlanner {
   /** A partial aggregate that keeps more of its rows costs more CPU than it saves. */
   private static final double MAX_PARTIAL_OUTPUT_FRACTION = 0.6;
 
+  /** A partial aggregate with more of the memory may leave too little for the final one. */
+  private static final double MAX_PARTIAL_MEMORY_FRACTION = 0.25;
+
   private final CostModel model;
   private final Aggregate aggregate;
   private final Estimate input;
   private final double keyCombinationCount;
+  private final double largestGroupFraction;
   private final RowSize outputSize;
   private final @Nullable SplitAggregates split;
   private final Frontier results;
@@ -40,6 +44,7 @@ final class AggregatePlanner {
     input = context.estimator().estimate(aggregate.input());
     keyCombinationCount =
         context.estimator().countKeyCombinations(aggregate.input(), aggregate.keys());
+    largestGroupFraction = input.findLargestFraction(aggregate.keys());
     outputSize = context.estimator().estimateSize(aggregate);
     split = SplitAggregates.split(aggregate.calls(), context.allocator());
     results = new Frontier(context);
@@ -52,7 +57,7 @@ final class AggregatePlanner {
   Frontier plan(Frontier inputs, List<List<Column>> colocatingKeys) {
     for (Candidate candidate : inputs.getCandidates()) {
       if (candidate.distribution().keepsGroupsTogether(aggregate.keys())) {
-        results.add(addFinalStep(candidate, aggregate.calls()));
+        results.add(aggregateLocally(candidate));
       }
     }
     for (Candidate candidate : inputs.getExchangeSources()) {
@@ -67,36 +72,62 @@ final class AggregatePlanner {
               candidate.distribution(),
               0);
       Candidate partial = addPartialStep(narrowed);
-      if (partial != null && split != null) {
-        addExchanged(partial, split.finalCalls(), colocatingKeys, /* isPartial= */ true);
+      boolean isReduced =
+          partial != null
+              && partial.size().rowCount()
+                  <= MAX_PARTIAL_OUTPUT_FRACTION * narrowed.size().rowCount()
+                      + countLanes(narrowed);
+      if (partial != null) {
+        // A step that combines only a hot group does not protect an exchange by fewer keys.
+        addExchanged(partial, isReduced ? colocatingKeys : List.of(), /* isPartial= */ true);
       }
       if (partial == null
-          || partial.size().rowCount()
-              > MAX_PARTIAL_OUTPUT_FRACTION * narrowed.size().rowCount()
-                  + narrowed.getTasks().taskCount()) {
-        addExchanged(narrowed, aggregate.calls(), colocatingKeys, /* isPartial= */ false);
+          || !isReduced
+          || partial.cost().heldBytes() - narrowed.cost().heldBytes()
+              > MAX_PARTIAL_MEMORY_FRACTION * model.getMemoryLimitBytes()) {
+        addExchanged(narrowed, colocatingKeys, /* isPartial= */ false);
       }
     }
     return results.trim();
   }
 
+  /**
+   * The lanes of a task exchange rows before a final step, so a partial step pays here too. It is
+   * judged by the groups of all lanes together, since a group's rows are usually stored together.
+   */
+  private Candidate aggregateLocally(Candidate candidate) {
+    boolean mayReduce =
+        aggregate.keys().isEmpty()
+            || hasComputedKey()
+            || hasHotGroup(candidate)
+            || outputSize.rowCount() <= MAX_PARTIAL_OUTPUT_FRACTION * candidate.size().rowCount();
+    if (split == null || model.getLaneCount() == 1 || !mayReduce) {
+      return addFinalStep(candidate, /* isPartial= */ false);
+    }
+    int laneCount = countLanes(candidate);
+    double laneGroupCount =
+        Math.min(
+            outputSize.rowCount() / candidate.getTasks().taskCount(),
+            MAX_PARTIAL_OUTPUT_FRACTION * candidate.size().rowCount() / laneCount);
+    return addFinalStep(
+        addPartialTables(candidate, split.partialCalls(), laneGroupCount, candidate.distribution()),
+        /* isPartial= */ true);
+  }
+
   private void addExchanged(
-      Candidate candidate,
-      List<AggregateCall> calls,
-      List<List<Column>> colocatingKeys,
-      boolean isPartial) {
+      Candidate candidate, List<List<Column>> colocatingKeys, boolean isPartial) {
     List<Column> keys = aggregate.keys();
     RowSize rows = candidate.size();
     Tasks tasks =
         keys.isEmpty()
             ? model.getSingleTask()
             : model.chooseReceivers(rows.getEncodedBytes(), rows.rowCount());
-    results.add(addFinalStep(repartition(candidate, keys, tasks, isPartial), calls));
+    results.add(addFinalStep(repartition(candidate, keys, tasks, isPartial), isPartial));
     for (List<Column> colocating : colocatingKeys) {
       if (keys.containsAll(colocating)) {
         results.add(
             addFinalStep(
-                repartition(candidate, colocating, model.getScanTasks(), isPartial), calls));
+                repartition(candidate, colocating, model.getScanTasks(), isPartial), isPartial));
       }
     }
   }
@@ -104,16 +135,12 @@ final class AggregatePlanner {
   /** All rows of one key value reach one task, and NULL is a value like any other. */
   private Candidate repartition(
       Candidate candidate, List<Column> keys, Tasks tasks, boolean isPartial) {
-    double hotFraction = 1;
-    for (Column key : keys) {
-      ColumnEstimate column = input.getColumn(key);
-      hotFraction *= Math.max(column.nullFraction(), column.getLargestFraction());
-    }
+    double hotFraction = input.findLargestFraction(keys);
     if (isPartial) {
-      // Each task sends one row for each of the value's groups.
+      // Each lane sends one row for each of the value's groups.
       List<Column> otherKeys =
           aggregate.keys().stream().filter(key -> !keys.contains(key)).toList();
-      double rowCount = candidate.getTasks().taskCount() * input.countKeyCombinations(otherKeys);
+      double rowCount = countLanes(candidate) * input.countKeyCombinations(otherKeys);
       hotFraction = Math.min(hotFraction, rowCount / candidate.size().rowCount());
     }
     double largestFraction =
@@ -127,23 +154,41 @@ final class AggregatePlanner {
     if (split == null) {
       return null;
     }
-    int taskCount = candidate.getTasks().taskCount();
-    double taskRowCount = candidate.size().rowCount() / taskCount;
-    double taskGroupCount = Estimate.countDistinctDraws(keyCombinationCount, taskRowCount);
+    double laneRowCount = candidate.size().rowCount() / countLanes(candidate);
+    double laneGroupCount = Estimate.countDistinctDraws(keyCombinationCount, laneRowCount);
     if (hasComputedKey()) {
       // Its distinct count is only an upper bound, and a partial step that does not reduce bypasses
       // itself.
-      taskGroupCount = Math.min(taskGroupCount, MAX_PARTIAL_OUTPUT_FRACTION * taskRowCount);
+      laneGroupCount = Math.min(laneGroupCount, MAX_PARTIAL_OUTPUT_FRACTION * laneRowCount);
     }
-    if (!aggregate.keys().isEmpty()
-        && taskGroupCount > MAX_PARTIAL_OUTPUT_FRACTION * taskRowCount) {
-      return null;
-    }
-    List<AggregateCall> calls = split.partialCalls();
+    return aggregate.keys().isEmpty()
+            || hasHotGroup(candidate)
+            || laneGroupCount <= MAX_PARTIAL_OUTPUT_FRACTION * laneRowCount
+        ? addPartialTables(
+            candidate,
+            split.partialCalls(),
+            laneGroupCount,
+            Distribution.ofTasks(candidate.getTasks()))
+        : null;
+  }
+
+  /** Each lane has a table of its own. */
+  private Candidate addPartialTables(
+      Candidate candidate, List<AggregateCall> calls, double laneGroupCount, Distribution output) {
+    int laneCount = countLanes(candidate);
+    Tasks tasks = candidate.getTasks();
     List<Column> outputs =
         PlanNodes.concat(aggregate.keys(), calls.stream().map(AggregateCall::output).toList());
-    RowSize partialSize = input.getSize(outputs).withRowCount(taskGroupCount * taskCount);
-    double workerBytes = partialSize.getTableBytes() * candidate.getTasks().memoryFactor();
+    RowSize partialSize = input.getSize(outputs).withRowCount(laneGroupCount * laneCount);
+    double tableGroupCount =
+        output.bucketLocal()
+            ? Math.min(
+                ReductionPolicy.MAX_GROUP_COUNT,
+                laneGroupCount * tasks.taskCount() / model.getBucketCount())
+            : laneGroupCount;
+    double workerBytes =
+        partialSize.withRowCount(tableGroupCount * laneCount).getTableBytes()
+            * tasks.memoryFactor();
     double residentFraction = model.getResidentFraction(candidate.cost().heldBytes(), workerBytes);
     // A table that does not fit is flushed whenever it is full, and then reduces less.
     partialSize =
@@ -152,25 +197,36 @@ final class AggregatePlanner {
                 candidate.size().rowCount(),
                 partialSize.rowCount() / Math.max(0.01, residentFraction)));
     Work work =
-        candidate
-            .getTasks()
-            .getCpuWork(getAggregationNanos(candidate.size(), partialSize, taskCount, calls));
+        tasks.getCpuWork(getAggregationNanos(candidate.size(), partialSize, laneCount, calls));
     return new Candidate(
         new Step.Operator(
             candidate, node -> new Aggregate(node, aggregate.keys(), calls, true), false),
         partialSize,
-        Distribution.ofTasks(candidate.getTasks()),
+        output,
         candidate.cost().addStage(work, workerBytes * residentFraction),
-        new BitSet());
+        output.bucketLocal() ? candidate.sourceIds() : new BitSet());
+  }
+
+  private int countLanes(Candidate candidate) {
+    return candidate.getTasks().taskCount() * model.getLaneCount();
+  }
+
+  /**
+   * Returns whether one group has more than a lane's share of the rows, and several on each lane.
+   */
+  private boolean hasHotGroup(Candidate candidate) {
+    double laneCount = countLanes(candidate);
+    return largestGroupFraction
+        > Math.max(1 / laneCount, 2 * laneCount / candidate.size().rowCount());
   }
 
   private boolean hasComputedKey() {
     return aggregate.keys().stream().anyMatch(key -> input.getColumn(key).origin() == null);
   }
 
-  private Candidate addFinalStep(Candidate candidate, List<AggregateCall> calls) {
-    Map<Column, Expression> definitions =
-        split == null || calls.equals(aggregate.calls()) ? Map.of() : split.results();
+  private Candidate addFinalStep(Candidate candidate, boolean isPartial) {
+    Map<Column, Expression> definitions = split != null && isPartial ? split.results() : Map.of();
+    List<AggregateCall> calls = split != null && isPartial ? split.finalCalls() : aggregate.calls();
     UnaryOperator<PlanNode> factory =
         node ->
             PlanNodes.defineColumns(
@@ -179,13 +235,19 @@ final class AggregatePlanner {
                 definitions);
     Distribution distribution = candidate.distribution();
     Tasks tasks = distribution.tasks();
+    int tableCount =
+        model.getLaneCount()
+            * (distribution.bucketLocal() ? model.getBucketCount() : tasks.taskCount());
+    double cpuNanos =
+        model.addLaneSkew(
+            getAggregationNanos(candidate.size(), outputSize, tableCount, calls),
+            isPartial ? 1 / outputSize.rowCount() : largestGroupFraction,
+            tasks);
     if (distribution.bucketLocal()) {
-      double cpuNanos =
-          getAggregationNanos(candidate.size(), outputSize, model.getBucketCount(), calls);
       return candidate.addBucketOperator(
           factory, outputSize, cpuNanos, outputSize.getTableBytes(), model);
     }
-    double cpuNanos = getAggregationNanos(candidate.size(), outputSize, tasks.taskCount(), calls);
+
     double stateBytes =
         split == null ? candidate.size().getTableBytes() : outputSize.getTableBytes();
     return candidate.addBlockingOperator(

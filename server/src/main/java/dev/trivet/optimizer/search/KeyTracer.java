@@ -12,6 +12,7 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
 import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.RankFilter;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.Union;
@@ -82,6 +83,8 @@ final class KeyTracer {
       case Exchange exchange -> trace(exchange.input(), column, true);
       case Aggregate aggregate when aggregate.keys().contains(column) ->
           trace(aggregate.input(), column, crossesExchange);
+      case RankFilter filter when filter.partitionKeys().contains(column) ->
+          trace(filter.input(), column, crossesExchange);
       case Window window when window.partitionKeys().contains(column) ->
           trace(window.input(), column, crossesExchange);
       case Project project when findDefinition(project, column) instanceof Column source ->

@@ -3,15 +3,20 @@ package dev.trivet.optimizer.search;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
 import dev.trivet.optimizer.cost.Tasks;
+import dev.trivet.optimizer.estimate.Estimate;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.RankFilter;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
 import dev.trivet.plan.PlanNode.Window;
+import dev.trivet.plan.RankLimit;
 import dev.trivet.plan.SortKey;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Plans the operators that order rows: sorts, limits, windows and top-N filters. */
 final class SortPlanner {
@@ -38,34 +43,73 @@ final class SortPlanner {
    * keys.
    */
   Candidate planWindow(Window window, Candidate input, List<Column> keys) {
-    RowSize rows = input.size();
+    Estimate estimate = estimator.estimate(window.input());
+    boolean isLocal = input.distribution().keepsGroupsTogether(keys);
+    RankLimit limit = window.rankLimit();
     Candidate partitioned = input;
+    double maxFraction = 1;
+    if (limit != null && (!isLocal || model.getLaneCount() > 1)) {
+      partitioned = addRankFilter(window, limit, input);
+      maxFraction = 1 / estimate.countKeyCombinations(keys);
+    }
+    RowSize rows = partitioned.size();
     if (keys.isEmpty()) {
-      partitioned = input.gather(model);
-    } else if (!input.distribution().keepsGroupsTogether(keys)) {
+      partitioned = partitioned.gather(model);
+    } else if (!isLocal) {
       Tasks tasks = model.chooseReceivers(rows.getEncodedBytes(), rows.rowCount());
       partitioned =
-          input.repartition(
+          partitioned.repartition(
               keys,
-              model.addSkew(
-                  tasks, 1 / estimator.estimate(window.input()).countKeyCombinations(keys)),
+              model.addSkew(tasks, Math.min(maxFraction, estimate.findLargestFraction(keys))),
               model);
     }
-    if (partitioned.distribution().bucketLocal()) {
-      return partitioned.addBucketOperator(
-          node -> PlanNodes.replaceInput(window, node),
-          estimator.estimateSize(window),
-          CpuCosts.getSortNanos(rows.rowCount(), rows.rowCount() / model.getBucketCount()),
-          rows.getTableBytes(),
-          model);
-    }
-    return partitioned.addBlockingOperator(
-        node -> PlanNodes.replaceInput(window, node),
-        estimator.estimateSize(window),
-        partitioned.distribution(),
-        CpuCosts.getSortNanos(rows.rowCount(), rows.rowCount()),
-        rows.getTableBytes(),
-        model);
+    RowSize sorted =
+        limit == null
+            ? rows
+            : rows.withRowCount(Math.min(rows.rowCount(), countRankedRows(window, limit, 1)));
+    boolean isPerBucket = partitioned.distribution().bucketLocal();
+    double cpuNanos =
+        model.addLaneSkew(
+            CpuCosts.getSortNanos(
+                rows.rowCount(), sorted.rowCount() / (isPerBucket ? model.getBucketCount() : 1)),
+            Math.min(maxFraction, estimate.findLargestFraction(window.partitionKeys())),
+            partitioned.getTasks());
+    UnaryOperator<PlanNode> factory = node -> PlanNodes.replaceInput(window, node);
+    RowSize outputSize = estimator.estimateSize(window);
+    return isPerBucket
+        ? partitioned.addBucketOperator(
+            factory, outputSize, cpuNanos, sorted.getTableBytes(), model)
+        : partitioned.addBlockingOperator(
+            factory,
+            outputSize,
+            partitioned.distribution(),
+            cpuNanos,
+            sorted.getTableBytes(),
+            model);
+  }
+
+  /** The filter is planned whatever the estimates, since rows bypass it if it drops few. */
+  private Candidate addRankFilter(Window window, RankLimit limit, Candidate input) {
+    int laneCount = input.getTasks().taskCount() * model.getLaneCount();
+    RowSize rows = input.size();
+    RowSize kept =
+        rows.withRowCount(Math.min(rows.rowCount(), countRankedRows(window, limit, laneCount)));
+    return input.addOperator(
+        node -> new RankFilter(node, window.partitionKeys(), window.order(), limit),
+        kept,
+        input.distribution(),
+        CpuCosts.getLookupNanos(
+                rows.rowCount(), window.partitionKeys().size(), kept.getTableBytes() / laneCount)
+            + CpuCosts.getCopyNanos(kept));
+  }
+
+  /** Returns the most rows that {@code filterCount} filters keep of equal parts of the input. */
+  private double countRankedRows(Window window, RankLimit limit, int filterCount) {
+    return (double) limit.maxRank()
+        * filterCount
+        * Estimate.countDistinctDraws(
+            estimator.countKeyCombinations(window.input(), window.partitionKeys()),
+            estimator.estimate(window.input()).rowCount() / filterCount);
   }
 
   /**

@@ -81,7 +81,8 @@ public final class ColumnRenamer {
               input,
               renameColumns(window.partitionKeys()),
               renameOrder(window.order()),
-              window.calls().stream().map(this::renameWindowCall).toList());
+              window.calls().stream().map(this::renameWindowCall).toList(),
+              window.rankLimit());
       case PlanNode.Sort sort ->
           new PlanNode.Sort(input, renameOrder(sort.keys()), sort.offset(), sort.limit());
       case PlanNode.Shared shared -> keepsSharing ? new PlanNode.Shared(shared.id(), input) : input;

@@ -38,7 +38,9 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
             .toList();
     // Not drawn, so that each seed keeps its query.
     String forced =
-        settings.hashCode() % 3 == 0 ? "replanning, semi_join_reduction, late_lookups" : "";
+        settings.hashCode() % 3 == 0
+            ? "replanning, semi_join_reduction, late_lookups, partition_splitting"
+            : "";
     return Stream.concat(
             settings.stream(), Stream.of("SET trivet.forced_optimizations = '" + forced + "'"))
         .toList();

@@ -1,0 +1,107 @@
+package dev.trivet.execution.window;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.BatchSplitter;
+import dev.trivet.columnar.Field;
+import dev.trivet.execution.MemoryReservation;
+import dev.trivet.execution.OperatorContext;
+import dev.trivet.execution.aggregation.ReductionPolicy;
+import dev.trivet.plan.PlanNode.RankFilter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The operator of a {@link RankFilter}. It never spills, because it may emit rows at any time. */
+public final class RankFilterOperator implements BatchSink {
+  /** Keeps every array, and the count of partitions, far below their limits. */
+  private static final long MAX_RETAINED_BYTES = 1L << 29;
+
+  /** Before an exchange, rows that pile up as ties are not worth more than this. */
+  private static final long MAX_PARTIAL_BYTES = 64L << 20;
+
+  private final RankFilter node;
+  private final List<Field> fields;
+  private final OperatorContext context;
+  private final BatchSink downstream;
+  private final MemoryReservation memory;
+
+  /**
+   * Null if the operator sees whole partitions, and therefore saves a sort whatever their count.
+   */
+  private final @Nullable ReductionPolicy policy;
+
+  private RankedRows rows;
+
+  private RankFilterOperator(
+      RankFilter node,
+      List<Field> fields,
+      @Nullable ReductionPolicy policy,
+      OperatorContext context,
+      BatchSink downstream) {
+    this.node = node;
+    this.fields = fields;
+    this.policy = policy;
+    this.context = context;
+    this.downstream = downstream;
+    memory = context.createReservation();
+    rows = new RankedRows(node, fields, context);
+  }
+
+  /** Creates an operator that precedes an exchange, and that rows bypass if it drops few. */
+  public static BatchSink createPartial(
+      RankFilter node, List<Field> fields, OperatorContext context, BatchSink downstream) {
+    return new RankFilterOperator(node, fields, new ReductionPolicy(), context, downstream);
+  }
+
+  /** Creates an operator that holds its rows for as long as it has memory. */
+  static BatchSink createFinal(
+      RankFilter node, List<Field> fields, OperatorContext context, BatchSink downstream) {
+    return new RankFilterOperator(node, fields, null, context, downstream);
+  }
+
+  @Override
+  public void accept(Batch batch) {
+    if (policy != null && policy.tryBypass(batch.rowCount())) {
+      downstream.accept(batch);
+      return;
+    }
+    int[] groups = rows.add(batch);
+    long bytes = rows.getRetainedBytes();
+    boolean isFull = bytes > MAX_RETAINED_BYTES;
+    if (policy != null) {
+      policy.recordRows(groups, batch.rowCount());
+      isFull =
+          bytes > MAX_PARTIAL_BYTES
+              || rows.getGroupCount() + batch.rowCount() > ReductionPolicy.MAX_GROUP_COUNT
+              || policy.isSampleUnreduced(rows.getGroupCount());
+    }
+    // Growth and compaction each need a second copy.
+    if (isFull || (2 * bytes > memory.getBytes() && !memory.tryResize(2 * bytes))) {
+      flush();
+    }
+  }
+
+  @Override
+  public void finish() {
+    flush();
+    downstream.finish();
+  }
+
+  @Override
+  public boolean needsInput() {
+    return downstream.needsInput();
+  }
+
+  private void flush() {
+    Batch kept = rows.compact();
+    memory.resize(Math.min(memory.getBytes() / 2, rows.getRetainedBytes()));
+    rows = new RankedRows(node, fields, context);
+    if (policy != null) {
+      policy.recordFlush(kept.rowCount());
+    }
+    if (kept.rowCount() > 0) {
+      new BatchSplitter(context.getBatchRowCount(), downstream).accept(kept);
+    }
+    memory.close();
+  }
+}
