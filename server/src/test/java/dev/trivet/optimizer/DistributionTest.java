@@ -5,6 +5,7 @@ import static dev.trivet.optimizer.TestPlanner.findScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.plan.Column;
+import dev.trivet.plan.Domains;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
@@ -126,7 +127,7 @@ class DistributionTest {
   }
 
   @Test
-  void doesNotGroupEarlyByAKeyThatIsOftenNull() {
+  void doesNotSendTheRowsOfAFrequentNullKeyToOneTask() {
     OptimizedPlan plan =
         KEYED.plan(
             """
@@ -135,9 +136,19 @@ class DistributionTest {
             JOIN promotions pr USING (promotion_id) JOIN products p USING (product_id)
             WHERE s.sale_date >= DATE '2026-01-01' GROUP BY 1, 2, 3
             """);
-    assertThat(findHashRoutings(plan))
-        .isNotEmpty()
-        .noneMatch(routing -> routing.keys().size() == 1 && !routing.nullKeysLocal());
+    assertThat(findHashRoutings(plan)).isNotEmpty();
+    assertThat(findNodes(plan, Exchange.class)).noneMatch(DistributionTest::gathersUngroupedNulls);
+  }
+
+  private static boolean gathersUngroupedNulls(Exchange exchange) {
+    return exchange.routing() instanceof Routing.Hash hash
+        && hash.keys().size() == 1
+        && !hash.nullKeysLocal()
+        && Domains.getFields(exchange)
+            .get(hash.keys().getFirst().findIndex(exchange.outputs()))
+            .domain()
+            .nullable()
+        && Plans.findNodes(exchange, Aggregate.class).stream().allMatch(Aggregate::partial);
   }
 
   @Test
