@@ -8,6 +8,7 @@ import dev.trivet.copy.RecordConverter;
 import dev.trivet.copy.RecordReader;
 import dev.trivet.copy.TextRecord;
 import dev.trivet.copy.ValueErrors;
+import dev.trivet.loader.DataFile.Split;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -83,6 +84,7 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
                 new Split(
                     path,
                     range.getSizeBytes(),
+                    /* readerBytes= */ 0,
                     ColumnMatcher.findAbsentColumns(fieldIndexes),
                     () -> openBatches(header, range, columns, fieldIndexes)))
         .toList();

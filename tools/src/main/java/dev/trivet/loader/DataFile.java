@@ -24,7 +24,13 @@ interface DataFile {
   /**
    * A part of a file that one thread reads. {@code opener} gives batches of the table's columns.
    * They are NULL in those whose indexes are in {@code absentColumns}.
+   *
+   * @param readerBytes the heap that the reader needs beside a few batches
    */
   record Split(
-      Path file, long sizeBytes, List<Integer> absentColumns, Callable<BatchReader> opener) {}
+      Path file,
+      long sizeBytes,
+      long readerBytes,
+      List<Integer> absentColumns,
+      Callable<BatchReader> opener) {}
 }

@@ -20,8 +20,10 @@ public final class FileLoader {
 
   static {
     HARDWOOD_LOG.setLevel(Level.WARNING);
-    // By default each column of each thread decodes 8 pages ahead, and a page can be a whole chunk.
-    System.getProperties().putIfAbsent("hardwood.internal.maxOutstanding", "2");
+    System.getProperties()
+        .putIfAbsent(
+            "hardwood.internal.maxOutstanding",
+            Integer.toString(ParquetMemory.READ_AHEAD_PAGE_COUNT));
   }
 
   private FileLoader() {}

@@ -21,6 +21,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,12 +70,19 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
       for (int field : fieldIndexes) {
         sources.add(field == RecordConverter.ABSENT ? null : fields.get(field));
       }
-      return groupRowGroups(reader.getFileMetaData().rowGroups()).stream()
+      List<RowGroup> rowGroups = reader.getFileMetaData().rowGroups();
+      long readerBytes =
+          rowGroups.isEmpty()
+              ? 0
+              : ParquetMemory.estimateReaderBytes(
+                  path, Collections.max(rowGroups, Comparator.comparingLong(RowGroup::numRows)));
+      return groupRowGroups(rowGroups).stream()
           .map(
               range ->
                   new Split(
                       path,
                       range.getSizeBytes(),
+                      readerBytes,
                       ColumnMatcher.findAbsentColumns(fieldIndexes),
                       () -> new RangeReader(range, columns, sources)))
           .toList();

@@ -23,15 +23,25 @@ import java.util.stream.Stream;
 /** One thread's share of a load: it takes splits from a shared queue until none is left. */
 record SplitWriter(Transport transport, LoadTarget target, Queue<Split> splits) {
   /**
-   * The heap that one thread needs: its write buffer, and the decoded pages that it reads ahead.
+   * The heap that one thread typically needs: its write buffer, and the decoded pages that it reads
+   * ahead.
    */
   static final long THREAD_MEMORY_BYTES = 160 << 20;
+
+  /** A buffer grows by doubling, and partitioning copies a column at a time. */
+  private static final long WRITER_BYTES = LoadWriter.DEFAULT_BUFFER_BYTES * 5L / 2;
 
   private static final int THREADS_PER_EVENT_LOOP = 8;
 
   /** Writes all splits to the workers. The first failure stops the other threads. */
   static WriteSummary writeAll(LoadTicket ticket, List<Split> splits, LoadRequest request) {
-    int threadCount = Math.clamp(splits.size(), 1, request.threadCount());
+    long threadBytes =
+        WRITER_BYTES + splits.stream().mapToLong(Split::readerBytes).reduce(0, Math::max);
+    int threadCount =
+        Math.clamp(
+            Math.min(splits.size(), Runtime.getRuntime().maxMemory() / threadBytes),
+            1,
+            request.threadCount());
     TransportConfig config =
         new TransportConfig(
             "loader-" + UUID.randomUUID(),

@@ -4,6 +4,7 @@ import static dev.trivet.loader.SingleValueParquet.CONVERTED_TYPE;
 import static dev.trivet.loader.SingleValueParquet.LOGICAL_TYPE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.cli.TrivetCommand;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -16,6 +17,9 @@ import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Loads files that DuckDB writes, and those of {@code write_parquet_fixtures.py}. */
@@ -52,6 +56,38 @@ class ParquetLoadTest extends LoadTestBase {
             + "|-1234567890123456789012.345|é|null|1969-12-31|2024-01-02 03:04:05.678"
             + "|2024-01-02 03:04:05.678901|2024-01-02 03:04:05+00|1 mon 2 days 00:00:03"
             + "|00112233-4455-6677-8899-aabbccddeeff");
+  }
+
+  @Test
+  @Tag("external")
+  void usesOnlyAsManyThreadsAsTheHeapHoldsPagesFor() throws Exception {
+    String columns =
+        IntStream.range(0, 60)
+            .mapToObj(i -> "range %% 3 AS c%d".formatted(i))
+            .collect(Collectors.joining(", "));
+    Path file = writeParquet("wide", "SELECT " + columns + " FROM range(400000)", "");
+    for (int copy = 1; copy < 8; copy++) {
+      Files.copy(file, directory.resolve(copy + ".parquet"));
+    }
+
+    Process loader =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx600m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-cp",
+                System.getProperty("java.class.path"),
+                TrivetCommand.class.getName(),
+                "load",
+                "--url=" + cluster.getUrl(),
+                "--threads=8",
+                "--create",
+                "wide",
+                directory.toString())
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(loader.inputReader().readAllAsString()).contains("Loaded 3,200,000 rows");
   }
 
   @Test
