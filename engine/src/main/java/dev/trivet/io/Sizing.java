@@ -63,9 +63,13 @@ public record Sizing(long memoryBytes, int laneCount) {
     return Math.max(256 << 20, 2 * getColumnBufferBytes());
   }
 
-  /** Returns the size of a sequential disk request of a load, a copy or a scrub. */
-  public int getBackgroundRequestBytes() {
-    return Math.clamp(memoryBytes / 1024, 64 << 10, 16 << 20);
+  /**
+   * Returns the size of a sequential disk request of a load, a copy or a scrub: {@code
+   * diskRequestBytes} as far as memory allows, and on flash enough to hide a request's CPU cost.
+   */
+  public int getBackgroundRequestBytes(long diskRequestBytes) {
+    return Math.clamp(
+        Math.min(memoryBytes / 1024, Math.max(diskRequestBytes, 1 << 20)), 64 << 10, 16 << 20);
   }
 
   /**

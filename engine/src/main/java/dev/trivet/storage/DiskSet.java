@@ -38,7 +38,8 @@ final class DiskSet {
 
   /** Returns the size of a sequential request of a load, a copy or a scrub. */
   int getRequestBytes() {
-    return sizing.getBackgroundRequestBytes();
+    return sizing.getBackgroundRequestBytes(
+        disks.stream().mapToLong(disk -> disk.getRates().getRequestBytes()).max().orElseThrow());
   }
 
   List<Disk> getDisks() {

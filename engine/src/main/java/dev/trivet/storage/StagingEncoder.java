@@ -73,10 +73,12 @@ final class StagingEncoder {
     int maxEntryCount = rows.rowCount() / MIN_ROWS_PER_DICTIONARY_ENTRY;
     int savedBytes = 0;
     for (int column = 0; column < rows.columns().length; column++) {
-      if (rows.getColumn(column) instanceof BytesVector strings
-          && DictionaryBuilder.encodeStrings(
-                  strings, rows.rowCount(), maxEntryCount, MAX_BATCH_BYTES)
-              instanceof DictionaryVector coded) {
+      if (!(rows.getColumn(column) instanceof BytesVector strings)) {
+        continue;
+      }
+      DictionaryVector coded =
+          DictionaryBuilder.encodeStrings(strings, rows.rowCount(), maxEntryCount, MAX_BATCH_BYTES);
+      if (coded != null) {
         rows.columns()[column] = coded;
         Dictionary dictionary = coded.dictionary();
         savedBytes +=

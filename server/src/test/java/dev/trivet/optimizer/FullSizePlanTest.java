@@ -70,7 +70,7 @@ class FullSizePlanTest {
   @ValueSource(ints = {240, 1000})
   void requestsAndMessagesSuitTheirDevices(int workerCount) {
     int requestBytes = new DiskRates(DISK_BYTES_PER_SECOND, SEEK_SECONDS).getRequestBytes();
-    for (int bytes : List.of(requestBytes, NODE.getBackgroundRequestBytes())) {
+    for (int bytes : List.of(requestBytes, NODE.getBackgroundRequestBytes(requestBytes))) {
       assertThat(bytes / (bytes + SEEK_BYTES))
           .as("share of the sequential rate")
           .isGreaterThan(0.9);

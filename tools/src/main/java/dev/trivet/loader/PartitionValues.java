@@ -88,7 +88,8 @@ record PartitionValues(Map<String, String> valuesByName, FieldParsers parsers) {
         ? split
         : new DataFile.Split(
             split.file(),
-            split.sizeBytes(), split.readerBytes(),
+            split.sizeBytes(),
+            split.readerBytes(),
             split.absentColumns().stream().filter(index -> !values.containsKey(index)).toList(),
             () -> new FilledReader(split.opener().call(), values));
   }

@@ -45,7 +45,7 @@ class CompactorTest {
       assertThat(loads).hasSizeLessThan(25);
     }
 
-    assertThat(rewrittenRowCount).isLessThan(4 * loadCount * rowsPerLoad);
+    assertThat(rewrittenRowCount).isLessThan(4L * loadCount * rowsPerLoad);
   }
 
   @Test
