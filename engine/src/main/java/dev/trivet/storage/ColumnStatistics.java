@@ -39,6 +39,39 @@ public record ColumnStatistics(
     return new ColumnStatistics(domain, 0, DistinctCount.EMPTY, List.of(), 0, 0, null);
   }
 
+  static ColumnStatistics ofNulls(DataType type, long rowCount) {
+    Domain domain = createEmpty(type).domain.withNullable(rowCount > 0);
+    return new ColumnStatistics(domain, rowCount, DistinctCount.EMPTY, List.of(), 0, 0, null);
+  }
+
+  /** Returns these statistics in a table whose columns had {@code oldIndexes}. */
+  ColumnStatistics mapReference(List<Integer> oldIndexes) {
+    int newIndex = referenceIndex == null ? -1 : oldIndexes.indexOf(referenceIndex);
+    return new ColumnStatistics(
+        domain,
+        nullCount,
+        distinct,
+        frequentValues,
+        valueBytes,
+        storedBytes,
+        newIndex < 0 ? null : newIndex);
+  }
+
+  ColumnStatistics scaleCounts(double fraction) {
+    return new ColumnStatistics(
+        domain,
+        Math.round(nullCount * fraction),
+        distinct,
+        frequentValues.stream()
+            .map(
+                frequent ->
+                    new FrequentValue(frequent.value, Math.round(frequent.rowCount * fraction)))
+            .toList(),
+        Math.round(valueBytes * fraction),
+        Math.round(storedBytes * fraction),
+        referenceIndex);
+  }
+
   /** Returns the estimated number of distinct non-NULL values. */
   public long getDistinctCount() {
     return domain.values() != null ? domain.values().size() : distinct.estimate();

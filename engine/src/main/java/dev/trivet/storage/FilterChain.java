@@ -64,6 +64,7 @@ final class FilterChain {
   }
 
   private final Stage[] stages;
+  private final boolean isPure;
   private final int[] survivors;
   private final int[] passed;
   private final int[] runStarts;
@@ -75,15 +76,17 @@ final class FilterChain {
         filters.stream()
             .map(filter -> new Stage(filter, request.getTableColumns(filter.getColumnIndexes())))
             .toArray(Stage[]::new);
-    survivors = new int[stages.length == 0 ? 0 : ChunkEncoder.PAGE_ROW_COUNT];
+    isPure = filters.stream().allMatch(ScanFilter::isPure);
+    boolean passesAllRows = stages.length == 0 && request.table().deletionLoads().isEmpty();
+    survivors = new int[passesAllRows ? 0 : ChunkEncoder.PAGE_ROW_COUNT];
     passed = new int[survivors.length];
     runStarts = new int[survivors.length / MIN_ROWS_PER_TESTED_RUN];
   }
 
-  boolean mayMatch(RowGroupIndex rowGroup, int page) {
+  boolean mayMatch(RowGroupView rowGroup, int page) {
     for (Stage stage : stages) {
       for (int i = 0; i < stage.columns.length; i++) {
-        PageBounds bounds = rowGroup.getChunk(stage.columns[i]).bounds();
+        PageBounds bounds = rowGroup.getBounds(stage.columns[i]);
         stage.minimums[i] = bounds.getMinimum(page);
         stage.maximums[i] = bounds.getMaximum(page);
       }
@@ -104,6 +107,27 @@ final class FilterChain {
     }
     selection = ALL_ROWS;
     int count = cursor.getRowCount();
+    int deletedCount = cursor.countDeletedRows();
+    if (deletedCount == 0) {
+      return applyStages(cursor, count);
+    }
+    if (deletedCount == count) {
+      return 0;
+    }
+    // Whole pages filter fastest, but a deleted row must not raise an error.
+    return isPure
+        ? dropDeletedRows(cursor, applyStages(cursor, count))
+        : applyStages(cursor, dropDeletedRows(cursor, count));
+  }
+
+  private int dropDeletedRows(PageCursor cursor, int count) {
+    int liveCount = cursor.selectLiveRows(selection, count, survivors);
+    selection = survivors;
+    return liveCount;
+  }
+
+  private int applyStages(PageCursor cursor, int selectedCount) {
+    int count = selectedCount;
     for (int i = 0; i < stages.length && count > 0; i++) {
       if (stages[i].suspendedPageCount > 0) {
         stages[i].suspendedPageCount--;

@@ -146,7 +146,7 @@ final class LoadCompactor {
       TableVersion table = request.source().selectLoad(load);
       int childCount = request.bucketCount() / table.bucketCount();
       int[] parents = ownBuckets.stream().map(bucket -> bucket / childCount).distinct().toArray();
-      int[] columns = IntStream.range(0, table.types().size()).toArray();
+      int[] columns = IntStream.range(0, request.layout().columns().size()).toArray();
       while (scans.size() >= MAX_OPEN_SCAN_COUNT
           || scans.stream().mapToLong(LoadScan::bytes).sum() >= MAX_OPEN_SCAN_BYTES) {
         stageNextLoad();
@@ -162,7 +162,7 @@ final class LoadCompactor {
       LoadScan scan = scans.remove();
       SectionSplitter splitter =
           new SectionSplitter(request.layout(), scan.bucketCount, request.bucketCount());
-      BatchBuilder rows = new BatchBuilder(request.source().types());
+      BatchBuilder rows = new BatchBuilder(request.layout().getTypes());
       try (TableScan reader = scan.reader) {
         for (Batch batch = reader.read(); batch != null; batch = reader.read()) {
           int[] rowBuckets = splitter.assignBuckets(reader.getBucket(), batch);

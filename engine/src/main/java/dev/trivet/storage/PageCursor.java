@@ -11,14 +11,20 @@ import dev.trivet.columnar.encoding.PageRuns;
 import dev.trivet.storage.MorselQueue.Morsel;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Steps through the pages of morsels, and decodes a column of the current page on first use. */
 final class PageCursor {
   private final List<DataType> types;
-  private final @Nullable ColumnReader[] readers;
-  private final @Nullable Vector[] decodedColumns;
-  private @Nullable RowGroupIndex rowGroup;
+
+  /** Both by stored index. */
+  private @Nullable ColumnReader[] readers;
+
+  private @Nullable Vector[] decodedColumns;
+  private @Nullable List<Integer> storedIndexes;
+  private @Nullable RowGroupView rowGroup;
+  private @Nullable DeletionBitmap deletions;
   private int[] pages = new int[0];
   private int nextIndex;
   private int endIndex;
@@ -32,10 +38,13 @@ final class PageCursor {
 
   /** Waits for the bytes of {@code morsel}. */
   void startMorsel(Morsel morsel) {
+    rowGroup = morsel.rowGroup().view;
+    prepareReaders(rowGroup);
+    deletions = rowGroup.awaitDeletions();
     for (SliceRead read : morsel.rowGroup().slices) {
       getReader(read.slice.column()).startChunk(read.awaitBlocks());
     }
-    rowGroup = morsel.rowGroup().index;
+
     pages = morsel.rowGroup().pages;
     nextIndex = morsel.startIndex();
     endIndex = morsel.endIndex();
@@ -51,7 +60,7 @@ final class PageCursor {
     return true;
   }
 
-  RowGroupIndex getRowGroup() {
+  RowGroupView getRowGroup() {
     return requireNonNull(rowGroup);
   }
 
@@ -60,7 +69,17 @@ final class PageCursor {
   }
 
   int getRowCount() {
-    return getRowGroup().getPageRowCount(page);
+    return getRowGroup().index.getPageRowCount(page);
+  }
+
+  int countDeletedRows() {
+    return deletions == null ? 0 : deletions.countDeletedRows(getRowGroup().getPageWord(page));
+  }
+
+  /** As {@link DeletionBitmap#selectLiveRows}, for a current page that has deleted rows. */
+  int selectLiveRows(int[] rows, int count, int[] output) {
+    return requireNonNull(deletions)
+        .selectLiveRows(getRowGroup().getPageWord(page), rows, count, output);
   }
 
   /**
@@ -71,23 +90,29 @@ final class PageCursor {
     PageRows rows = new PageRows(getRowCount(), selection, count);
     Vector[] vectors = new Vector[columns.length];
     for (int i = 0; i < columns.length; i++) {
-      vectors[i] = readColumn(columns[i], rows);
+      int storedIndex = getRowGroup().findStoredIndex(columns[i]);
+      vectors[i] =
+          storedIndex == StoredColumns.ABSENT
+              ? getRowGroup().generatePage(columns[i], page)
+              : readColumn(storedIndex, rows);
     }
     return new Batch(getRowCount(), vectors);
   }
 
   /** Returns the runs of a column that {@link #readColumns} has decoded, or null if it has none. */
   @Nullable PageRuns getRuns(int column) {
-    return getRowGroup().getChunk(column).reference().isPresent()
+    int storedIndex = getRowGroup().findStoredIndex(column);
+    return storedIndex == StoredColumns.ABSENT
+            || getRowGroup().index.getChunk(storedIndex).reference().isPresent()
         ? null
-        : getReader(column).getRuns();
+        : getReader(storedIndex).getRuns();
   }
 
   private Vector readColumn(int column, PageRows rows) {
     Vector vector = decodedColumns[column];
     if (vector == null) {
       vector = getReader(column).readPage(page, rows);
-      ColumnReference reference = getRowGroup().getChunk(column).reference();
+      ColumnReference reference = getRowGroup().index.getChunk(column).reference();
       if (reference.isPresent()) {
         long[] referenced = ((LongVector) readColumn(reference.column(), rows)).values();
         ColumnReference.addMultiple(
@@ -101,9 +126,27 @@ final class PageCursor {
   private ColumnReader getReader(int column) {
     ColumnReader reader = readers[column];
     if (reader == null) {
-      reader = new ColumnReader(types.get(column).isLong());
+      reader = new ColumnReader(isLong(column));
       readers[column] = reader;
     }
     return reader;
+  }
+
+  /** Replaces the readers if a stored index may have another type than in the previous morsel. */
+  private void prepareReaders(RowGroupView next) {
+    List<Integer> indexes = next.getSection().load().columns().indexes();
+    if (!Objects.equals(indexes, storedIndexes) || readers.length < next.index.getColumnCount()) {
+      storedIndexes = indexes;
+      readers = new ColumnReader[next.index.getColumnCount()];
+      decodedColumns = new Vector[readers.length];
+    }
+  }
+
+  /**
+   * A stored column that the table lacks is read only as a label or a reference, which are longs.
+   */
+  private boolean isLong(int storedIndex) {
+    int column = storedIndexes == null ? storedIndex : storedIndexes.indexOf(storedIndex);
+    return column < 0 || column >= types.size() || types.get(column).isLong();
   }
 }

@@ -10,6 +10,7 @@ final class RowGroupRead {
   private static final int SLICE_METADATA_BYTES = 256;
 
   final int bucket;
+  final RowGroupView view;
   final RowGroupIndex index;
   final int[] pages;
   final List<SliceRead> slices;
@@ -19,9 +20,10 @@ final class RowGroupRead {
 
   int finishedPageCount;
 
-  RowGroupRead(int bucket, RowGroupIndex index, int[] pages, List<SliceRead> slices) {
+  RowGroupRead(int bucket, RowGroupView view, int[] pages, List<SliceRead> slices) {
     this.bucket = bucket;
-    this.index = index;
+    this.view = view;
+    index = view.index;
     this.pages = pages;
     this.slices = slices;
   }

@@ -5,6 +5,9 @@ import dev.trivet.storage.ReplicaReader.RemoteSection;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +19,17 @@ final class ScanSections {
   private static final int MAX_PENDING_INDEX_COUNT = 16;
 
   /** A section to scan; {@code local} is null if the worker lacks it. */
-  record ScanSection(SectionLocation location, SectionIndex index, @Nullable Section local) {}
+  record ScanSection(
+      StoredLoad load, SectionLocation location, SectionIndex index, @Nullable Section local) {
+    long getSectionKey(TableVersion table) {
+      return Deletions.getSectionKey(location.bucket(), table.getReplicaMap(load).getBucketCount());
+    }
+  }
 
   private final ScanRequest request;
   private final ReplicaReader replicas;
   private final Deque<ScanSection> localSections = new ArrayDeque<>();
+  private final Map<Long, StoredLoad> remoteLoads = new HashMap<>();
   private final Deque<SectionLocation> missingSections = new ArrayDeque<>();
   private final Deque<CompletableFuture<RemoteSection>> pendingIndexes = new ArrayDeque<>();
 
@@ -34,7 +43,7 @@ final class ScanSections {
         var location =
             new SectionLocation(
                 owner, load.loadId(), bucket, request.table().getReplicas(load, bucket));
-        addSection(location, store.findSection(load.loadId(), bucket));
+        addSection(load, location, store.findSection(load.loadId(), bucket));
       }
     }
     requestIndexes();
@@ -56,14 +65,16 @@ final class ScanSections {
     }
     RemoteSection remote = Futures.await(pendingIndexes.remove());
     requestIndexes();
-    return new ScanSection(remote.location(), remote.index(), null);
+    StoredLoad load = Objects.requireNonNull(remoteLoads.get(remote.location().loadId()));
+    return new ScanSection(load, remote.location(), remote.index(), null);
   }
 
-  private void addSection(SectionLocation location, @Nullable Section local) {
+  private void addSection(StoredLoad load, SectionLocation location, @Nullable Section local) {
     if (local == null) {
       missingSections.add(location);
+      remoteLoads.put(load.loadId(), load);
     } else {
-      localSections.add(new ScanSection(location, local.index(), local));
+      localSections.add(new ScanSection(load, location, local.index(), local));
     }
   }
 

@@ -134,9 +134,7 @@ public final class Storage implements AutoCloseable {
   }
 
   private TableScan openSingleScan(ScanRequest request) {
-    ScanCounters counters = new ScanCounters();
-    var morsels = new MorselQueue(request, 1, scanResources, counters, new CompletableFuture<>());
-    return new TableScan(request, request.filters(), morsels, counters);
+    return TableScan.open(request, scanResources);
   }
 
   private Reply<Void> appendRows(Call<AppendRows> call) {

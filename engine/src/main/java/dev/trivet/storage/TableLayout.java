@@ -45,4 +45,9 @@ public record TableLayout(
   public List<DataType> getTypes() {
     return columns.stream().map(ColumnLayout::type).toList();
   }
+
+  /** Returns this layout with {@code newColumns}, which keep the indexes of the present ones. */
+  public TableLayout withColumns(List<ColumnLayout> newColumns) {
+    return new TableLayout(List.copyOf(newColumns), distribution, keyIndexes, sortIndex);
+  }
 }

@@ -5,6 +5,7 @@ import dev.trivet.columnar.BatchReader;
 import dev.trivet.io.TimeSlice;
 import dev.trivet.storage.MorselQueue.Morsel;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,13 @@ final class TableScan implements BatchReader {
     filters = new FilterChain(request, laneFilters);
     cursor = new PageCursor(request.table().types());
     output = new ScanOutput(outputColumns.length);
+  }
+
+  /** Opens a scan with one lane. */
+  static TableScan open(ScanRequest request, ScanResources resources) {
+    ScanCounters counters = new ScanCounters();
+    var morsels = new MorselQueue(request, 1, resources, counters, new CompletableFuture<>());
+    return new TableScan(request, request.filters(), morsels, counters);
   }
 
   @Override

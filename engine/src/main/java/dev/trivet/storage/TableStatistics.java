@@ -4,9 +4,12 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Domain;
+import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.storage.StorageMessages.SealedSections;
 import dev.trivet.storage.StorageMessages.SectionSummary;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -70,6 +73,73 @@ public record TableStatistics(
             .mapToObj(column -> describeStorage(column, sealed))
             .toList();
     return new TableStatistics(types, rowCount, stored, distinctKeys, sample);
+  }
+
+  /**
+   * Returns the statistics of {@code newTypes}, whose columns had {@code oldIndexes}, or are NULL
+   * in every row if that is {@link StoredColumns#ABSENT}.
+   */
+  public TableStatistics selectColumns(List<DataType> newTypes, List<Integer> oldIndexes) {
+    Batch rows = decodeSample();
+    Vector[] vectors = new Vector[newTypes.size()];
+    List<ColumnStatistics> selected = new ArrayList<>();
+    for (int index = 0; index < vectors.length; index++) {
+      int oldIndex = oldIndexes.get(index);
+      DataType type = newTypes.get(index);
+      boolean isNew = oldIndex == StoredColumns.ABSENT;
+      vectors[index] =
+          isNew ? RowGroupView.createNulls(type, rows.rowCount()) : rows.getColumn(oldIndex);
+      selected.add(
+          isNew
+              ? ColumnStatistics.ofNulls(type, rowCount)
+              : columns.get(oldIndex).mapReference(oldIndexes));
+    }
+    Bytes newSample = new Bytes(BatchCodec.encode(newTypes, new Batch(rows.rowCount(), vectors)));
+    return new TableStatistics(newTypes, rowCount, List.copyOf(selected), distinctKeys, newSample);
+  }
+
+  /** Returns these statistics with estimates for each {@link HiddenColumn}, for planning only. */
+  public TableStatistics withHiddenColumns(int loadCount) {
+    List<DataType> newTypes = new ArrayList<>(types);
+    List<ColumnStatistics> newColumns = new ArrayList<>(columns);
+    for (HiddenColumn hidden : HiddenColumn.values()) {
+      long distinctCount =
+          switch (hidden) {
+            case LABEL_VERSION, LOAD_ID, SECTION_KEY -> loadCount;
+            case WORD_INDEX -> 1 + rowCount / Long.SIZE;
+            case ROW_BITS -> Long.SIZE;
+          };
+      newTypes.add(DataType.BIGINT);
+      newColumns.add(
+          new ColumnStatistics(
+              Domain.ANY.withNullable(false),
+              0,
+              new DistinctCount(distinctCount, DistinctCount.EMPTY.sketch()),
+              List.of(),
+              0,
+              0,
+              null));
+    }
+    List<Integer> oldIndexes =
+        IntStream.range(0, newTypes.size())
+            .mapToObj(index -> index < types.size() ? index : StoredColumns.ABSENT)
+            .toList();
+    return new TableStatistics(
+        newTypes, rowCount, newColumns, distinctKeys, selectColumns(newTypes, oldIndexes).sample);
+  }
+
+  /** Scales the counts to the rows that a deletion leaves. The domains remain bounds. */
+  public TableStatistics scaleRows(long remainingRowCount) {
+    if (remainingRowCount == 0) {
+      return createEmpty(types);
+    }
+    double fraction = (double) remainingRowCount / rowCount;
+    return new TableStatistics(
+        types,
+        remainingRowCount,
+        columns.stream().map(column -> column.scaleCounts(fraction)).toList(),
+        distinctKeys,
+        sample);
   }
 
   /** Returns the bytes that a scan of {@code columnIndexes} reads if it skips no page. */

@@ -7,7 +7,8 @@ import java.util.stream.IntStream;
 /**
  * Everything that a scan of one table must read in one snapshot.
  *
- * @param replicaMaps the maps that {@code loads} refer to
+ * @param deletionLoads the loads that the {@link Deletions} of {@code loads} name
+ * @param replicaMaps the maps that both kinds of load refer to
  * @param bucketCount the count in which a scan names its buckets. During a split a load may have a
  *     multiple of it; since buckets are hash ranges, each then stands for several adjacent
  *     sections.
@@ -17,8 +18,42 @@ public record TableVersion(
     String tableName,
     List<DataType> types,
     List<StoredLoad> loads,
+    List<StoredLoad> deletionLoads,
     List<ReplicaMap> replicaMaps,
     int bucketCount) {
+  /** Creates a version without deleted rows. */
+  public TableVersion(
+      long tableId,
+      String tableName,
+      List<DataType> types,
+      List<StoredLoad> loads,
+      List<ReplicaMap> replicaMaps,
+      int bucketCount) {
+    this(tableId, tableName, types, loads, List.of(), replicaMaps, bucketCount);
+  }
+
+  public TableVersion withLoads(List<StoredLoad> newLoads) {
+    return new TableVersion(
+        tableId, tableName, types, newLoads, deletionLoads, replicaMaps, bucketCount);
+  }
+
+  /** Returns the deletion loads {@code loadIds} as a table of {@link Deletions#LAYOUT}. */
+  public TableVersion selectDeletionLoads(List<Long> loadIds) {
+    List<StoredLoad> selected =
+        deletionLoads.stream().filter(load -> loadIds.contains(load.loadId())).toList();
+    if (selected.size() != loadIds.size()) {
+      throw new IllegalStateException(
+          "table %s lacks one of the deletion loads %s".formatted(tableName, loadIds));
+    }
+    int lowestCount =
+        selected.stream()
+            .mapToInt(load -> getReplicaMap(load).getBucketCount())
+            .min()
+            .orElseThrow();
+    return new TableVersion(
+        tableId, tableName, Deletions.LAYOUT.getTypes(), selected, replicaMaps, lowestCount);
+  }
+
   /** Returns the ids of the nodes that store the section of {@code load} in {@code bucket}. */
   public List<String> getReplicas(StoredLoad load, int bucket) {
     return getReplicaMap(load).getReplicas(bucket);
@@ -41,7 +76,7 @@ public record TableVersion(
   TableVersion selectLoad(StoredLoad load) {
     ReplicaMap map = getReplicaMap(load);
     return new TableVersion(
-        tableId, tableName, types, List.of(load), List.of(map), map.getBucketCount());
+        tableId, tableName, types, List.of(load), deletionLoads, replicaMaps, map.getBucketCount());
   }
 
   public ReplicaMap getReplicaMap(StoredLoad load) {
