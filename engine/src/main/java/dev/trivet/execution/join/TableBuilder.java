@@ -28,6 +28,8 @@ public final class TableBuilder {
   private final LaneTeam team;
   private final int rowCount;
   private final SlotChooser chooser;
+  private final StringPages strings;
+  private @Nullable WordPages tableWords;
   private SlotFunction function;
   private List<List<RowChunk>> partitions;
   private int partitionEntryCount;
@@ -37,6 +39,7 @@ public final class TableBuilder {
   private TableBuilder(JoinSpec spec, List<BuildRows> laneRows, LaneTeam team) {
     this.spec = spec;
     this.team = team;
+    strings = laneRows.getFirst().stringPages;
     List<RowChunk> chunks = new ArrayList<>();
     long count = 0;
     long minimum = spec.unmatchableCode;
@@ -91,7 +94,7 @@ public final class TableBuilder {
     for (BuildRows rows : laneRows) {
       maxRecordBytes = Math.max(maxRecordBytes, rows.getMaxRecordBytes());
     }
-    return builder.buildPartitions(laneRows.getFirst().stringPages, maxRecordBytes);
+    return builder.buildPartitions(maxRecordBytes);
   }
 
   /** A lane has at least four chunks in a partition, so that little of them is unused. */
@@ -128,6 +131,9 @@ public final class TableBuilder {
     RowPartitioner[] partitioners = new RowPartitioner[team.getLaneCount()];
     team.runOnAllLanes(
         lane -> {
+          if (lane == 1) {
+            allocateWords(); // Clearing the first page takes long, and the other lanes have work now.
+          }
           partitioners[lane] =
               new RowPartitioner(spec, function, entryShift + RankDirectory.ENTRY_SHIFT, count);
           for (RowChunk chunk; (chunk = input.poll()) != null; ) {
@@ -162,11 +168,11 @@ public final class TableBuilder {
     return sharedCount > (firstRows[largest + 1] - firstRows[largest]) / 8;
   }
 
-  private JoinTable buildPartitions(StringPages strings, int maxRecordBytes) {
+  private JoinTable buildPartitions(int maxRecordBytes) {
     int[] firstRows = computeFirstRows();
     int entryCount = RankDirectory.getEntryCount(function);
     WordPages entries = new WordPages(entryCount, 1, strings.maxPageBytes);
-    WordPages words = new WordPages(rowCount, spec.wordCount, strings.maxPageBytes);
+    WordPages words = allocateWords();
     team.forEachIndex(
         partitions.size(),
         () -> {
@@ -193,6 +199,13 @@ public final class TableBuilder {
     JoinTable.Summary summary =
         new JoinTable.Summary(rowCount, hasSharedRows, !hasDuplicates, maxRecordBytes);
     return new JoinTable(spec, directory, words, strings, summary);
+  }
+
+  private WordPages allocateWords() {
+    if (tableWords == null) {
+      tableWords = new WordPages(rowCount, spec.wordCount, strings.maxPageBytes);
+    }
+    return tableWords;
   }
 
   private PartitionBuilder createPartitionBuilder() {

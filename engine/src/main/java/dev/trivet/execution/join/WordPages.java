@@ -66,7 +66,7 @@ final class WordPages {
     }
     for (int i = 0; i < count; i++) {
       page = findPage(rows[i]);
-      long[] output = pages[page].length > 0 ? pages[page] : allocatePage(page);
+      long[] output = allocatePage(page);
       int offset = (rows[i] - getBaseRow(page)) * wordCount;
       System.arraycopy(input, i * wordCount, output, offset, wordCount);
     }
@@ -94,10 +94,13 @@ final class WordPages {
     }
   }
 
-  private synchronized long[] allocatePage(int page) {
+  /** Returns a page for writing. Lanes that write to other pages do not wait for its allocation. */
+  private long[] allocatePage(int page) {
     if (pages[page].length == 0) {
-      int count = Math.min(pageRowCount, rowCount - page * pageRowCount);
-      pages[page] = new long[(count + 1) * wordCount];
+      synchronized (this) {
+        int count = Math.min(pageRowCount, rowCount - page * pageRowCount);
+        pages[page] = pages[page].length == 0 ? new long[(count + 1) * wordCount] : pages[page];
+      }
     }
     return pages[page];
   }
