@@ -27,6 +27,7 @@ public final class KeyFilter {
   private final long[] minimums;
   private final long[] maximums;
   private final boolean isEmpty;
+  private final boolean hasShortHashes;
   private final KeySet keySet;
   private final long @Nullable [] sortedValues;
   private final long @Nullable [] listedHashes;
@@ -34,22 +35,17 @@ public final class KeyFilter {
   /**
    * Creates a filter, as the leader of {@code team}.
    *
-   * @param keys the values if {@link #usesValues}, and otherwise their hashes; overwritten
+   * @param isReceived whether {@code keys}, which this overwrites, came in messages
    */
-  KeyFilter(
-      List<DataType> types, long[] minimums, long[] maximums, List<RowChunk> keys, LaneTeam team) {
-    this.minimums = minimums;
-    this.maximums = maximums;
-    long count = keys.stream().mapToLong(chunk -> chunk.rowCount).sum();
+  KeyFilter(List<DataType> types, FilterKeys keys, boolean isReceived, LaneTeam team) {
+    minimums = keys.minimums;
+    maximums = keys.maximums;
+    long count = keys.countKeys();
     isEmpty = count == 0;
     boolean usesValues = usesValues(types);
+    hasShortHashes = isReceived && !usesValues;
     long[] listed =
-        count > MAX_LISTED_KEY_COUNT
-            ? null
-            : keys.stream()
-                .flatMapToLong(chunk -> Arrays.stream(chunk.words, 0, chunk.rowCount))
-                .sorted()
-                .toArray();
+        count > MAX_LISTED_KEY_COUNT ? null : Arrays.stream(keys.copyKeys()).sorted().toArray();
     sortedValues = usesValues ? listed : null;
     listedHashes =
         usesValues && listed != null
@@ -60,15 +56,14 @@ public final class KeyFilter {
         Math.clamp(count * BITMAP_BITS_PER_KEY, MIN_BITMAP_BITS, SlotFunction.MAX_SLOT_COUNT);
     boolean isBitmap = usesValues && !isEmpty && range >= 0 && range < maxBitmapBits;
     keySet = isBitmap ? new KeyBitmap(minimums[0], maximums[0]) : new BloomFilter(count);
-    fillKeySet(types, keys, count < MIN_PARALLEL_KEY_COUNT ? new LaneTeam(1) : team);
+    fillKeySet(types, keys.chunks, count < MIN_PARALLEL_KEY_COUNT ? new LaneTeam(1) : team);
   }
 
   static boolean usesValues(List<DataType> types) {
     return types.size() == 1 && types.getFirst().isOrderedLong();
   }
 
-  /** Returns the hasher of batches whose first columns are the keys. */
-  public static KeyHasher createHasher(List<DataType> types) {
+  static KeyHasher createHasher(List<DataType> types) {
     return new KeyHasher(types, IntStream.range(0, types.size()).toArray());
   }
 
@@ -109,6 +104,7 @@ public final class KeyFilter {
             keySet instanceof KeyBitmap
                 ? ((LongVector) columns.getColumn(0)).values()
                 : hasher.hash(columns);
+        rehashIfShort(keys, columns.rowCount());
         keySet.testKeys(keys, columns.rowCount(), selection);
         return RowFinder.compactFlags(selection, columns.rowCount());
       }
@@ -131,9 +127,19 @@ public final class KeyFilter {
             RowChunk chunk = chunks.get(index);
             long[] keys =
                 needsHashing ? hashValues(hasher, chunk.words, chunk.rowCount) : chunk.words;
+            rehashIfShort(keys, chunk.rowCount);
             keySet.addKeys(keys, chunk.rowCount, scratch, team.getLaneCount() > 1);
           };
         });
+  }
+
+  /** Replaces each hash with a hash of the bits that a message has of it. */
+  private void rehashIfShort(long[] hashes, int count) {
+    if (hasShortHashes) {
+      for (int i = 0; i < count; i++) {
+        hashes[i] = KeyHasher.mix(hashes[i] >>> FilterKeys.DROPPED_HASH_BITS);
+      }
+    }
   }
 
   private static long[] hashValues(KeyHasher hasher, long[] values, int count) {

@@ -1,13 +1,11 @@
 package dev.trivet.execution.join;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.KeyHasher;
-import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.execution.LaneTeam;
 import dev.trivet.execution.MemoryReservation;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -22,9 +20,10 @@ public final class KeyFilterBuilder {
   private final MemoryReservation memory;
   private final long maxKeyCount;
   private final LaneTeam team;
-  private final List<Lane> lanes;
+  private final List<FilterKeys> lanes;
   private long keyCount;
   private volatile boolean isAbandoned;
+  private volatile boolean hasMessages;
 
   /** Creates a builder whose filter stays in {@code memory}, which the caller closes. */
   public KeyFilterBuilder(
@@ -33,32 +32,33 @@ public final class KeyFilterBuilder {
     this.memory = memory;
     this.maxKeyCount = maxKeyCount;
     team = new LaneTeam(laneCount);
-    lanes = Stream.generate(Lane::new).limit(laneCount).toList();
+    lanes = Stream.generate(() -> new FilterKeys(types)).limit(laneCount).toList();
   }
 
   /** Adds a batch whose first columns are the keys. */
   public void addKeys(int lane, Batch batch) {
-    if (tryReserveKeys(lane, batch.rowCount())) {
-      Lane target = lanes.get(lane);
-      if (KeyFilter.usesValues(types)) {
-        target.addKeys(batch, (LongVector) batch.getColumn(0));
+    if (!isAbandoned) {
+      lanes.get(lane).addKeys(batch);
+      reserveKeys(batch.rowCount());
+    }
+    dropKeysIfAbandoned(lane);
+  }
+
+  /** Adds rows of a {@link FilterKeySender}. One builder takes either those or keys. */
+  public void addMessages(int lane, Batch rows) {
+    hasMessages = true;
+    ByteStringVector messages = (ByteStringVector) rows.getColumn(0);
+    RowChunk scratch = new RowChunk(1);
+    for (int row = 0; row < rows.rowCount() && !isAbandoned; row++) {
+      if (messages.getStart(row) == messages.getEnd(row)) {
+        abandon();
       } else {
-        target.addKeys(batch, new LongVector(target.hasher.hash(batch), null));
+        ByteInput message = new ByteInput(messages.data(), messages.getStart(row));
+        reserveKeys(lanes.get(lane).addMessage(message, scratch.words));
       }
     }
-  }
-
-  /** Like {@link #addKeys}, with their {@link KeyFilter#createHasher} hashes. Reads no string. */
-  public void addHashedKeys(int lane, Batch batch, LongVector hashes) {
-    if (tryReserveKeys(lane, batch.rowCount())) {
-      lanes.get(lane).addKeys(batch, hashes);
-    }
-  }
-
-  /** Makes the result empty. */
-  public synchronized void abandon() {
-    isAbandoned = true;
-    memory.close();
+    scratch.recycle();
+    dropKeysIfAbandoned(lane);
   }
 
   /**
@@ -68,81 +68,31 @@ public final class KeyFilterBuilder {
     team.joinTeam(lane, () -> consumer.accept(buildFilter()));
   }
 
-  private synchronized boolean tryReserveKeys(int lane, int count) {
+  private synchronized void reserveKeys(int count) {
     keyCount += count;
     if (isAbandoned || keyCount > maxKeyCount || !memory.tryResizeBriefly(keyCount * Long.BYTES)) {
       abandon();
-      lanes.get(lane).chunks.clear();
     }
-    return !isAbandoned;
+  }
+
+  private synchronized void abandon() {
+    isAbandoned = true;
+    memory.close();
+  }
+
+  private void dropKeysIfAbandoned(int lane) {
+    if (isAbandoned) {
+      lanes.get(lane).recycleChunks();
+    }
   }
 
   private Optional<KeyFilter> buildFilter() {
-    List<RowChunk> chunks = new ArrayList<>();
-    long[] minimums = lanes.getFirst().minimums;
-    long[] maximums = lanes.getFirst().maximums;
-    for (Lane lane : lanes) {
-      chunks.addAll(lane.chunks);
-      lane.chunks.clear();
-      Arrays.setAll(minimums, key -> Math.min(minimums[key], lane.minimums[key]));
-      Arrays.setAll(maximums, key -> Math.max(maximums[key], lane.maximums[key]));
-    }
-    if (isAbandoned) {
-      return Optional.empty();
-    }
-    KeyFilter filter = new KeyFilter(types, minimums, maximums, chunks, team);
-    chunks.forEach(RowChunk::recycle);
+    FilterKeys keys = new FilterKeys(types);
+    lanes.forEach(keys::mergeKeys);
+    Optional<KeyFilter> filter =
+        isAbandoned ? Optional.empty() : Optional.of(new KeyFilter(types, keys, hasMessages, team));
+    keys.recycleChunks();
     memory.close();
-    return memory.tryResizeBriefly(filter.getRetainedBytes())
-        ? Optional.of(filter)
-        : Optional.empty();
-  }
-
-  private final class Lane {
-    final KeyHasher hasher = KeyFilter.createHasher(types);
-    final List<RowChunk> chunks = new ArrayList<>();
-    final long[] minimums = new long[types.size()];
-    final long[] maximums = new long[types.size()];
-
-    Lane() {
-      Arrays.setAll(
-          minimums, key -> types.get(key).isOrderedLong() ? Long.MAX_VALUE : Long.MIN_VALUE);
-      Arrays.setAll(maximums, key -> ~minimums[key]);
-    }
-
-    void addKeys(Batch batch, LongVector keys) {
-      for (int start = 0, end; start < batch.rowCount(); start = end) {
-        RowChunk chunk = RowChunk.getOpenChunk(chunks, 1);
-        end = Math.min(batch.rowCount(), start + chunk.getFreeRowCount());
-        appendKeys(keys, start, end, chunk);
-      }
-      for (int key = 0; key < types.size(); key++) {
-        if (types.get(key).isOrderedLong()) {
-          extendRange(key, (LongVector) batch.getColumn(key), batch.rowCount());
-        }
-      }
-    }
-
-    private static void appendKeys(LongVector keys, int start, int end, RowChunk chunk) {
-      int count = chunk.rowCount;
-      for (int row = start; row < end; row++) {
-        chunk.words[count] = keys.values()[row];
-        count += keys.isNull(row) ? 0 : 1;
-      }
-      chunk.rowCount = count;
-    }
-
-    private void extendRange(int key, LongVector vector, int rowCount) {
-      long minimum = minimums[key];
-      long maximum = maximums[key];
-      for (int row = 0; row < rowCount; row++) {
-        if (!vector.isNull(row)) {
-          minimum = Math.min(minimum, vector.values()[row]);
-          maximum = Math.max(maximum, vector.values()[row]);
-        }
-      }
-      minimums[key] = minimum;
-      maximums[key] = maximum;
-    }
+    return filter.filter(built -> memory.tryResizeBriefly(built.getRetainedBytes()));
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the rows of all lanes into one {@link JoinTable}. The lanes first move the rows into
@@ -132,7 +133,8 @@ public final class TableBuilder {
     team.runOnAllLanes(
         lane -> {
           if (lane == 1) {
-            allocateWords(); // Clearing the first page takes long, and the other lanes have work now.
+            allocateWords(); // Clearing the first page takes long, and the other lanes have work
+                             // now.
           }
           partitioners[lane] =
               new RowPartitioner(spec, function, entryShift + RankDirectory.ENTRY_SHIFT, count);

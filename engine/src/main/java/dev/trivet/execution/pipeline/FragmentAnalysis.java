@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.Field;
 import dev.trivet.exchange.ExchangeSpec;
+import dev.trivet.execution.join.FilterKeySender;
 import dev.trivet.execution.join.JoinSpec;
 import dev.trivet.execution.pipeline.Scope.Level;
 import dev.trivet.plan.Column;
@@ -19,7 +20,6 @@ import dev.trivet.plan.Routing;
 import dev.trivet.plan.RuntimeFilter;
 import dev.trivet.storage.ScanFilter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,12 +99,6 @@ public final class FragmentAnalysis {
         join.right().outputs());
   }
 
-  FilterKeyFormat getKeyFormat(Join join, RuntimeFilter filter) {
-    List<Field> fields = getFields(join.right());
-    return new FilterKeyFormat(
-        Arrays.stream(getKeyIndexes(join, filter)).mapToObj(fields::get).toList());
-  }
-
   static boolean isExchanged(Join join, RuntimeFilter filter) {
     return filter.global() && !join.isReplicated();
   }
@@ -140,7 +134,7 @@ public final class FragmentAnalysis {
         if (level == Level.BUCKET) {
           throw new IllegalArgumentException("join " + join.id() + " is per bucket and global");
         }
-        List<Field> fields = getKeyFormat(join, filter).getFields();
+        List<Field> fields = FilterKeySender.FIELDS;
         Routing routing = new Routing.Broadcast(ESTIMATED_FILTER_BYTES);
         exchanges.add(new ExchangeSpec(getExchangeId(filter), fields, routing, new int[0]));
       }

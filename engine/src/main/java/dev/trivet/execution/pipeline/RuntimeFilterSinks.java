@@ -3,8 +3,8 @@ package dev.trivet.execution.pipeline;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.KeyHasher;
 import dev.trivet.execution.MemoryReservation;
+import dev.trivet.execution.join.FilterKeySender;
 import dev.trivet.execution.join.KeyFilter;
 import dev.trivet.execution.join.KeyFilterBuilder;
 import dev.trivet.plan.PlanNode.Join;
@@ -14,16 +14,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds a join's build keys into its runtime filters.
  *
  * <p>A global filter's keys are broadcast, and the filter is published only when that exchange
- * ends, so it never covers just some tasks. A task with too many keys sends one row with an
- * overflow flag, which disables the filter everywhere.
+ * ends, so it never covers just some tasks.
  */
 final class RuntimeFilterSinks {
   private final FragmentExecutor executor;
@@ -46,7 +43,7 @@ final class RuntimeFilterSinks {
       Iterator<BatchSink> keySinks =
           (FragmentAnalysis.isExchanged(join, filter)
                   ? startExchange(filter, types)
-                  : createCollectors(filter, types, null))
+                  : createCollectors(filter, types, /* receivesMessages= */ false))
               .iterator();
       chain = LaneSinks.wrapEach(chain, sink -> copyKeys(keyIndexes, keySinks.next(), sink));
     }
@@ -69,9 +66,9 @@ final class RuntimeFilterSinks {
     };
   }
 
-  /** Returns sinks that build and publish a filter, from keys or from rows in {@code format}. */
+  /** Returns sinks that build and publish a filter. */
   private List<BatchSink> createCollectors(
-      RuntimeFilter filter, List<DataType> types, @Nullable FilterKeyFormat format) {
+      RuntimeFilter filter, List<DataType> types, boolean receivesMessages) {
     Scope owner = scope.find(executor.analysis.getFilterLevel(filter.id()));
     MemoryReservation memory = executor.context.createReservation();
     owner.addFilterMemory(memory);
@@ -80,51 +77,38 @@ final class RuntimeFilterSinks {
             types, memory, executor.context.getMaxFilterKeyCount(), executor.getLaneCount());
     return IntStream.range(0, executor.getLaneCount())
         .<BatchSink>mapToObj(
-            lane -> new Collector(builder, lane, format, owner.getFilter(filter.id())))
+            lane -> new Collector(builder, lane, receivesMessages, owner.getFilter(filter.id())))
         .toList();
   }
 
   private List<BatchSink> startExchange(RuntimeFilter filter, List<DataType> types) {
     int exchangeId = FragmentAnalysis.getExchangeId(filter);
-    FilterKeyFormat format = executor.analysis.getKeyFormat(join, filter);
     if (scope.isFirstTask()) {
       executor.fork(
           () ->
               executor.drainReaders(
                   executor.inputs.openReceivers(exchangeId, scope.task),
-                  createCollectors(filter, types, format)));
+                  createCollectors(filter, types, /* receivesMessages= */ true)));
     }
-    long keyLimit = executor.context.getMaxFilterKeyCount() / executor.getTaskCount();
-    AtomicLong keyCount = new AtomicLong();
-    return LaneSinks.wrapEach(
+    return FilterKeySender.create(
+        types,
         executor.inputs.openSenders(exchangeId, scope.task),
-        sender ->
-            new ForwardingSink(sender) {
-              private final KeyHasher hasher = KeyFilter.createHasher(types);
-
-              @Override
-              public void accept(Batch keys) {
-                long earlierCount = keyCount.getAndAdd(keys.rowCount());
-                if (earlierCount <= keyLimit) {
-                  boolean overflows = earlierCount + keys.rowCount() > keyLimit;
-                  downstream.accept(format.encodeKeys(keys, hasher, overflows));
-                }
-              }
-            });
+        executor.context.getMaxFilterKeyCount(),
+        executor.getTaskCount());
   }
 
   private record Collector(
       KeyFilterBuilder builder,
       int lane,
-      @Nullable FilterKeyFormat format,
+      boolean receivesMessages,
       CompletableFuture<Optional<KeyFilter>> result)
       implements BatchSink {
     @Override
     public void accept(Batch rows) {
-      if (format == null) {
-        builder.addKeys(lane, rows);
+      if (receivesMessages) {
+        builder.addMessages(lane, rows);
       } else {
-        format.decodeKeys(rows, builder, lane);
+        builder.addKeys(lane, rows);
       }
     }
 

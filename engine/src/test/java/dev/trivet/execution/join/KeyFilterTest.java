@@ -3,7 +3,11 @@ package dev.trivet.execution.join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchBuilder;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Field;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
@@ -82,11 +86,83 @@ class KeyFilterTest {
     assertThat(filter.select(others, new int[1000])).isLessThan(80);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1, 100000, 2",
+    "1, 100000, 8",
+    "1, 4000000000000000000, 8",
+    "2, 100000, 2",
+    "2, 100000, 8"
+  })
+  void globalFilterPassesEveryKeyAndFewOthers(int keyCount, long range, int taskCount) {
+    Random random = new Random(range);
+    for (int rowCount : new int[] {1, 2, 3, 20, 5000}) {
+      Batch keys = createBatch(keyCount, random.longs(rowCount, -range, range).toArray());
+      KeyFilter received = receiveFilter(keys, sendKeys(keys, taskCount, rowCount)).orElseThrow();
+      ScanFilter filter = received.bind(getTypes(keys), IntStream.range(0, keyCount).toArray());
+      assertThat(filter.select(keys, new int[rowCount])).isEqualTo(rowCount);
+      Batch others = createBatch(keyCount, random.longs(1000, -2 * range, 2 * range).toArray());
+      assertThat(filter.select(others, new int[1000])).isLessThan(40);
+      int[] buckets = IntStream.range(0, 96).toArray();
+      assertThat(received.retainBuckets(buckets, 96))
+          .isEqualTo(buildFilter(keys).retainBuckets(buckets, 96));
+      assertThat(receiveFilter(keys, sendKeys(keys, taskCount, rowCount - 1))).isEmpty();
+    }
+  }
+
+  /** The keys are those of one task's hash range, out of 2M in all. */
+  @ParameterizedTest
+  @CsvSource({"1, 17", "2, 18"})
+  void globalFilterSendsFewBitsPerKey(int keyCount, int maxBitsPerKey) {
+    long[] values = new Random(1).longs(2_000_000, 0, 1 << 27).toArray();
+    Batch allKeys = createBatch(keyCount, values);
+    long[] hashes = KeyFilter.createHasher(getTypes(allKeys)).hash(allKeys);
+    long[] ownValues =
+        IntStream.range(0, values.length)
+            .filter(i -> KeyHasher.getBucket(hashes[i], 1920) % 240 == 0)
+            .mapToLong(i -> values[i])
+            .toArray();
+    Batch messages = sendKeys(createBatch(keyCount, ownValues), 240, ownValues.length);
+    assertThat(BatchSizes.getMaxStringBytes(messages) * 8.0 / ownValues.length)
+        .isLessThan(maxBitsPerKey);
+  }
+
   @Test
   void emptyBuildSideRejectsEverything() {
     ScanFilter filter = createFilter(createBatch(1, new long[0]));
     assertThat(filter.mayMatch(new long[] {Long.MIN_VALUE}, new long[] {Long.MAX_VALUE})).isFalse();
     assertThat(filter.select(createBatch(1, new long[] {0, Long.MAX_VALUE}), new int[2])).isZero();
+  }
+
+  private static Batch sendKeys(Batch keys, int taskCount, long maxTaskKeyCount) {
+    BatchBuilder messages = new BatchBuilder(Field.getTypes(FilterKeySender.FIELDS));
+    BatchSink exchange =
+        new BatchSink() {
+          @Override
+          public void accept(Batch batch) {
+            messages.append(batch);
+          }
+
+          @Override
+          public void finish() {}
+        };
+    BatchSink sender =
+        FilterKeySender.create(
+                getTypes(keys), List.of(exchange), maxTaskKeyCount * taskCount, taskCount)
+            .getFirst();
+    sender.accept(keys);
+    sender.finish();
+    return messages.build();
+  }
+
+  private static Optional<KeyFilter> receiveFilter(Batch keys, Batch messages) {
+    KeyFilterBuilder builder =
+        new KeyFilterBuilder(
+            getTypes(keys), new MemoryPool(1 << 20).createReservation(), Long.MAX_VALUE, 1);
+    builder.addMessages(0, messages);
+    CompletableFuture<Optional<KeyFilter>> result = new CompletableFuture<>();
+    builder.finishLane(0, result::complete);
+    return result.join();
   }
 
   private static ScanFilter createFilter(Batch keys) {
