@@ -1,4 +1,4 @@
--- Semi-join reduction, top-N rejoins, and partitioning across unions and windows.
+-- The rewrites that compete by cost, and partitioning across unions and windows.
 CREATE TABLE trips (id int NOT NULL, rider int, city int, fare int, note text) DISTRIBUTED BY (id);
 CREATE TABLE tips (id int, rider int, amount int) DISTRIBUTED BY (id);
 CREATE TABLE riders (rider int, code text NOT NULL, city int, name text) DISTRIBUTED BY (rider);
@@ -67,3 +67,39 @@ SELECT label, count(*) FROM (SELECT CASE WHEN city < 9 THEN 'a' WHEN city > 9 TH
 --> a|159
 --> aéé|251
 --> aé|412
+-- A left row without a match counts as one row of NULLs.
+SELECT size % 3, count(*), count(t.id), count(w.city), sum(fare), sum(coalesce(fare, 1000)), round(avg(fare), 4), max(size), min(note), count(*) FILTER (WHERE fare IS NULL), bool_or(fare IS NULL) FROM towns w LEFT JOIN trips t USING (city) GROUP BY 1 ORDER BY 1;
+--> 0|313|313|313|15562|15562|49.7188|9|note 101|0|f
+--> 1|275|274|275|13879|14879|50.6533|10|note 1|1|t
+--> 2|235|235|235|11744|11744|49.9745|8|note 100|0|f
+SELECT coalesce(fare > 50, true), count(*), count(DISTINCT rider), sum(fare * 2) FILTER (WHERE id > 9) FROM towns LEFT JOIN trips USING (city) GROUP BY 1 ORDER BY 2;
+--> t|409|279|61004
+--> f|414|281|20554
+SELECT count(*), sum(fare), sum(size) FROM towns LEFT JOIN trips USING (city);
+--> 823|41185|4144
+SELECT count(*), sum(fare) FROM towns LEFT JOIN trips USING (city) WHERE size < 0;
+--> 0|NULL
+SELECT sum(100 / (t.city - 22)), sum(t.city * 100000000) FROM towns LEFT JOIN trips t USING (city);
+--> -13937|885900000000
+SELECT size % 2, count(*), sum(amount) FROM towns LEFT JOIN trips t USING (city) LEFT JOIN tips USING (id) WHERE amount IS NULL OR amount < fare GROUP BY 1 ORDER BY 1;
+--> 0|498|516
+--> 1|459|502
+-- The second join matches the first one's NULLs, so it must stay above it.
+SELECT count(*), sum(amount) FROM towns LEFT JOIN trips t USING (city) LEFT JOIN tips p ON p.id IS NOT DISTINCT FROM t.id;
+--> 968|1083
+SELECT count(*), sum(amount) FROM towns LEFT JOIN trips t USING (city) LEFT JOIN tips p ON p.id = coalesce(t.id, 5);
+--> 968|1080
+SELECT w.city, t.note FROM towns w LEFT JOIN trips t USING (city) WHERE t.city IS NULL;
+--> 4|NULL
+SELECT count(*), count(t.id) FROM towns LEFT JOIN trips t USING (city) WHERE t.rider IS NULL;
+--> 3|2
+SELECT count(*), sum(id) FROM trips t WHERE NOT EXISTS (SELECT 1 FROM trips e WHERE e.rider = t.rider AND t.city > e.city);
+--> 361|227097
+SELECT count(*) FILTER (WHERE EXISTS (SELECT 1 FROM tips e WHERE e.id = t.id AND e.amount <> t.amount)) FROM tips t;
+--> 297
+SELECT count(*) FROM trips t WHERE EXISTS (SELECT 1 FROM trips e WHERE e.rider = t.rider AND e.city < t.city AND e.city >= t.city - 2);
+--> 476
+SELECT count(*), count(size), count(id) FROM towns FULL JOIN trips USING (city) WHERE city IS NULL OR city IN (3, 4, 22);
+--> 119|41|118
+WITH e AS (SELECT * FROM trips JOIN towns USING (city)) SELECT (SELECT sum(fare) FROM e WHERE size = 1), (SELECT max(note) FROM e WHERE id < 50);
+--> 3904|note 9

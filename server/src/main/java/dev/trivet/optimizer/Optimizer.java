@@ -15,15 +15,9 @@ import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.RowCountCorrection;
-import dev.trivet.optimizer.rewrite.ColumnPruner;
-import dev.trivet.optimizer.rewrite.Rewriter;
 import dev.trivet.optimizer.search.FinishedFragments;
-import dev.trivet.optimizer.search.LateMaterialization;
 import dev.trivet.optimizer.search.PlanSearch;
 import dev.trivet.optimizer.search.SearchContext;
-import dev.trivet.optimizer.search.SemiJoinReduction;
-import dev.trivet.optimizer.search.TopRejoin;
-import dev.trivet.optimizer.skew.SkewRewriter;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.PlanNode;
@@ -38,7 +32,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The entry point: from the binder's logical plan to a distributed plan. */
@@ -48,9 +41,6 @@ public final class Optimizer {
    */
   private static final Work TYPICAL_DEMAND = new Work(1, 0.5, 0.5, 0.5);
 
-  /** A plan that repeats work, or that may have to be abandoned, must be clearly faster. */
-  private static final double MAX_PROPOSAL_TIME_FRACTION = 0.95;
-
   /** A new plan must save this part of the remaining time, since both times are predictions. */
   private static final double MIN_REVISION_GAIN = 0.1;
 
@@ -59,7 +49,7 @@ public final class Optimizer {
 
   private static final int MAX_REVISION_COUNT = 4;
 
-  private final PlanNode root;
+  private final LogicalForms forms;
   private final List<Column> resultColumns;
   private final ColumnAllocator allocator;
   private final ClusterResources resources;
@@ -71,14 +61,6 @@ public final class Optimizer {
   private final Estimator estimator;
   private final List<List<String>> replicas;
   private final long largestTableRowCount;
-
-  /**
-   * The form of a top-N join that fetches wide columns last; null if there is none or it failed.
-   */
-  private @Nullable PlanNode lateRoot;
-
-  /** The other forms of {@link #root}, which compete with it by cost. */
-  private final Map<Optimization, PlanNode> proposedRoots = new TreeMap<>();
 
   /** The node shares that the search prices with. */
   private TaskLayout searchLayout;
@@ -98,24 +80,11 @@ public final class Optimizer {
     this.resources = resources;
     this.settings = settings;
     assumedResources = resources.scaleRates(settings.diskRateFactor(), settings.linkRateFactor());
-    PlanNode rewritten =
-        Rewriter.rewrite(
-            logicalRoot,
-            resultColumns,
-            allocator,
-            scan -> snapshot.getTable(scan.tableId()).getRowCount());
     estimator = new Estimator(snapshot, settings.rowCountFactors());
     int laneCount = resources.workers().stream().mapToInt(Worker::laneCount).sum();
-    root =
-        settings.allows(Optimization.PARTITION_SPLITTING)
-            ? SkewRewriter.rewritePlan(
-                rewritten,
-                resultColumns,
-                estimator,
-                allocator,
-                laneCount,
-                settings.forces(Optimization.PARTITION_SPLITTING))
-            : rewritten;
+    forms =
+        new LogicalForms(
+            logicalRoot, resultColumns, allocator, snapshot, estimator, settings, laneCount);
     replicas =
         Plans.findNodes(logicalRoot, Scan.class).isEmpty()
             ? Collections.nCopies(laneCount, List.of())
@@ -126,25 +95,6 @@ public final class Optimizer {
             .max()
             .orElse(0);
     searchLayout = assignTasks(TYPICAL_DEMAND);
-    proposedRoots.computeIfAbsent(
-        Optimization.SEMI_JOIN_REDUCTION,
-        key ->
-            proposeRoot(
-                key,
-                () -> SemiJoinReduction.propose(root, estimator, allocator, settings.forces(key))));
-    proposedRoots.computeIfAbsent(
-        Optimization.LATE_LOOKUPS,
-        key -> proposeRoot(key, () -> TopRejoin.propose(root, estimator, allocator)));
-    lateRoot =
-        proposeRoot(
-            Optimization.LATE_LOOKUPS,
-            () -> LateMaterialization.propose(root, estimator, allocator));
-  }
-
-  private @Nullable PlanNode proposeRoot(
-      Optimization optimization, Supplier<@Nullable PlanNode> proposer) {
-    PlanNode proposal = settings.allows(optimization) ? proposer.get() : null;
-    return proposal == null ? null : ColumnPruner.prune(proposal, resultColumns);
   }
 
   /**
@@ -191,7 +141,7 @@ public final class Optimizer {
       long startNanos,
       Function<PlanNode, PlanSearch.Result> searcher,
       Function<PlanSearch.Result, QueryPlan> finisher) {
-    Choice choice = chooseRoot(searcher);
+    LogicalForms.Choice choice = forms.chooseForm(searcher);
     PlanSearch.Result result = choice.result();
     QueryPlan plan = finisher.apply(result);
     double planningSeconds = (System.nanoTime() - startNanos) / 1e9;
@@ -202,23 +152,6 @@ public final class Optimizer {
         planningSeconds,
         this::predictAlternatives,
         new ChosenPlan(result, plan.layout(), choice.isLate()));
-  }
-
-  private record Choice(PlanSearch.Result result, boolean isLate) {}
-
-  private Choice chooseRoot(Function<PlanNode, PlanSearch.Result> searcher) {
-    PlanSearch.Result best = searcher.apply(root);
-    for (Map.Entry<Optimization, PlanNode> proposed : proposedRoots.entrySet()) {
-      PlanSearch.Result result = searcher.apply(proposed.getValue());
-      best = settings.forces(proposed.getKey()) || isClearlyFaster(result, best) ? result : best;
-    }
-    PlanSearch.Result late = lateRoot == null ? best : searcher.apply(lateRoot);
-    return isClearlyFaster(late, best) ? new Choice(late, true) : new Choice(best, false);
-  }
-
-  private static boolean isClearlyFaster(PlanSearch.Result proposed, PlanSearch.Result best) {
-    return proposed.prediction().seconds()
-        < MAX_PROPOSAL_TIME_FRACTION * best.prediction().seconds();
   }
 
   private final class ChosenPlan implements OptimizedPlan.Replanner {
@@ -273,7 +206,7 @@ public final class Optimizer {
       if (!isLate) {
         return null;
       }
-      lateRoot = null;
+      forms.recordDuplicateKey();
       return choosePlan(System.nanoTime());
     }
 
@@ -360,7 +293,8 @@ public final class Optimizer {
       if (strategy != settings.strategy()) {
         predictions.put(
             strategy,
-            chooseRoot(logical -> search(logical, settings.withStrategy(strategy)))
+            forms
+                .chooseForm(logical -> search(logical, settings.withStrategy(strategy)))
                 .result()
                 .prediction());
       }

@@ -142,6 +142,8 @@ public record PlannerSettings(
     SEMI_JOIN_REDUCTION,
     /** Spreading a large window partition, or a large group of a percentile, over all lanes. */
     PARTITION_SPLITTING,
+    /** Computing a large common table expression for each of its uses. */
+    CTE_INLINING,
     EAGER_AGGREGATION,
     LATE_LOOKUPS
   }
@@ -180,6 +182,8 @@ public record PlannerSettings(
                 Optimization.REPLANNING,
                 Optimization.SEMI_JOIN_REDUCTION,
                 Optimization.PARTITION_SPLITTING,
+                Optimization.CTE_INLINING,
+                Optimization.EAGER_AGGREGATION,
                 Optimization.LATE_LOOKUPS)
             : forcedOptimizations,
         name.equals(DISK_RATE_FACTOR) ? parseRateFactor(name, value) : diskRateFactor,

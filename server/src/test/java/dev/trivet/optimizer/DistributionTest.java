@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
+import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
@@ -110,7 +111,11 @@ class DistributionTest {
 
   @Test
   void keepsAJoinWithAPredictedFanOutColocated() {
-    OptimizedPlan plan = KEYED.withSetting("row_count_factors", "sales baskets = 100").planQuery(1);
+    OptimizedPlan plan =
+        KEYED
+            .withSetting("row_count_factors", "sales returns = 100")
+            .plan(
+                "SELECT reason, sum(net_amount * refund_amount) FROM sales JOIN returns USING (basket_id) GROUP BY 1");
     assertThat(findHashRoutings(plan))
         .noneMatch(routing -> routing.keys().getFirst().name().equals("basket_id"));
   }
@@ -226,7 +231,7 @@ class DistributionTest {
         .extracting(Column::name)
         .doesNotContain("receipt_code", "batch_code", "product_name");
     OptimizedPlan plain = plan.replanner().replanWithoutLateLookups();
-    assertThat(findNodes(plain, TopFilter.class)).isEmpty();
+    assertThat(findNodes(plain, Join.class)).noneMatch(join -> join.type() == JoinType.SINGLE);
     assertThat(plain.replanner().replanWithoutLateLookups()).isNull();
   }
 

@@ -18,6 +18,8 @@ import dev.trivet.plan.Plans;
 import dev.trivet.plan.Routing;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitioning and filters across unions, windows and aggregates. */
 class SubqueryPlanTest {
@@ -72,6 +74,52 @@ class SubqueryPlanTest {
         SILTMARK.plan(
             "SELECT (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY scan_time) FROM sales s WHERE s.lot_id = l.lot_id) FROM lots l WHERE is_recalled");
     assertThat(plan.prediction().rowCounts().values()).allMatch(rowCount -> rowCount < 1e6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT product_name, count(*), sum(net_amount) FROM products LEFT JOIN sales USING (product_id) GROUP BY 1",
+        "SELECT region, sum(quantity * line_number) FROM stores LEFT JOIN baskets USING (store_id) LEFT JOIN sales USING (basket_id) GROUP BY 1",
+        "SELECT brand FROM products LEFT JOIN sales s USING (product_id) WHERE s.basket_id IS NULL",
+        "SELECT brand FROM products WHERE is_private_label OR product_id IN (SELECT product_id FROM sales)",
+        "SELECT brand FROM products p WHERE EXISTS (SELECT 1 FROM sales s WHERE s.product_id = p.product_id AND s.lot_id < p.supplier_id)"
+      })
+  void groupsAFactTableBeforeItMeetsASmallPreservedSide(String sql) {
+    OptimizedPlan plan = SILTMARK.plan(sql);
+    assertThat(findNodes(plan, Exchange.class))
+        .isNotEmpty()
+        .allMatch(exchange -> plan.prediction().rowCounts().get(exchange.id()) < 1e6);
+  }
+
+  @Test
+  void computesALargeCteForEachUseAndASmallOneOnce() {
+    String sql =
+        "WITH e AS (SELECT channel, sale_date, %s FROM sales JOIN baskets USING (basket_id) %s) SELECT (SELECT max(t) FROM e WHERE sale_date < DATE '2024-02-01'), (SELECT count(*) FROM e WHERE channel = 'Pickup')";
+    assertThat(SILTMARK.plan(sql.formatted("scan_time AS t", "")).plan().fragments()).hasSize(1);
+    assertThat(
+            SILTMARK.plan(sql.formatted("min(scan_time) AS t", "GROUP BY 1, 2")).plan().fragments())
+        .hasSize(2);
+  }
+
+  @Test
+  void filtersBothSidesOfAFullJoinByItsMergedKey() {
+    OptimizedPlan plan =
+        SILTMARK.plan(
+            "SELECT count(*) FROM inventory FULL JOIN store_prices USING (store_id, product_id, week_id) WHERE week_id > 140");
+    assertThat(findNodes(plan, Scan.class))
+        .hasSize(2)
+        .noneMatch(scan -> scan.filter().equals(Constant.TRUE));
+  }
+
+  @Test
+  void scansOnceForNotInIfTheSubqueryExcludesNulls() {
+    assertThat(
+            findNodes(
+                SILTMARK.plan(
+                    "SELECT 1 FROM lots WHERE lot_id NOT IN (SELECT lot_id FROM sales WHERE lot_id IS NOT NULL)"),
+                Scan.class))
+        .hasSize(2);
   }
 
   @Test

@@ -104,6 +104,19 @@ class ReplanningTest {
   }
 
   @Test
+  void groupsAHotStringKeyBeforeAJoinThatCannotReplicate() throws SQLException {
+    Jdbc.execute(
+        connection,
+        """
+    CREATE TABLE clicks AS SELECT CASE WHEN i % 2 = 0 THEN 'home' ELSE 'p' || i END AS page FROM generate_series(1, 20000) i DISTRIBUTED RANDOMLY;
+    CREATE TABLE links AS SELECT DISTINCT page FROM clicks DISTRIBUTED RANDOMLY;
+        SET trivet.link_rate_factor = 0.001""");
+    String sql = "SELECT count(*) FROM links LEFT JOIN clicks USING (page)";
+    assertThat(queryValue("EXPLAIN (FORMAT JSON) " + sql)).contains("Partial aggregate by page");
+    assertThat(queryValue(sql)).isEqualTo("20000");
+  }
+
+  @Test
   void rejectsARowCountFactorWithoutANumber() {
     assertThatThrownBy(() -> Jdbc.execute(connection, "SET trivet.row_count_factors = 'events'"))
         .hasMessageContaining("expected table names");

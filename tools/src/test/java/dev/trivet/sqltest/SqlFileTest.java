@@ -36,7 +36,7 @@ final class SqlFileTest {
               "on",
               0,
               2048,
-              "replanning, semi_join_reduction, late_lookups, partition_splitting"),
+              "replanning, cte_inlining, eager_aggregation, semi_join_reduction, late_lookups, partition_splitting"),
           new PlanShape("balanced", "repartition", "off", 1, 1),
           new PlanShape("left_deep", "auto", "off", 1, 2),
           new PlanShape("left_deep", "repartition", "on", 0, 5),

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeyFilter {
   private static final long MIN_BITMAP_BITS = 1 << 18;
   private static final int BITMAP_BITS_PER_KEY = 32;
-  private static final int MAX_LISTED_KEY_COUNT = 2048;
+  public static final int MAX_LISTED_KEY_COUNT = 2048;
 
   /** Lanes that fill a smaller set together would take its cache lines from each other. */
   private static final int MIN_PARALLEL_KEY_COUNT = 1 << 20;

@@ -3,6 +3,7 @@ package dev.trivet.optimizer.cost;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.exchange.RoutePrediction;
+import dev.trivet.execution.join.TableBuilder;
 import dev.trivet.io.DiskRates;
 import dev.trivet.io.Sizing;
 import dev.trivet.node.ExecutionOptions;
@@ -81,6 +82,11 @@ public final class CostModel {
     return memoryLimitBytes;
   }
 
+  /** Returns the most keys of a runtime filter, with room for estimation errors. */
+  public double getMaxFilterKeyCount() {
+    return USABLE_MEMORY_FRACTION * Sizing.getMaxFilterKeyCount(smallestWorker.memoryBytes());
+  }
+
   public TaskLayout getLayout() {
     return layout;
   }
@@ -93,14 +99,18 @@ public final class CostModel {
 
   /**
    * Returns the size of the largest hash table of {@code rows} that a worker can build beside
-   * {@code usedBytes}. Building it briefly needs a second copy of the rows, which may exceed the
-   * limit for plans but not the worker's memory.
+   * {@code usedBytes}. Building it briefly needs scratch memory, which may exceed the limit for
+   * plans but not the worker's memory.
    */
   public double getTableCapacityBytes(double usedBytes, RowSize rows) {
+    double freeBytes = Math.max(1, memoryLimitBytes - usedBytes);
+    long scratchBytes =
+        TableBuilder.getScratchBytes(
+            (long) (freeBytes * rows.getTableWordCount() / rows.getTableBytes()),
+            smallestWorker.laneCount(),
+            Sizing.getTablePageBytes(smallestWorker.memoryBytes()));
     double buildCapacity =
-        (memoryLimitBytes / USABLE_MEMORY_FRACTION - usedBytes)
-            * rows.getTableBytes()
-            / rows.getBuildPeakBytes();
+        (smallestWorker.memoryBytes() - usedBytes) * freeBytes / (freeBytes + scratchBytes);
     return Math.max(
         NEGLIGIBLE_MEMORY_FRACTION * memoryLimitBytes,
         Math.min(memoryLimitBytes - usedBytes, buildCapacity));

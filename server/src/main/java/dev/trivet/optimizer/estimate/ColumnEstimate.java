@@ -1,6 +1,7 @@
 package dev.trivet.optimizer.estimate;
 
 import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression.Constant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -43,8 +44,8 @@ public record ColumnEstimate(
     }
   }
 
-  /** A value of a long column and the fraction of the rows that have it. */
-  public record FrequentValue(long value, double fraction) {}
+  /** A value and the fraction of the rows that have it. */
+  public record FrequentValue(Constant value, double fraction) {}
 
   /**
    * A scan's column. The columns of one scan have at most {@code rowCount} distinct combinations.

@@ -103,7 +103,8 @@ public final class Estimator {
    * and grouping sets.
    */
   public double countKeyCombinations(PlanNode node, List<Column> keys) {
-    return GroupEstimator.countKeyCombinations(node, keys, this);
+    return GroupEstimator.countByBranch(
+        node, keys, (branch, branchKeys) -> estimate(branch).countKeyCombinations(branchKeys));
   }
 
   public FrequentKeys getFrequentKeys() {
@@ -129,6 +130,7 @@ public final class Estimator {
               graph,
               graph.inputs().stream().map(input -> estimate(input.node())).toList(),
               new JoinCorrections(graph, factors, reductions, corrections.values()),
+              new UniqueKeyJoins(graph, this),
               this::countSampledValues);
       joins.put(root, estimator);
       joinRoots.put(estimator, root);

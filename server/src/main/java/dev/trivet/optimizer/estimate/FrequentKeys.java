@@ -1,10 +1,14 @@
 package dev.trivet.optimizer.estimate;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
+import dev.trivet.expression.Constants;
 import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.io.Futures;
@@ -26,8 +30,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +65,7 @@ public final class FrequentKeys {
       JoinEstimator joins, long mask, List<Expression> keys, boolean nullSafe) {
     // A load's sketch sees all rows, so it also knows keys that are too rare for the sample.
     List<ColumnEstimate.FrequentValue> sketched =
-        keys.size() == 1 && keys.getFirst() instanceof Column key
+        keys.size() == 1 && keys.getFirst() instanceof Column key && key.type().isLong()
             ? joins.describe(key).frequentValues()
             : List.of();
     if (!sketched.isEmpty()) {
@@ -139,7 +145,9 @@ public final class FrequentKeys {
   private static List<FrequentKey> hashValues(
       Expression key, List<ColumnEstimate.FrequentValue> frequentValues) {
     long[] values =
-        frequentValues.stream().mapToLong(ColumnEstimate.FrequentValue::value).toArray();
+        frequentValues.stream()
+            .mapToLong(frequent -> requireNonNull(frequent.value().longValue()))
+            .toArray();
     long[] hashes = hashKeys(List.of(key), new Batch(values.length, new LongVector(values, null)));
     return IntStream.range(0, values.length)
         .mapToObj(index -> new FrequentKey(hashes[index], frequentValues.get(index).fraction()))
@@ -184,6 +192,30 @@ public final class FrequentKeys {
         .map(
             entry -> new FrequentKey(entry.getKey(), (double) entry.getValue() / values.rowCount()))
         .sorted(Comparator.comparingDouble(FrequentKey::fraction).reversed())
+        .toList();
+  }
+
+  /**
+   * Returns the frequent values in the sample of a string column, for which loads keep no sketch.
+   */
+  static List<ColumnEstimate.FrequentValue> findFrequentStrings(
+      DataType type, Vector sample, int rowCount) {
+    return IntStream.range(0, rowCount)
+        .filter(row -> !sample.isNull(row))
+        .boxed()
+        .collect(
+            Collectors.groupingBy(
+                row -> Constants.fromVector(type, sample, row),
+                LinkedHashMap::new,
+                Collectors.counting()))
+        .entrySet()
+        .stream()
+        .filter(entry -> entry.getValue() >= MIN_SAMPLE_ROW_COUNT)
+        .map(
+            entry ->
+                new ColumnEstimate.FrequentValue(
+                    entry.getKey(), (double) entry.getValue() / rowCount))
+        .sorted(Comparator.comparingDouble(ColumnEstimate.FrequentValue::fraction).reversed())
         .toList();
   }
 

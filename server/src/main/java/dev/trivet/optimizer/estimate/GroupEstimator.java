@@ -14,6 +14,7 @@ import dev.trivet.plan.WindowCall;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleBiFunction;
 
 /** Estimates the operators that work on groups of rows: aggregates and windows. */
 final class GroupEstimator {
@@ -22,8 +23,10 @@ final class GroupEstimator {
   static Estimate estimateAggregate(Aggregate aggregate, Estimator estimator) {
     Estimate input = estimator.estimate(aggregate.input());
     double groupCount =
-        Math.min(
-            input.rowCount(), estimator.countKeyCombinations(aggregate.input(), aggregate.keys()));
+        countByBranch(
+            aggregate.input(),
+            aggregate.keys(),
+            (node, keys) -> countGroups(estimator.estimate(node), keys));
     double keySpaceSize = 1;
     Map<Column, ColumnEstimate> columns = new HashMap<>();
     for (Column key : aggregate.keys()) {
@@ -48,9 +51,7 @@ final class GroupEstimator {
   }
 
   static Estimate estimateWindow(Window window, Estimate input) {
-    double partitionRowCount =
-        input.rowCount()
-            / Math.min(input.rowCount(), input.countKeyCombinations(window.partitionKeys()));
+    double partitionRowCount = input.rowCount() / countGroups(input, window.partitionKeys());
     Map<Column, ColumnEstimate> columns = new HashMap<>(input.columns());
     for (WindowCall call : window.calls()) {
       switch (call.function()) {
@@ -68,24 +69,24 @@ final class GroupEstimator {
    * Each branch of a union or an expansion has its own combinations, of the keys that it does not
    * set to a constant.
    */
-  static double countKeyCombinations(PlanNode node, List<Column> keys, Estimator estimator) {
+  static double countByBranch(
+      PlanNode node, List<Column> keys, ToDoubleBiFunction<PlanNode, List<Column>> counter) {
     double branchCount =
         switch (node) {
           case Project project ->
-              countInBranch(project, project.input(), project.expressions(), keys, estimator);
+              countInBranch(project, project.input(), project.expressions(), keys, counter);
           case Expand expand ->
               expand.projections().stream()
                   .mapToDouble(
-                      values -> countInBranch(expand, expand.input(), values, keys, estimator))
+                      values -> countInBranch(expand, expand.input(), values, keys, counter))
                   .sum();
           case Union union ->
               union.children().stream()
-                  .mapToDouble(
-                      child -> countInBranch(union, child, child.outputs(), keys, estimator))
+                  .mapToDouble(child -> countInBranch(union, child, child.outputs(), keys, counter))
                   .sum();
           default -> Double.POSITIVE_INFINITY;
         };
-    return Math.min(branchCount, estimator.estimate(node).countKeyCombinations(keys));
+    return Math.min(branchCount, counter.applyAsDouble(node, keys));
   }
 
   private static double countInBranch(
@@ -93,9 +94,13 @@ final class GroupEstimator {
       PlanNode child,
       List<? extends Expression> values,
       List<Column> keys,
-      Estimator estimator) {
+      ToDoubleBiFunction<PlanNode, List<Column>> counter) {
     List<Expression> childKeys =
         PlanNodes.substituteAll(keys, PlanNodes.mapByIndex(node.outputs(), values));
-    return countKeyCombinations(child, List.copyOf(PlanNodes.findColumns(childKeys)), estimator);
+    return countByBranch(child, List.copyOf(PlanNodes.findColumns(childKeys)), counter);
+  }
+
+  private static double countGroups(Estimate rows, List<Column> keys) {
+    return Math.min(rows.rowCount(), rows.countKeyCombinations(keys));
   }
 }

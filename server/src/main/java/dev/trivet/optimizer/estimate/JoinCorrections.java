@@ -202,6 +202,13 @@ final class JoinCorrections {
     return product;
   }
 
+  /** Returns the inputs of the corrected joins within {@code mask}. */
+  long findCorrectedInputs(long mask) {
+    return errors.keySet().stream()
+        .filter(subset -> JoinGraph.contains(mask, subset))
+        .reduce(0L, (first, second) -> first | second);
+  }
+
   boolean isMeasured(long mask) {
     return !measuredMasks.isEmpty() && measuredMasks.contains(mask);
   }

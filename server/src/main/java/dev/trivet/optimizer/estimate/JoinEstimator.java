@@ -37,6 +37,9 @@ public final class JoinEstimator {
   private final JoinGraph graph;
   private final List<Estimate> inputs;
   private final JoinCorrections corrections;
+  private final UniqueKeyJoins uniqueKeys;
+  private final Map<Long, Double> rowCounts = new HashMap<>();
+  private final JoinCycles cycles;
   private final Estimate allColumns;
   private final Selectivity selectivity;
   private final double[] inputFactors;
@@ -52,8 +55,10 @@ public final class JoinEstimator {
       JoinGraph graph,
       List<Estimate> plainInputs,
       JoinCorrections corrections,
+      UniqueKeyJoins uniqueKeys,
       ToDoubleFunction<Expression> sampledCounts) {
     this.corrections = corrections;
+    this.uniqueKeys = uniqueKeys;
     this.graph = graph;
     inputs = corrections.correctInputs(plainInputs);
     Map<Column, ColumnEstimate> columns = new HashMap<>();
@@ -70,6 +75,7 @@ public final class JoinEstimator {
     graph.keyClasses().forEach(keyClass -> restrictKeySpaces(keyClass, columns));
     allColumns =
         new Estimate(Estimator.MAX_ROW_COUNT, Estimator.MAX_ROW_COUNT, columns, packedBits);
+    cycles = new JoinCycles(graph, uniqueKeys, allColumns);
     selectivity = new Selectivity(allColumns::getColumn, sampledCounts);
     inputFactors =
         IntStream.range(0, inputs.size()).mapToDouble(this::computeInputFactor).toArray();
@@ -100,8 +106,24 @@ public final class JoinEstimator {
   }
 
   public double estimateRowCount(long mask) {
-    return Math.clamp(
-        multiplyFactors(mask) * corrections.getFactor(mask), 1, Estimator.MAX_ROW_COUNT);
+    Double rowCount = rowCounts.get(mask);
+    if (rowCount == null) {
+      rowCount =
+          Math.clamp(multiplyFactors(mask) * corrections.getFactor(mask), 1, findMaxRowCount(mask));
+      rowCounts.put(mask, rowCount);
+    }
+    return rowCount;
+  }
+
+  /**
+   * A join by a unique key has at most the rows of its other side, unless a run has counted more.
+   */
+  private double findMaxRowCount(long mask) {
+    long rest =
+        mask & ~uniqueKeys.findLookupInput(mask, mask & ~corrections.findCorrectedInputs(mask));
+    return rest != mask && graph.isComplete(rest)
+        ? estimateRowCount(rest)
+        : Estimator.MAX_ROW_COUNT;
   }
 
   /**
@@ -135,7 +157,7 @@ public final class JoinEstimator {
       return inputs.get(Long.numberOfTrailingZeros(mask)).rowCount();
     }
     // Logarithms, because the product of 64 row counts overflows before the keys divide it.
-    double logRowCount = 0;
+    double logRowCount = Math.log(cycles.getFactor(mask));
     for (long rest = mask; rest != 0; rest &= rest - 1) {
       int index = Long.numberOfTrailingZeros(rest);
       logRowCount += Math.log(inputFactors[index] * getCompositeKeyFactor(index, mask));
@@ -367,8 +389,7 @@ public final class JoinEstimator {
         IntStream.range(0, index)
             .filter(other -> JoinGraph.contains(join.requiredMask(), 1L << other))
             .mapToDouble(other -> inputs.get(other).unfilteredRowCount())
-            .max()
-            .orElse(1);
+            .reduce(1, (first, second) -> first * second);
     double keyFactor = computeCompositeKeyFactor(keys, leftRowCount, input.unfilteredRowCount());
     return new Matches(
         keyFactor * countPerRow, Math.min(1, keyFactor * Math.min(coveredFraction, countPerRow)));

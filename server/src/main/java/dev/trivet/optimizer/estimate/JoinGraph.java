@@ -207,21 +207,29 @@ public record JoinGraph(
   }
 
   public boolean hasVolatileCondition() {
+    return getPredicates().stream().anyMatch(ExpressionProperties::isVolatile);
+  }
+
+  /** Returns the conditions of the graph and of its dependent joins. */
+  public List<Expression> getPredicates() {
     return Stream.concat(
             conditions.stream(),
             inputs.stream()
                 .map(Input::dependentJoin)
                 .filter(Objects::nonNull)
                 .flatMap(join -> join.conditions().stream()))
-        .anyMatch(condition -> ExpressionProperties.isVolatile(condition.predicate()));
+        .map(Condition::predicate)
+        .toList();
   }
 
-  /**
-   * Returns this graph with {@code node}, which has the same outputs, as its input {@code index}.
-   */
+  /** Returns this graph with another input, for {@link JoinTrees} to write. */
   public JoinGraph withInput(int index, PlanNode node) {
+    return withInput(index, new Input(node, inputs.get(index).dependentJoin()));
+  }
+
+  public JoinGraph withInput(int index, Input input) {
     List<Input> replaced = new ArrayList<>(inputs);
-    replaced.set(index, new Input(node, inputs.get(index).dependentJoin()));
+    replaced.set(index, input);
     return new JoinGraph(replaced, keyClasses, conditions, outputExpressions, inputIndexes);
   }
 
@@ -246,5 +254,19 @@ public record JoinGraph(
         .filter(member -> contains(mask, getMask(member)))
         .findFirst()
         .orElseThrow();
+  }
+
+  /**
+   * Returns whether {@code mask} has an independent input, and all that its dependent ones require.
+   */
+  boolean isComplete(long mask) {
+    boolean hasIndependentInput = false;
+    long requiredMask = 0;
+    for (long rest = mask; rest != 0; rest &= rest - 1) {
+      DependentJoin join = findDependentJoin(Long.lowestOneBit(rest));
+      hasIndependentInput |= join == null;
+      requiredMask |= join == null ? 0 : join.requiredMask();
+    }
+    return hasIndependentInput && contains(mask, requiredMask);
   }
 }

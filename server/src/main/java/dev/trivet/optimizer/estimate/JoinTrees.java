@@ -19,6 +19,37 @@ import org.jspecify.annotations.Nullable;
 public final class JoinTrees {
   private JoinTrees() {}
 
+  /** Returns the join of all inputs, with the graph's output expressions as {@code outputs}. */
+  public static PlanNode writeGraph(JoinGraph graph, List<Column> outputs) {
+    return PlanNodes.createProject(
+        joinInputs(graph, null, 0, graph.getFullMask()), outputs, graph.outputExpressions());
+  }
+
+  /**
+   * Like {@link #writeGraph}, but joins the LEFT inputs in {@code mask} to each other first. Each
+   * one after the lowest must have a condition that reads only inputs in {@code mask}, and that
+   * rejects their NULL-extended rows.
+   */
+  public static PlanNode writeNested(JoinGraph graph, long mask, List<Column> outputs) {
+    JoinGraph unfiltered =
+        new JoinGraph(
+            graph.inputs(),
+            graph.keyClasses(),
+            List.of(),
+            graph.outputExpressions(),
+            graph.inputIndexes());
+    JoinGraph nested =
+        unfiltered.withInput(
+            Long.numberOfTrailingZeros(mask), joinInputs(unfiltered, null, 0, mask));
+    PlanNode joined =
+        joinInputs(nested, null, 0, (graph.getFullMask() & ~mask) | Long.lowestOneBit(mask));
+    return PlanNodes.createProject(
+        PlanNodes.createFilter(
+            joined, graph.conditions().stream().map(JoinGraph.Condition::predicate).toList()),
+        outputs,
+        graph.outputExpressions());
+  }
+
   /**
    * Joins the inputs in {@code mask} to {@code base}, which is the join of those in {@code
    * baseMask} and emits {@link JoinGraph#findSharedColumns} of them. With a null {@code base}, the

@@ -9,13 +9,9 @@ package dev.trivet.optimizer.estimate;
  */
 public record RowSize(
     double rowCount, int columnCount, double packedBits, double stringBytes, int stringCount) {
-  /**
-   * A table with strings keeps a hash of each row's key, and an offset and a row index for each
-   * string.
-   */
-  private static final double TABLE_HASH_BITS = 33;
+  /** A row with strings also has a word for its key's hash, and a reference to the strings. */
+  private static final double STRING_ROW_OVERHEAD_BITS = Long.SIZE + 44;
 
-  private static final double TABLE_OVERHEAD_BYTES_PER_STRING = 7;
   private static final double TABLE_OVERHEAD_BYTES_PER_ROW = 5;
 
   /** Returns the bytes of all rows in an exchange or a file. */
@@ -25,17 +21,14 @@ public record RowSize(
 
   /** Returns the bytes of a hash table of all rows. */
   public double getTableBytes() {
-    double wordBits = packedBits + (stringCount > 0 ? TABLE_HASH_BITS : 0);
-    return rowCount
-        * (Math.ceil(wordBits / Long.SIZE) * Long.BYTES
-            + stringBytes
-            + stringCount * TABLE_OVERHEAD_BYTES_PER_STRING
-            + TABLE_OVERHEAD_BYTES_PER_ROW);
+    return getTableWordCount() * Long.BYTES
+        + rowCount * (stringBytes + TABLE_OVERHEAD_BYTES_PER_ROW);
   }
 
-  /** Returns the bytes of that table and of the rows from which it is being built. */
-  public double getBuildPeakBytes() {
-    return 2 * getTableBytes() - rowCount * TABLE_OVERHEAD_BYTES_PER_ROW;
+  /** Returns the fixed-size part of that table, which a build has to rearrange. */
+  public double getTableWordCount() {
+    return rowCount
+        * Math.ceil((packedBits + (stringCount > 0 ? STRING_ROW_OVERHEAD_BITS : 0)) / Long.SIZE);
   }
 
   public RowSize withRowCount(double newRowCount) {

@@ -14,6 +14,7 @@ import dev.trivet.columnar.Vector;
 import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.io.Futures;
+import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
@@ -24,6 +25,7 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.storage.ColumnStatistics;
 import dev.trivet.storage.TableLayout;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -32,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -48,6 +51,11 @@ public final class ScanEstimator {
    * A sample has seen nearly all values of an expression once each has this many rows on average.
    */
   private static final int MIN_ROWS_PER_SAMPLED_VALUE = 4;
+
+  /**
+   * Distinct counts are sketches, so a unique column's count can be a little below the row count.
+   */
+  public static final double MIN_UNIQUE_FRACTION = 0.93;
 
   private final Scan scan;
   private final Table table;
@@ -74,6 +82,28 @@ public final class ScanEstimator {
 
   public Table getTable() {
     return table;
+  }
+
+  /**
+   * Returns the single columns and the distribution key, as far as the statistics suggest that they
+   * are unique.
+   */
+  List<List<Column>> findUniqueKeys() {
+    double minCount = MIN_UNIQUE_FRACTION * getTableRowCount();
+    List<List<Column>> keys = new ArrayList<>();
+    scan.columns().stream()
+        .filter(column -> getStatistics(column).getDistinctCount() >= minCount)
+        .forEach(column -> keys.add(List.of(column.column())));
+    List<Column> tableKey =
+        table.layout().keyIndexes().stream()
+            .map(this::findColumn)
+            .filter(Objects::nonNull)
+            .toList();
+    if (tableKey.size() == table.layout().keyIndexes().size()
+        && table.statistics().distinctKeys().estimate() >= minCount) {
+      keys.add(tableKey);
+    }
+    return keys;
   }
 
   /** Returns the stored bytes of the scan's columns in one replica. */
@@ -215,12 +245,18 @@ public final class ScanEstimator {
       distinctCount = Math.min(distinctCount, range.maximum() - range.minimum() + 1);
     }
     List<ColumnEstimate.FrequentValue> frequentValues =
-        statistics.frequentValues().stream()
-            .map(
-                frequent ->
-                    new ColumnEstimate.FrequentValue(
-                        frequent.value(), frequent.rowCount() / rowCount))
-            .toList();
+        column.column().type().isString()
+            ? FrequentKeys.findFrequentStrings(
+                column.column().type(),
+                tableSample.getColumn(column.storageIndex()),
+                tableSample.rowCount())
+            : statistics.frequentValues().stream()
+                .map(
+                    frequent ->
+                        new ColumnEstimate.FrequentValue(
+                            Constant.ofLong(column.column().type(), frequent.value()),
+                            frequent.rowCount() / rowCount))
+                .toList();
     return new ColumnEstimate(
         distinctCount,
         distinctCount,
@@ -236,7 +272,8 @@ public final class ScanEstimator {
     ColumnEstimate stored = requireNonNull(unfiltered.get(column));
     List<Expression> ownConjuncts = findConjunctsOn(column);
     double ownSelectivity = multiplySelectivities(ownConjuncts);
-    boolean keepsAllValues = ownConjuncts.stream().allMatch(ScanEstimator::isNotNullTest);
+    boolean keepsAllValues =
+        ownConjuncts.stream().allMatch(Predicates.createNotNullTest(column)::equals);
     double valueFraction =
         keepsAllValues ? 1 : ownSelectivity / Math.max(ownSelectivity, 1 - stored.nullFraction());
     double keySpaceSize =
@@ -265,13 +302,6 @@ public final class ScanEstimator {
         stored.averageLength(),
         keepsAllValues ? stored.frequentValues() : List.of(),
         new ColumnEstimate.Origin(this, column, rowCount));
-  }
-
-  private static boolean isNotNullTest(Expression conjunct) {
-    return conjunct instanceof Call not
-        && not.function().equals("not")
-        && not.arguments().getFirst() instanceof Call test
-        && test.function().equals("is_null");
   }
 
   private static double countListedValues(List<Expression> ownConjuncts) {

@@ -32,7 +32,7 @@ final class Selectivity {
    * Computed values such as counts and differences repeat far more than their distinct counts
    * suggest.
    */
-  private static final double MIN_GUESSED_SELECTIVITY = 0.1;
+  static final double MIN_GUESSED_SELECTIVITY = 0.1;
 
   private final Function<Column, ColumnEstimate> columns;
 

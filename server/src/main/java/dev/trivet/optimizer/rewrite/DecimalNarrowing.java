@@ -2,7 +2,6 @@ package dev.trivet.optimizer.rewrite;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
-import dev.trivet.columnar.Field;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
@@ -225,15 +224,7 @@ final class DecimalNarrowing {
   }
 
   private ExpressionNarrowing createNarrowing(List<PlanNode> inputs) {
-    Map<Column, Domain> columnDomains = new HashMap<>();
-    for (PlanNode input : inputs) {
-      List<Column> columns = input.outputs();
-      List<Field> fields = domains.deriveFields(input);
-      for (int index = 0; index < columns.size(); index++) {
-        columnDomains.put(columns.get(index), fields.get(index).domain());
-      }
-    }
-    return new ExpressionNarrowing(columnDomains);
+    return ExpressionNarrowing.create(inputs, domains);
   }
 
   private Map<Column, Expression> getWidenings() {

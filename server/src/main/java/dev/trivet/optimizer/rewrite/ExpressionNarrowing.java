@@ -2,6 +2,7 @@ package dev.trivet.optimizer.rewrite;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
+import dev.trivet.columnar.Field;
 import dev.trivet.expression.Constants;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
@@ -12,8 +13,10 @@ import dev.trivet.plan.Expression.Cast;
 import dev.trivet.plan.Expression.Coalesce;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
+import dev.trivet.plan.PlanNode;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes wide DECIMAL expressions in longs wherever the columns' domains prove that they fit. */
 final class ExpressionNarrowing {
-  private static final Set<String> ARITHMETIC = Set.of("+", "-", "*");
+  static final Set<String> ARITHMETIC = Set.of("+", "-", "*");
   static final Set<String> COMPARISONS =
       Set.of("=", "<>", "<", "<=", ">", ">=", "is_not_distinct_from");
 
@@ -30,6 +33,19 @@ final class ExpressionNarrowing {
 
   ExpressionNarrowing(Map<Column, Domain> domains) {
     this.domains = domains;
+  }
+
+  /** Returns an instance for expressions over the outputs of {@code inputs}. */
+  static ExpressionNarrowing create(List<PlanNode> inputs, Domains domains) {
+    Map<Column, Domain> columnDomains = new HashMap<>();
+    for (PlanNode input : inputs) {
+      List<Column> columns = input.outputs();
+      List<Field> fields = domains.deriveFields(input);
+      for (int index = 0; index < columns.size(); index++) {
+        columnDomains.put(columns.get(index), fields.get(index).domain());
+      }
+    }
+    return new ExpressionNarrowing(columnDomains);
   }
 
   static boolean isWide(DataType type) {
@@ -82,15 +98,14 @@ final class ExpressionNarrowing {
       return narrowSubexpressions(cast.argument());
     }
     Expression narrow = retype(expression, type);
-    if (narrow == null) {
-      return null;
-    }
-    // Inference clamps to the type's limits, so only a domain strictly inside them is a proof.
-    Domain domain = inferDomain(narrow);
-    Domain limits = Domains.getTypeDomain(type);
-    return domain.minimum() > limits.minimum() && domain.maximum() < limits.maximum()
-        ? narrow
-        : null;
+    return narrow != null && isWithinTypeLimits(narrow) ? narrow : null;
+  }
+
+  /** Inference clamps to the type's limits, so only a domain strictly inside them is a proof. */
+  boolean isWithinTypeLimits(Expression expression) {
+    Domain domain = inferDomain(expression);
+    Domain limits = Domains.getTypeDomain(expression.type());
+    return domain.minimum() > limits.minimum() && domain.maximum() < limits.maximum();
   }
 
   /**

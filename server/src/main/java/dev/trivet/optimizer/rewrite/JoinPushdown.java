@@ -2,7 +2,6 @@ package dev.trivet.optimizer.rewrite;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.plan.Column;
-import dev.trivet.plan.Domains;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Constant;
@@ -44,6 +43,10 @@ final class JoinPushdown {
         return PredicatePushdown.push(replaceMark(join, mark, conjuncts.contains(mark)), conjuncts);
       }
     }
+    PlanNode antiJoin = OuterJoins.findAntiJoin(join, conjuncts);
+    if (antiJoin != null) {
+      return PredicatePushdown.push(antiJoin, conjuncts);
+    }
     return new JoinPushdown(OuterJoins.strengthenJoin(join, conjuncts), conjuncts).distribute();
   }
 
@@ -67,7 +70,10 @@ final class JoinPushdown {
     if (type == JoinType.INNER) {
       condition.addAll(PredicatePushdown.extractMovable(above, Set.copyOf(join.outputs())));
     }
-    if (type != JoinType.FULL) {
+    if (type == JoinType.FULL) {
+      toLeft.addAll(OuterJoins.restrictMergedKeys(above, condition, leftColumns));
+      toRight.addAll(OuterJoins.restrictMergedKeys(above, condition, rightColumns));
+    } else {
       toLeft.addAll(PredicatePushdown.extractMovable(above, leftColumns));
       List<Expression> facts = collectFacts();
       if (!type.keepsUnmatchedLeft()) {
@@ -114,11 +120,7 @@ final class JoinPushdown {
     for (Expression conjunct : condition) {
       for (Column key : Predicates.findEqualColumns(conjunct)) {
         if (GroupingKeys.isGroupingKey(input, key) && isNullable(key)) {
-          target.add(
-              new Call(
-                  "not",
-                  List.of(new Call("is_null", List.of(key), DataType.BOOLEAN)),
-                  DataType.BOOLEAN));
+          target.add(Predicates.createNotNullTest(key));
         }
       }
     }
@@ -138,7 +140,6 @@ final class JoinPushdown {
   }
 
   private boolean isNullable(Column column) {
-    PlanNode input = leftColumns.contains(column) ? join.left() : join.right();
-    return Domains.getFields(input).get(column.findIndex(input.outputs())).domain().nullable();
+    return PlanNodes.isNullable(leftColumns.contains(column) ? join.left() : join.right(), column);
   }
 }

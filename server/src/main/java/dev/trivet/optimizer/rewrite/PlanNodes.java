@@ -5,7 +5,9 @@ import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
+import dev.trivet.plan.Domains;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
@@ -218,5 +220,14 @@ public final class PlanNodes {
         plan,
         column ->
             copies.computeIfAbsent(column, _ -> allocator.allocate(column.name(), column.type())));
+  }
+
+  public static Map<Column, Expression> mapToNulls(List<Column> columns) {
+    return mapByIndex(
+        columns, columns.stream().map(column -> Constant.ofNull(column.type())).toList());
+  }
+
+  static boolean isNullable(PlanNode node, Column output) {
+    return Domains.getFields(node).get(output.findIndex(node.outputs())).domain().nullable();
   }
 }

@@ -47,6 +47,14 @@ public final class Predicates {
         : List.of();
   }
 
+  public static Expression createNotNullTest(Expression value) {
+    return new Call("not", List.of(createNullTest(value)), DataType.BOOLEAN);
+  }
+
+  static Expression createNullTest(Expression value) {
+    return new Call("is_null", List.of(value), DataType.BOOLEAN);
+  }
+
   public static Expression createEquality(Expression left, Expression right) {
     return new Call("=", List.of(left, right), DataType.BOOLEAN);
   }
@@ -149,7 +157,7 @@ public final class Predicates {
   }
 
   /** A term of an OR is guarded by the terms before it, so it may move only if it cannot fail. */
-  private static boolean canEvaluateEarly(Expression term) {
+  static boolean canEvaluateEarly(Expression term) {
     return !ExpressionProperties.canFail(term) && !ExpressionProperties.isVolatile(term);
   }
 

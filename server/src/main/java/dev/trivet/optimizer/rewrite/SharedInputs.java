@@ -13,14 +13,14 @@ import java.util.List;
 import java.util.Map;
 
 /** Decides which common table expressions are computed once, and which once for each use. */
-final class SharedInputs {
+public final class SharedInputs {
   private SharedInputs() {}
 
   /**
    * Inlines each input that has one use, or that only scans and filters: predicates then reach its
    * scans, and a second scan costs less than storing the rows.
    */
-  static PlanNode inlineCheapInputs(PlanNode root) {
+  public static PlanNode inlineCheapInputs(PlanNode root) {
     Map<Integer, Integer> useCounts = new HashMap<>();
     countUses(root, useCounts);
     return PlanNodes.transformBottomUp(

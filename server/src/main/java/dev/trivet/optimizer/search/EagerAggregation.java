@@ -1,11 +1,11 @@
 package dev.trivet.optimizer.search;
 
 import dev.trivet.execution.aggregation.SplitAggregates;
-import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.estimate.JoinTrees;
+import dev.trivet.optimizer.rewrite.ExpressionErrors;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -29,7 +29,7 @@ final class EagerAggregation {
   /** Groups that fit in the processor's caches on every task. */
   private static final double FEW_GROUPS = 50_000;
 
-  private static final double MIN_REDUCTION = 4;
+  static final double MIN_REDUCTION = 4;
 
   /** Fewer rows do not repay the second aggregate and its exchange. */
   private static final double MIN_ROW_COUNT = 1000;
@@ -73,9 +73,7 @@ final class EagerAggregation {
 
   private List<Proposal> propose() {
     // The early aggregate also sees rows that a late join drops, and those must raise no error.
-    boolean canMove =
-        arguments.stream().map(this::resolve).noneMatch(ExpressionProperties::canFail)
-            && !graph.hasVolatileCondition();
+    boolean canMove = arguments.stream().noneMatch(this::canFail) && !graph.hasVolatileCondition();
     long fewGroupsMask = 0;
     long reducingMask = 0;
     for (long early = canMove ? removeOneInput(graph.getFullMask()) : 0;
@@ -146,7 +144,7 @@ final class EagerAggregation {
 
   private boolean isComputedEarly(Column key, long early) {
     return JoinGraph.contains(early, graph.getMask(Expressions.findColumns(resolve(key))))
-        && !ExpressionProperties.canFail(resolve(key));
+        && !canFail(key);
   }
 
   private Proposal createProposal(long early) {
@@ -171,5 +169,9 @@ final class EagerAggregation {
 
   private Expression resolve(Column column) {
     return Expressions.substitute(column, definitions);
+  }
+
+  private boolean canFail(Column column) {
+    return ExpressionErrors.canFail(resolve(column), graph.getNodes(graph.getFullMask()));
   }
 }

@@ -4,15 +4,18 @@ import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
+import dev.trivet.optimizer.cost.ExpressionCosts;
 import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.RowSize;
+import dev.trivet.plan.Expression;
 import dev.trivet.plan.JoinType;
 
 /** The cost and output distribution of one hash join whose inputs are already in place. */
 final class JoinCosts {
-  /** Workers abandon a global runtime filter that has more keys. */
-  static final double MAX_GLOBAL_FILTER_KEY_COUNT = 1_500_000;
+
+  /** A global filter travels as the gaps between its sorted hashes. */
+  private static final double MAX_SENT_FILTER_BITS_PER_KEY = 18;
 
   private static final double FILTER_BYTES_PER_KEY = 2;
   private static final double MAX_GLOBAL_FILTER_MATCH_FRACTION = 0.6;
@@ -122,14 +125,36 @@ final class JoinCosts {
     double pairCount =
         problem.keys().isEmpty()
             ? probe.rowCount() * build.rowCount()
-            : Math.max(problem.outputSize().rowCount(), probe.rowCount() * problem.matchFraction());
+            : Math.max(
+                problem.outputSize().rowCount(),
+                probe.rowCount() * problem.matchFraction() * countTestedRows(problem, build));
+    long operationCount = 1;
+    for (Expression conjunct : problem.residual()) {
+      // Each pair's operands are gathered from both sides first.
+      operationCount += 2 + ExpressionCosts.countOperations(conjunct);
+    }
     // A join that keeps each probe row once passes the probe columns on without copying them.
     boolean keepsProbeRows =
         Math.abs(problem.outputSize().rowCount() - probe.rowCount()) < 0.01 * probe.rowCount();
     RowSize copied = keepsProbeRows ? build.withRowCount(probe.rowCount()) : problem.outputSize();
     return CpuCosts.getLookupNanos(probe.rowCount(), problem.keys().size(), tableBytes)
-        + CpuCosts.getExpressionNanos(pairCount, 1 + 3L * problem.residual().size())
+        + CpuCosts.getExpressionNanos(pairCount, operationCount)
         + CpuCosts.getCopyNanos(copied);
+  }
+
+  /**
+   * Returns the build rows of one key, on each of which a residual is evaluated, or 1 if there is
+   * none.
+   */
+  private static double countTestedRows(JoinProblem problem, RowSize build) {
+    return problem.residual().isEmpty()
+        ? 1
+        : build.rowCount()
+            / problem
+                .estimator()
+                .countCombinations(
+                    problem.keys().stream().map(key -> key.build().definition()).toList(),
+                    problem.buildMask());
   }
 
   /** Spilled partitions of both inputs are written during the join and read back after it. */
@@ -160,7 +185,7 @@ final class JoinCosts {
     if (!context.usesRuntimeFilters()
         || problem.matchFraction() > MAX_GLOBAL_FILTER_MATCH_FRACTION
         || problem.type().keepsUnmatchedLeft()
-        || build.size().rowCount() > MAX_GLOBAL_FILTER_KEY_COUNT
+        || build.size().rowCount() > context.model().getMaxFilterKeyCount()
         || (build.size().getTableBytes() < MIN_GLOBAL_FILTER_TABLE_BYTES
             && !problem.type().tracksRightMatches())
         || probe.cost().streamWork().sendSeconds() == 0) {
@@ -181,7 +206,13 @@ final class JoinCosts {
     for (JoinProblem.Key key : problem.keys()) {
       keyBits += Math.log(key.build().estimate().keySpaceSize()) / Math.log(2) + 1;
     }
-    RowSize keys = new RowSize(build.rowCount(), problem.keys().size(), keyBits, 0, 0);
+    RowSize keys =
+        new RowSize(
+            build.rowCount(),
+            problem.keys().size(),
+            Math.min(keyBits, MAX_SENT_FILTER_BITS_PER_KEY),
+            0,
+            0);
     double filterBytes = FILTER_BYTES_PER_KEY * keys.rowCount();
     Work spreadWork =
         model

@@ -8,6 +8,7 @@ import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.estimate.JoinTrees;
 import dev.trivet.optimizer.estimate.RowSize;
+import dev.trivet.optimizer.estimate.ScanEstimator;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
@@ -45,11 +46,6 @@ public final class LateMaterialization {
   private static final long MAX_LIMIT = 20_000;
   private static final double MIN_SAVED_BITS = 24;
   private static final double MIN_ROWS_PER_CANDIDATE = 10;
-
-  /**
-   * Distinct counts are sketches, so a unique column's count can be a little below the row count.
-   */
-  private static final double MIN_UNIQUE_FRACTION = 0.93;
 
   /** No id of the binder's is negative. */
   private static final int CANDIDATES_ID = -1;
@@ -197,7 +193,7 @@ public final class LateMaterialization {
       if (scan.outputs().contains(key)
           && !candidate.domain().nullable()
           && estimate.getColumn(key).keySpaceSize()
-              >= MIN_UNIQUE_FRACTION * estimate.unfilteredRowCount()
+              >= ScanEstimator.MIN_UNIQUE_FRACTION * estimate.unfilteredRowCount()
           && key.type().isOrderedLong()) {
         List<Column> columns =
             scan.outputs().stream()

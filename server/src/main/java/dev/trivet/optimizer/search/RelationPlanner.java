@@ -3,7 +3,7 @@ package dev.trivet.optimizer.search;
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
-import dev.trivet.optimizer.cost.Tasks;
+import dev.trivet.optimizer.cost.ExpressionCosts;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.estimate.JoinEstimator;
@@ -79,10 +79,7 @@ final class RelationPlanner {
     }
     return switch (node) {
       case Scan scan -> createFrontier(scans.planScan(scan, 1));
-      case Values values ->
-          createFrontier(
-              createSource(
-                  values, estimator.estimateSize(values), model.getSingleTask(), Work.NONE));
+      case Values values -> createFrontier(planValues(values));
       case Filter filter -> planFilter(filter, plan(filter.input(), colocatingKeys));
       case Project project ->
           planProjections(
@@ -117,7 +114,10 @@ final class RelationPlanner {
       PlanNode input = graph.inputs().get(index).node();
       inputs.add(
           input instanceof Scan scan
-              ? createFrontier(scans.planScan(scan, scans.estimateJoinPageFraction(scan, joins)))
+              ? createFrontier(
+                  scans.planScan(
+                      scan,
+                      new PageSkipping(context, scan, joins).estimateReadFraction(1L << index)))
               : plan(input, scans.findColocatingKeys(graph, index)));
     }
     JoinSet joined = new JoinSearch(context, joins).search(inputs);
@@ -168,7 +168,8 @@ final class RelationPlanner {
                 size,
                 input.distribution(),
                 CpuCosts.getExpressionNanos(
-                        input.size().rowCount(), countOperations(filter.predicate()))
+                        input.size().rowCount(),
+                        ExpressionCosts.countOperations(filter.predicate()))
                     + CpuCosts.getCopyNanos(size)));
   }
 
@@ -187,7 +188,7 @@ final class RelationPlanner {
     long operationCount =
         projections.stream()
             .flatMap(List::stream)
-            .mapToLong(RelationPlanner::countOperations)
+            .mapToLong(ExpressionCosts::countOperations)
             .sum();
     return inputs.map(
         input ->
@@ -213,15 +214,10 @@ final class RelationPlanner {
         .toList();
   }
 
-  private static long countOperations(Expression expression) {
-    List<Expression> children = Expressions.getChildren(expression);
-    return (children.isEmpty() ? 0 : 1)
-        + children.stream().mapToLong(RelationPlanner::countOperations).sum();
-  }
-
   /** The first use computes the input as a fragment. Every use reads that fragment's output. */
   private Candidate planShared(Shared shared) {
     StoredInput stored = builder.getTrace().sharedOutputs.get(shared.id());
+    boolean isFirstUse = stored == null;
     if (stored == null) {
       Candidate computed = plan(shared.input()).getFastest();
       Candidate materialized = computed.materialize(computed.findResidentFraction(model));
@@ -232,19 +228,26 @@ final class RelationPlanner {
     ReadOutput read =
         new ReadOutput(stored.read().fragmentId(), shared.outputs(), stored.read().domains());
     List<List<Expression>> renaming = List.of(List.copyOf(stored.read().outputs()));
-    return createSource(read, candidate.size(), candidate.getTasks(), candidate.cost().fixedWork())
-        .withDistribution(
-            candidate
-                .distribution()
-                .mapKeys(ids -> Distribution.findCopies(ids, shared.outputs(), renaming)));
+    // The output stays in memory until its last use, and counts once.
+    Cost cost =
+        Cost.ofSource(candidate.cost().fixedWork())
+            .addStage(Work.NONE, isFirstUse ? candidate.cost().heldBytes() : 0);
+    return new Candidate(
+        new Step.Source(read),
+        candidate.size(),
+        candidate
+            .distribution()
+            .mapKeys(ids -> Distribution.findCopies(ids, shared.outputs(), renaming)),
+        cost,
+        new BitSet());
   }
 
-  private static Candidate createSource(PlanNode leaf, RowSize size, Tasks tasks, Work work) {
+  private Candidate planValues(Values values) {
     return new Candidate(
-        new Step.Source(leaf),
-        size,
-        Distribution.ofTasks(tasks),
-        Cost.ofSource(work),
+        new Step.Source(values),
+        estimator.estimateSize(values),
+        Distribution.ofTasks(model.getSingleTask()),
+        Cost.ofSource(Work.NONE),
         new BitSet());
   }
 

@@ -128,7 +128,7 @@ final class RuntimeFilterPlacer {
     double keyCount = step.build().size().rowCount();
     double droppedRowCount = context.estimator().estimate(scan).rowCount() * (1 - matchFraction);
     return !step.perBucket()
-        && keyCount <= JoinCosts.MAX_GLOBAL_FILTER_KEY_COUNT
+        && keyCount <= context.model().getMaxFilterKeyCount()
         && keyCount * context.model().getEveryWorker().taskCount() * MIN_DROPPED_ROWS_PER_KEY
             <= droppedRowCount;
   }

@@ -3,8 +3,6 @@ package dev.trivet.optimizer.search;
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CpuCosts;
 import dev.trivet.optimizer.cost.Tasks;
-import dev.trivet.optimizer.estimate.ColumnEstimate;
-import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.estimate.ScanEstimator;
 import dev.trivet.optimizer.rewrite.ColumnClasses;
@@ -74,31 +72,6 @@ final class ScanPlanner {
       keys.add(key);
     }
     return keys;
-  }
-
-  /** Returns the part of the pages that the key ranges of smaller, filtered inputs leave. */
-  double estimateJoinPageFraction(Scan scan, JoinEstimator joins) {
-    if (!context.usesRuntimeFilters()) {
-      return 1;
-    }
-    ScanEstimator estimator = context.estimator().getScanEstimator(scan);
-    JoinGraph graph = joins.getGraph();
-    double fraction = 1;
-    for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
-      for (Column key : keyClass.members().stream().filter(scan.outputs()::contains).toList()) {
-        for (Column member : keyClass.members()) {
-          ColumnEstimate.Range range = joins.describe(member).range();
-          double rowCount = joins.estimateRowCount(graph.getMask(member));
-          if (range != null
-              && (rowCount <= JoinCosts.MAX_GLOBAL_FILTER_KEY_COUNT
-                  || findDistributionKeys(scan).contains(key))
-              && rowCount < joins.estimateRowCount(graph.getMask(key))) {
-            fraction = Math.min(fraction, estimator.estimatePageFraction(key, range));
-          }
-        }
-      }
-    }
-    return fraction;
   }
 
   /**

@@ -10,7 +10,6 @@ import dev.trivet.optimizer.estimate.Reduction;
 import dev.trivet.optimizer.rewrite.GroupingKeys;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Predicates;
-import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.JoinType;
@@ -80,7 +79,7 @@ public final class SemiJoinReduction {
     for (int index = 0; index < graph.inputs().size(); index++) {
       graph = graph.withInput(index, reducePlan(graph.inputs().get(index).node()));
     }
-    return reductionCount == earlierCount ? reduced : writeGraph(graph, node.outputs());
+    return reductionCount == earlierCount ? reduced : JoinTrees.writeGraph(graph, node.outputs());
   }
 
   private PlanNode reduceInput(PlanNode root, int index) {
@@ -111,7 +110,7 @@ public final class SemiJoinReduction {
               estimator.estimate(input.node()).rowCount()
                   / estimator.estimate(reduced).rowCount()));
     }
-    return writeGraph(graph.withInput(index, reduced), root.outputs());
+    return JoinTrees.writeGraph(graph.withInput(index, reduced), root.outputs());
   }
 
   /** Only a scan is both cheap to repeat and certain to return the same rows again. */
@@ -125,13 +124,6 @@ public final class SemiJoinReduction {
       }
     }
     return shared;
-  }
-
-  private static PlanNode writeGraph(JoinGraph graph, List<Column> outputs) {
-    return PlanNodes.createProject(
-        JoinTrees.joinInputs(graph, null, 0, graph.getFullMask()),
-        outputs,
-        graph.outputExpressions());
   }
 
   private @Nullable Reducer findReducer(JoinEstimator joins, int targetIndex) {

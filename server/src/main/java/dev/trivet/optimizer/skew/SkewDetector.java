@@ -59,11 +59,18 @@ record SkewDetector(Estimator estimator, int laneCount, boolean isForced) {
         conditions.add(new Call("is_null", List.of(key), DataType.BOOLEAN));
       }
       column.frequentValues().stream()
-          .filter(value -> value.fraction() >= minFraction && key.type().isOrderedLong())
+          .filter(
+              value ->
+                  value.fraction() >= minFraction
+                      && (key.type().isOrderedLong() || key.type().isString()))
           .forEach(
               value ->
                   conditions.add(
-                      applyFunction("=", key, Constant.ofLong(key.type(), value.value()))));
+                      applyFunction(
+                          "=",
+                          key,
+                          new Constant(
+                              key.type(), value.value().longValue(), value.value().bytesValue()))));
       if (!conditions.isEmpty()) {
         List<Expression> results =
             LongStream.range(0, conditions.size())

@@ -122,6 +122,10 @@ public final class PlanProperties {
           join.left().outputs().contains(column)
               ? join.type().keepsUnmatchedRight() || isNullable(column, join.left())
               : join.type().keepsUnmatchedLeft() || isNullable(column, join.right());
+      case PlanNode.Filter filter
+          when Expressions.splitConjuncts(filter.predicate())
+              .contains(Conditions.negate(Conditions.isNull(column))) ->
+          false;
       case PlanNode.Unary unary -> isNullable(column, unary.input());
       default -> true;
     };

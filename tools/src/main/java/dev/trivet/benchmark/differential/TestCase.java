@@ -38,9 +38,11 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
             .toList();
     // Not drawn, so that each seed keeps its query.
     String forced =
-        settings.hashCode() % 3 == 0
-            ? "replanning, semi_join_reduction, late_lookups, partition_splitting"
-            : "";
+        switch (Math.floorMod(settings.hashCode(), 5)) {
+          case 0 -> "replanning, semi_join_reduction, late_lookups, partition_splitting";
+          case 1 -> "replanning, cte_inlining, eager_aggregation, semi_join_reduction";
+          default -> "";
+        };
     return Stream.concat(
             settings.stream(), Stream.of("SET trivet.forced_optimizations = '" + forced + "'"))
         .toList();

@@ -1,0 +1,138 @@
+package dev.trivet.optimizer.estimate;
+
+import dev.trivet.optimizer.rewrite.Predicates;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
+import dev.trivet.plan.PlanNode.Filter;
+import dev.trivet.plan.PlanNode.Project;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.Shared;
+import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.Window;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Finds the inputs of a join graph that cannot add rows, because the others join them by a unique
+ * key.
+ */
+final class UniqueKeyJoins {
+  /**
+   * For each column of a unique key of the input {@code inputMask}, the other inputs that have a
+   * value for it.
+   */
+  private record Lookup(long inputMask, List<Column> key, List<Long> sourceMasks) {}
+
+  /**
+   * The last dependent inputs and then the small tables first, so that removing one leaves the
+   * others connected.
+   */
+  private final List<Lookup> lookups = new ArrayList<>();
+
+  UniqueKeyJoins(JoinGraph graph, Estimator estimator) {
+    for (int index = 0; index < graph.inputs().size(); index++) {
+      long inputMask = 1L << index;
+      JoinGraph.Input input = graph.inputs().get(index);
+      switch (input.dependentJoin() == null ? JoinType.INNER : input.dependentJoin().type()) {
+        case INNER, LEFT ->
+            findUniqueKeys(input.node(), estimator)
+                .forEach(
+                    key ->
+                        lookups.add(
+                            new Lookup(
+                                inputMask,
+                                key,
+                                key.stream()
+                                    .map(column -> findSources(graph, inputMask, column))
+                                    .toList())));
+        case FULL -> {}
+        default -> lookups.add(new Lookup(inputMask, List.of(), List.of()));
+      }
+    }
+    lookups.sort(
+        Comparator.<Lookup, Boolean>comparing(
+                lookup -> graph.findDependentJoin(lookup.inputMask) == null)
+            .thenComparingDouble(
+                lookup ->
+                    graph.findDependentJoin(lookup.inputMask) != null
+                        ? Long.numberOfLeadingZeros(lookup.inputMask)
+                        : estimator
+                            .estimate(graph.getNodes(lookup.inputMask).getFirst())
+                            .unfilteredRowCount()));
+  }
+
+  /**
+   * Returns one of the inputs in {@code candidateMask} that adds no rows to the rest of {@code
+   * mask}, or 0.
+   */
+  long findLookupInput(long mask, long candidateMask) {
+    for (Lookup lookup : lookups) {
+      if ((candidateMask & lookup.inputMask) != 0
+          && lookup.sourceMasks.stream().allMatch(sources -> (sources & mask) != 0)) {
+        return lookup.inputMask;
+      }
+    }
+    return 0;
+  }
+
+  boolean isKeyColumn(Column column) {
+    return lookups.stream().anyMatch(lookup -> lookup.key.contains(column));
+  }
+
+  /**
+   * Returns whether a row of one input of {@code mask} determines the rows of all of {@code
+   * targetMask}.
+   */
+  boolean hasCommonSource(long mask, long targetMask) {
+    for (long rest = mask; rest != 0; rest &= rest - 1) {
+      long reached = 0;
+      for (long next = Long.lowestOneBit(rest);
+          next != 0;
+          next = findLookupInput(reached, mask & ~reached)) {
+        reached |= next;
+      }
+      if (JoinGraph.contains(reached, targetMask)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long findSources(JoinGraph graph, long inputMask, Column column) {
+    JoinGraph.DependentJoin join = graph.findDependentJoin(inputMask);
+    long sources = 0;
+    for (long rest = graph.getFullMask() & ~inputMask; rest != 0; rest &= rest - 1) {
+      long other = Long.lowestOneBit(rest);
+      List<Predicates.Equality> keys =
+          join == null
+              ? graph.findInnerKeys(inputMask, other)
+              : JoinGraph.findKeys(join.conditions(), inputMask, other);
+      sources |= keys.stream().anyMatch(key -> key.left().equals(column)) ? other : 0;
+    }
+    return sources;
+  }
+
+  private static List<List<Column>> findUniqueKeys(PlanNode node, Estimator estimator) {
+    return switch (node) {
+      case Scan scan -> estimator.getScanEstimator(scan).findUniqueKeys();
+      case Aggregate aggregate -> List.of(aggregate.keys());
+      case Filter _, Shared _, Window _, Sort _ ->
+          findUniqueKeys(node.children().getFirst(), estimator);
+      case Project project ->
+          findUniqueKeys(project.input(), estimator).stream()
+              .filter(project.expressions()::containsAll)
+              .map(
+                  key ->
+                      key.stream()
+                          .map(
+                              column ->
+                                  project.outputs().get(project.expressions().indexOf(column)))
+                          .toList())
+              .toList();
+      default -> List.of();
+    };
+  }
+}
