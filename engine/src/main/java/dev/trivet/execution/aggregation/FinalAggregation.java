@@ -9,14 +9,18 @@ import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.SpillFile;
 import dev.trivet.execution.SpillPartitions;
 import dev.trivet.plan.PlanNode;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An aggregate that emits each group once.
  *
  * <p>Once its table outgrows the processor's cache, its input goes through {@link PartitionBuffers}
- * for as long as there is memory for them.
+ * for as long as there is memory for them. A table that grows further stops admitting groups, and
+ * each partition then gets a table of its own.
  *
  * <p>When its memory runs out it admits no more groups. Rows of the admitted groups are still
  * aggregated, and all others are spilled by hash partition. Each partition is then aggregated in
@@ -25,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class FinalAggregation implements BatchSink {
   /** The groups at which partitioning starts, in batches, so that small test batches reach it. */
   private static final int PARTITIONING_BATCH_COUNT = 64;
+
+  /** Copying the arrays of more groups, in batches, would delay a garbage collection's start. */
+  private static final int MAX_TABLE_BATCH_COUNT = 511;
 
   private static final int MIN_SPILL_PARTITION_COUNT = 4;
   private static final int MAX_SPILL_PARTITION_COUNT = 32;
@@ -35,6 +42,10 @@ final class FinalAggregation implements BatchSink {
   private final BatchSink downstream;
   private final int level;
   private @Nullable GroupStates states;
+
+  /** By partition, the groups that {@link #states} was too large for. */
+  private final Map<Integer, GroupStates> overflowStates = new TreeMap<>();
+
   private @Nullable SpillPartitions partitions;
   private SpillPartitions.@Nullable Writer spillWriter;
   private final MemoryReservation bufferMemory;
@@ -42,6 +53,8 @@ final class FinalAggregation implements BatchSink {
 
   /** False once the buffers are to be drained and dropped. */
   private boolean mayBuffer = true;
+
+  private boolean areBuffersDropped;
 
   FinalAggregation(
       PlanNode.Aggregate node,
@@ -62,17 +75,25 @@ final class FinalAggregation implements BatchSink {
     GroupStates groups = getStates();
     int batchRowCount = context.getBatchRowCount();
     if (buffers == null) {
-      aggregate(batch);
+      aggregate(groups, batch);
       if (mayBuffer
           && groups.getGroupCount() >= PARTITIONING_BATCH_COUNT * batchRowCount
           && groups.tryPartition()) {
-        buffers = new PartitionBuffers(fields, batchRowCount, this::aggregate);
+        buffers = new PartitionBuffers(fields, batchRowCount, this::aggregatePartition);
       }
       return;
     }
     buffers.add(batch, groups.computeTags(batch));
+    if (areBuffersDropped) {
+      buffers.drain(1);
+      return;
+    }
     // About two rows for each group use every cache line of a partition several times.
-    buffers.drain(Math.max(batchRowCount, 2 * groups.getGroupCount() / GroupIndex.PARTITION_COUNT));
+    long groupCount = groups.getGroupCount();
+    for (GroupStates overflow : overflowStates.values()) {
+      groupCount += overflow.getGroupCount();
+    }
+    buffers.drain((int) Math.max(batchRowCount, 2 * groupCount / GroupIndex.PARTITION_COUNT));
     long bytes = buffers.getRetainedBytes();
     if (!mayBuffer || (bytes > bufferMemory.getBytes() && !bufferMemory.tryResize(bytes))) {
       dropBuffers();
@@ -100,15 +121,30 @@ final class FinalAggregation implements BatchSink {
     return states;
   }
 
-  private void aggregate(Batch batch) {
-    if (buffers != null) {
-      context.checkpoint();
-    }
+  private void aggregatePartition(Batch batch, int partition) {
+    context.checkpoint();
     GroupStates groups = getStates();
+    if (groups.getGroupCount() <= MAX_TABLE_BATCH_COUNT * context.getBatchRowCount()) {
+      aggregate(groups, batch);
+      return;
+    }
+    Batch otherRows = groups.addToExistingGroups(batch);
+    if (otherRows.rowCount() > 0) {
+      aggregate(
+          overflowStates.computeIfAbsent(
+              partition, _ -> new GroupStates(node, fields, GroupIndex.MAX_GROUP_COUNT, context)),
+          otherRows);
+    }
+  }
+
+  private void aggregate(GroupStates groups, Batch batch) {
     if (partitions == null && !tryReserve(groups, batch.rowCount())) {
       // The write buffers take about an eighth of the table's memory. Half a request is enough.
       int bufferBytes = Math.max(SpillFile.BUFFER_BYTES, context.getSpillRequestBytes() / 2);
-      long affordableCount = groups.getReservedBytes() / 8 / bufferBytes;
+      long tableBytes =
+          getStates().getReservedBytes()
+              + overflowStates.values().stream().mapToLong(GroupStates::getReservedBytes).sum();
+      long affordableCount = tableBytes / 8 / bufferBytes;
       int count = Math.clamp(affordableCount, MIN_SPILL_PARTITION_COUNT, MAX_SPILL_PARTITION_COUNT);
       partitions = new SpillPartitions(context, Field.getTypes(fields), count, level);
       spillWriter = partitions.openWriter();
@@ -116,7 +152,9 @@ final class FinalAggregation implements BatchSink {
     if (spillWriter == null) {
       groups.add(batch);
     } else {
-      groups.addOrSpill(batch, spillWriter);
+      Batch otherRows = groups.addToExistingGroups(batch);
+      spillWriter.assignPartitions(groups.computeTags(otherRows), otherRows.rowCount());
+      spillWriter.spillRows(otherRows, 0);
     }
   }
 
@@ -134,7 +172,12 @@ final class FinalAggregation implements BatchSink {
     mayBuffer = false;
     if (buffers != null) {
       buffers.drain(1);
-      buffers = null;
+      // Rows must still reach their partition's table, but no longer wait in the buffers.
+      buffers =
+          overflowStates.isEmpty()
+              ? null
+              : new PartitionBuffers(fields, context.getBatchRowCount(), this::aggregatePartition);
+      areBuffersDropped = true;
     }
     bufferMemory.close();
   }
@@ -147,6 +190,13 @@ final class FinalAggregation implements BatchSink {
         groups.emit(downstream);
       }
       states = null;
+    }
+    for (Iterator<GroupStates> tables = overflowStates.values().iterator();
+        tables.hasNext();
+        tables.remove()) {
+      try (GroupStates groups = tables.next()) {
+        groups.emit(downstream);
+      }
     }
     for (SpillFile file : files) {
       FinalAggregation partition =

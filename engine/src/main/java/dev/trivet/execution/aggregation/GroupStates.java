@@ -8,7 +8,6 @@ import dev.trivet.columnar.Field;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
-import dev.trivet.execution.SpillPartitions;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
 import java.util.Arrays;
@@ -96,22 +95,18 @@ final class GroupStates implements AutoCloseable {
     return groups;
   }
 
-  /** Aggregates the rows of existing groups, and writes the others to {@code writer}. */
-  void addOrSpill(Batch batch, SpillPartitions.Writer writer) {
+  /** Aggregates the rows of existing groups, and returns the others until the next call. */
+  Batch addToExistingGroups(Batch batch) {
     int[] groups = table.find(batch.selectColumns(keyIndexes));
-    int[] partitions = writer.assignPartitions(table.getTags(), batch.rowCount());
-    for (int row = 0; row < batch.rowCount(); row++) {
-      partitions[row] =
-          groups[row] == GroupIndex.ABSENT ? partitions[row] : SpillPartitions.RESIDENT;
-    }
-    writer.spillRows(batch, 0);
     int[] rows = new int[batch.rowCount()];
+    int[] otherRows = new int[batch.rowCount()];
     int count = 0;
     for (int row = 0; row < batch.rowCount(); row++) {
-      if (groups[row] != GroupIndex.ABSENT) {
-        rows[count] = row;
-        groups[count++] = groups[row];
-      }
+      int group = groups[row];
+      rows[count] = row;
+      groups[count] = group;
+      otherRows[row - count] = row;
+      count += group == GroupIndex.ABSENT ? 0 : 1;
     }
     if (count > 0) {
       // States of variable size, such as the maximum of a string, can still grow.
@@ -122,6 +117,7 @@ final class GroupStates implements AutoCloseable {
         memory.resize(Math.max(0, memory.getBytes() + growth));
       }
     }
+    return gatherer.filter(batch, otherRows, batch.rowCount() - count);
   }
 
   /** Returns each row as a group of its own. There must be no groups. */

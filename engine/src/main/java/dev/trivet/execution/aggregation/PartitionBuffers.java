@@ -10,7 +10,7 @@ import dev.trivet.columnar.RowPacker;
 import dev.trivet.columnar.RowUnpacker;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Delays the input of a large aggregate, packed, and passes it on one {@link GroupIndex} partition
@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  */
 final class PartitionBuffers {
   private final int batchRowCount;
-  private final Consumer<Batch> consumer;
+  private final ObjIntConsumer<Batch> consumer;
   private final RowPacker packer;
   private final RowUnpacker unpacker;
   private final BatchBuilder[] buffers = new BatchBuilder[PARTITION_COUNT];
@@ -27,7 +27,7 @@ final class PartitionBuffers {
   private final int[] ends = new int[PARTITION_COUNT];
   private int[] sortedRows = new int[0];
 
-  PartitionBuffers(List<Field> fields, int batchRowCount, Consumer<Batch> consumer) {
+  PartitionBuffers(List<Field> fields, int batchRowCount, ObjIntConsumer<Batch> consumer) {
     this.batchRowCount = batchRowCount;
     this.consumer = consumer;
     RowLayout layout = new RowLayout(fields);
@@ -48,13 +48,14 @@ final class PartitionBuffers {
 
   /** Passes on the rows of each partition that has at least {@code minRowCount}. */
   void drain(int minRowCount) {
-    for (BatchBuilder buffer : buffers) {
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      BatchBuilder buffer = buffers[partition];
       if (buffer.getRowCount() >= minRowCount) {
         Batch rows = buffer.build();
         for (int start = 0; start < rows.rowCount(); start += batchRowCount) {
           output.clear();
           output.appendRange(rows, start, Math.min(rows.rowCount(), start + batchRowCount));
-          consumer.accept(unpacker.unpack(output.build()));
+          consumer.accept(unpacker.unpack(output.build()), partition);
         }
         buffer.clear();
       }

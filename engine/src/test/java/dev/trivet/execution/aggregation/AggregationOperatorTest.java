@@ -103,6 +103,39 @@ class AggregationOperatorTest {
     }
   }
 
+  /** With batches of 2 rows, the first table has 1,024 groups. */
+  @ParameterizedTest
+  @CsvSource({"100000000, false", "1500000, true", "600000, true"})
+  void groupsBeyondTheFirstTableMatchModel(long memoryBytes, boolean spills) {
+    Random random = new Random(4);
+    List<List<Object>> rows = createRows(random, 20_000);
+    rows.forEach(row -> row.set(medium.id(), random.nextLong(5000)));
+    TestOperatorContext context = new TestOperatorContext(2, memoryBytes);
+    assertSameRows(
+        aggregate(createNode(List.of(medium), calls, false), fields, rows, context),
+        computeExpected(rows, List.of(medium)));
+    assertThat(context.getSpillFileCount() > 0).isEqualTo(spills);
+  }
+
+  @Test
+  void partialStepCombinesAHotKeyAmongDistinctOnes() {
+    List<Column> keys = List.of(wide);
+    List<List<Object>> rows =
+        LongStream.range(0, 200_000)
+            .mapToObj(row -> List.<Object>of(row % 100 == 0 ? -1L : row))
+            .toList();
+    PlanNode.Aggregate node =
+        new PlanNode.Aggregate(OperatorDriver.createInput(keys), keys, List.of(), true);
+    assertThat(
+            aggregate(
+                node,
+                OperatorDriver.createUnboundedFields(keys),
+                rows,
+                new TestOperatorContext(2048, 1 << 30)))
+        .filteredOn(row -> row.getFirst().equals(-1L))
+        .hasSizeLessThan(10);
+  }
+
   @Test
   void spillsRecursivelyWithOrderedAggregates() {
     List<List<Object>> rows = createRows(new Random(2), 3000);
