@@ -82,6 +82,11 @@ public final class BlockEncoder implements BatchSink {
     return readerBytes;
   }
 
+  /** Returns an upper bound of {@link #getReaderBytes} for one {@code block} of any encoder. */
+  public static long getMaxReaderBytes(byte[] block) {
+    return 2L * block.length + (long) MAX_BATCH_VALUE_COUNT * Long.BYTES;
+  }
+
   private boolean isLarge(int batchRowCount, long stringBytes) {
     return batchRowCount >= MIN_BATCH_ROW_COUNT
         || stringBytes + (long) batchRowCount * types.size() * Long.BYTES >= BLOCK_BYTES;

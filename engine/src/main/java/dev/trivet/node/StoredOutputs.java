@@ -34,7 +34,8 @@ public record StoredOutputs(Transport transport, long queryId, IoAccount account
                 : readBlock(output, task, index));
   }
 
-  private CompletableFuture<byte[]> readBlock(StoredOutput output, int task, int index) {
+  /** Starts reading one encoded block. */
+  public CompletableFuture<byte[]> readBlock(StoredOutput output, int task, int index) {
     String nodeId = output.nodeIds().get(task);
     ReadBlock request = new ReadBlock(queryId, output.attemptId(), task, index);
     return PeerDiskFailure.attributeErrors(

@@ -5,6 +5,7 @@ import dev.trivet.benchmark.DirectoryWorkload;
 import dev.trivet.benchmark.DiskShareReport;
 import dev.trivet.benchmark.FileCache;
 import dev.trivet.benchmark.QueryBenchmark;
+import dev.trivet.benchmark.ResultBenchmark;
 import dev.trivet.benchmark.ScanBenchmark;
 import dev.trivet.benchmark.SiltmarkWorkload;
 import dev.trivet.benchmark.SpillWorkload;
@@ -227,6 +228,19 @@ final class BenchmarkCommand {
           return true;
         });
     return 0;
+  }
+
+  @Command(
+      name = "result",
+      description = "Stream all sales through JDBC, unsorted and sorted, and verify the rows.",
+      footer = EXAMPLE + "result --profile unthrottled-8 --scale-factor 10 --warmups 0")
+  int runResult(@Mixin BenchmarkOptions options, @Mixin ScaleOption scale, @Mixin SeedOption seed)
+      throws IOException, SQLException {
+    QueryBenchmark base =
+        options.createQueryBenchmark(new SiltmarkWorkload(scale.getValue(), seed.value));
+    ResultBenchmark benchmark =
+        new ResultBenchmark(base.dataset(), base.options(), options.getOutput());
+    return options.runOnCluster(base.dataset(), (url, _) -> benchmark.streamResults(url)) ? 0 : 1;
   }
 
   @Command(

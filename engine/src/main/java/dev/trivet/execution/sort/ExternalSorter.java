@@ -73,7 +73,7 @@ public final class ExternalSorter implements AutoCloseable {
   /** Returns the sorted rows. */
   public BatchReader openReader() {
     if (runs.isEmpty()) {
-      return readSortedBuffer();
+      return readBuffer(reorderBuffer());
     }
     spillBuffer();
     mergeRunsDownTo(reserveFanIn());
@@ -83,14 +83,7 @@ public final class ExternalSorter implements AutoCloseable {
   /** Returns a source of independent cursors over the sorted rows. */
   public Supplier<RowCursor> materialize() {
     if (runs.isEmpty()) {
-      int[] sortedRows = sortAndTruncate(buffer.build());
-      // In sorted order, the rows cost each cursor no cache miss of its own.
-      long reservedBytes = memory.getBytes();
-      if (memory.tryResize(reservedBytes + buffer.getRetainedBytes())) {
-        keepRows(sortedRows);
-        Arrays.setAll(sortedRows, position -> position);
-        memory.resize(reservedBytes);
-      }
+      int[] sortedRows = reorderBuffer();
       RowCursor cursor = new RowCursor.InMemory(buffer.build(), sortedRows);
       return () -> cursor;
     }
@@ -109,6 +102,20 @@ public final class ExternalSorter implements AutoCloseable {
     memory.close();
   }
 
+  /**
+   * Returns the sorted row numbers. If memory allows, the rows move, so that readers miss no cache.
+   */
+  private int[] reorderBuffer() {
+    int[] sortedRows = sortAndTruncate(buffer.build());
+    long reservedBytes = memory.getBytes();
+    if (memory.tryResize(reservedBytes + buffer.getRetainedBytes())) {
+      keepRows(sortedRows);
+      Arrays.setAll(sortedRows, position -> position);
+      memory.resize(reservedBytes);
+    }
+    return sortedRows;
+  }
+
   private void keepRows(int[] rowNumbers) {
     Batch rows = buffer.build();
     buffer = new BatchBuilder(types);
@@ -124,9 +131,8 @@ public final class ExternalSorter implements AutoCloseable {
     return Arrays.copyOf(sortedRows, (int) limit);
   }
 
-  private BatchReader readSortedBuffer() {
+  private BatchReader readBuffer(int[] sortedRows) {
     Batch rows = buffer.build();
-    int[] sortedRows = sortAndTruncate(rows);
     BatchGatherer gatherer = new BatchGatherer(types.size());
     return new BatchReader() {
       private int position;
@@ -148,7 +154,7 @@ public final class ExternalSorter implements AutoCloseable {
   private void spillBuffer() {
     if (buffer.getRowCount() > 0) {
       memory.resize(memory.getBytes() + SpillFile.BUFFER_BYTES);
-      runs.add(writeRun(readSortedBuffer()));
+      runs.add(writeRun(readBuffer(sortAndTruncate(buffer.build()))));
       buffer = new BatchBuilder(types);
     }
   }

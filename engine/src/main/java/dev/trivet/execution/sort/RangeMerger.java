@@ -36,6 +36,7 @@ public final class RangeMerger {
   private final PriorityQueue<Input> inputs;
 
   private long cutRowCount;
+  private boolean isExhausted;
   private CompletableFuture<Void> lastPublication = CompletableFuture.completedFuture(null);
   private volatile boolean isStopped;
 
@@ -78,7 +79,7 @@ public final class RangeMerger {
    *     publishes them. Those steps run one at a time and in order, until one returns false.
    */
   public void mergeRanges(Runnable checkpoint, Function<List<Batch>, BooleanSupplier> preparer) {
-    for (Range range; (range = cutRange()) != null; ) {
+    for (Range range; (range = takeRange()) != null; ) {
       checkpoint.run();
       BooleanSupplier publisher = preparer.apply(sortRange(range, checkpoint));
       Futures.await(range.previous);
@@ -89,7 +90,18 @@ public final class RangeMerger {
     }
   }
 
-  private synchronized @Nullable Range cutRange() {
+  /** A reader that fails leaves the inputs inconsistent, so no other thread may cut after it. */
+  private synchronized @Nullable Range takeRange() {
+    Range range = null;
+    try {
+      range = isExhausted ? null : cutRange();
+      return range;
+    } finally {
+      isExhausted = range == null;
+    }
+  }
+
+  private @Nullable Range cutRange() {
     unstartedInputs.stream().filter(Input::findNextSlice).forEach(inputs::add);
     unstartedInputs.clear();
     if (inputs.isEmpty() || isStopped || cutRowCount >= endRow) {

@@ -2,15 +2,9 @@ package dev.trivet.coordinator.query;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.columnar.BatchReader;
-import dev.trivet.columnar.BatchSink;
-import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.execution.sort.MergingReader;
-import dev.trivet.execution.sort.RowOrder;
 import dev.trivet.io.Futures;
-import dev.trivet.io.IoAccount;
 import dev.trivet.node.QueryMessages.Completed;
 import dev.trivet.node.QueryMessages.Failed;
 import dev.trivet.node.QueryMessages.FragmentOutcome;
@@ -20,12 +14,10 @@ import dev.trivet.node.QueryMessages.Overflowed;
 import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.StoredOutput;
-import dev.trivet.node.StoredOutputs;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.QueryPlan;
-import dev.trivet.plan.SortKey;
 import dev.trivet.storage.LoadTarget;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,8 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt of a fragment, from the coordinator's side. */
 final class AttemptRunner {
-  /** The blocks in flight from all tasks together, which bounds the coordinator's memory. */
-  private static final int READ_AHEAD_BLOCK_COUNT = 256;
 
   /** With fewer rows from each task for each bucket, one writer sends far fewer messages. */
   private static final int MIN_PARALLEL_LOAD_BATCH_ROW_COUNT = 32;
@@ -115,10 +105,10 @@ final class AttemptRunner {
   }
 
   /**
-   * Has the workers send a large result to {@code load}, and fetches any other into {@code sink}.
+   * Has the workers send a large result to {@code load}, and fetches any other into {@code spool}.
    */
   void deliverResult(
-      StoredOutput output, QueryPlan plan, @Nullable ResultLoad load, BatchSink sink) {
+      StoredOutput output, QueryPlan plan, @Nullable ResultLoad load, ResultSpool spool) {
     long rowCount =
         statistics.values().stream().mapToLong(FragmentStatistics::outputRowCount).sum();
     long batchCount = (long) output.nodeIds().size() * request.layout().scanTasks().length;
@@ -127,9 +117,9 @@ final class AttemptRunner {
         && plan.limit() == Sort.NO_LIMIT
         && (load.hasBegunWrite() || rowCount >= MIN_PARALLEL_LOAD_BATCH_ROW_COUNT * batchCount)) {
       load.completeWrite(loadResult(output, plan.resultColumns(), load.beginWrite()));
-      sink.finish();
     } else {
-      fetchResult(output, plan.resultOrder(), sink);
+      new ResultFetcher(runner.transport, request, plan, output, firstBlocks)
+          .fetchRows(rowCount, spool);
     }
   }
 
@@ -164,42 +154,6 @@ final class AttemptRunner {
     return Futures.awaitAll(calls).stream().reduce(LoadedRows::merge).orElseThrow();
   }
 
-  /** Merges the tasks' outputs by {@code order} into {@code sink}, and finishes it. */
-  private void fetchResult(StoredOutput output, List<SortKey> order, BatchSink sink) {
-    List<Column> columns = request.fragment().root().outputs();
-    List<DataType> types = Column.getTypes(columns);
-    IoAccount account = new IoAccount(request.queryId());
-    StoredOutputs outputs = new StoredOutputs(runner.transport, request.queryId(), account);
-    int taskCount = output.nodeIds().size();
-    int readAhead = Math.clamp(READ_AHEAD_BLOCK_COUNT / taskCount, 1, 16);
-    List<BatchReader> readers = new ArrayList<>();
-    for (int task = 0; task < taskCount; task++) {
-      if (output.blockCounts()[task] > 0) {
-        String nodeId = output.nodeIds().get(task);
-        BatchReader reader =
-            outputs.openReader(output, task, types, readAhead, firstBlocks.get(task));
-        readers.add(
-            () -> {
-              try {
-                return reader.read();
-              } catch (TrivetException e) {
-                throw attribute(nodeId, e);
-              }
-            });
-      }
-    }
-    if (order.isEmpty() || readers.size() <= 1) {
-      readers.forEach(reader -> reader.transferTo(sink));
-    } else {
-      int batchRowCount = request.options().batchRowCount();
-      try (BatchReader merged =
-          new MergingReader(readers, types, RowOrder.of(order, columns), batchRowCount)) {
-        merged.transferTo(sink);
-      }
-    }
-    sink.finish();
-  }
-
   private void acceptReply(String nodeId, FragmentOutcome reply, @Nullable Throwable error) {
     if (error != null) {
       end.complete(RunOutcome.ofError(attribute(nodeId, TrivetException.from(error))));
@@ -218,7 +172,7 @@ final class AttemptRunner {
     }
   }
 
-  private static TrivetException attribute(String nodeId, TrivetException error) {
+  static TrivetException attribute(String nodeId, TrivetException error) {
     return NodeFailure.isCausedByNode(error.getSqlState())
         ? new NodeFailure(nodeId, List.of(), error.getSqlState(), error.getMessage())
         : error;

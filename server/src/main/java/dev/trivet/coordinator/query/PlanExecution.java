@@ -179,7 +179,7 @@ final class PlanExecution {
     }
     StoredOutput output = attempt.collectOutput();
     if (isLast(fragment)) {
-      attempt.deliverResult(output, optimized.plan(), request.load(), spool.openSink());
+      attempt.deliverResult(output, optimized.plan(), request.load(), spool);
     } else {
       releasedAttemptIds.clear();
       scheduler.commit(fragment, new CommittedOutput(output, call.mirrorNodeIds()));

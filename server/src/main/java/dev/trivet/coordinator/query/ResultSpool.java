@@ -3,7 +3,6 @@ package dev.trivet.coordinator.query;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
-import dev.trivet.columnar.DataType;
 import dev.trivet.execution.BlockDecoder;
 import dev.trivet.execution.BlockEncoder;
 import dev.trivet.execution.BlockStore;
@@ -13,58 +12,101 @@ import dev.trivet.execution.sort.LimitSink;
 import dev.trivet.io.IoAccount;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.QueryPlan;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
-/** Holds the client's columns of the last fragment's rows: in memory if small, else on disk. */
+/** Holds the last fragment's rows, in result order: in memory if small, else on disk. */
 final class ResultSpool implements AutoCloseable {
   private static final long RESIDENT_BYTES = 4 << 20;
 
   private final QueryPlan plan;
-  private final List<DataType> types;
+  private final List<Column> fragmentColumns;
+  private final int[] resultIndexes;
   private final IoAccount account = new IoAccount();
   private final BlockStore store;
-  private final BlockEncoder writer;
+  private final LongAdder rowCount = new LongAdder();
+  private final LongAccumulator readerBytes = new LongAccumulator(Math::max, 0);
+
+  /** Whether the blocks have all of the fragment's columns, and not just the client's. */
+  private boolean hasCopiedBlocks;
 
   ResultSpool(QueryPlan plan, TemporarySpace space, MemoryPool memoryPool) {
     this.plan = plan;
-    types = Column.getTypes(plan.resultColumns());
+    fragmentColumns = plan.fragments().getLast().root().outputs();
+    resultIndexes = Column.findIndexes(plan.resultColumns(), fragmentColumns);
     store = new BlockStore(space, memoryPool.createGrant(RESIDENT_BYTES).createReservation(), 1);
-    writer = new BlockEncoder(types, 0, block -> store.append(block, account));
   }
 
-  /** Returns the sink for the last fragment's rows, in result order. */
+  /** Returns the sink for all rows, which applies the result's offset and limit. */
   BatchSink openSink() {
-    int[] indexes =
-        Column.findIndexes(plan.resultColumns(), plan.fragments().getLast().root().outputs());
-    BatchSink projection =
-        new BatchSink() {
-          @Override
-          public void accept(Batch batch) {
-            writer.accept(batch.selectColumns(indexes));
-          }
+    return new LimitSink(
+        plan.offset(), plan.limit(), openEncoder(block -> store.append(block, account)));
+  }
 
-          @Override
-          public void finish() {
-            writer.finish();
-          }
-        };
-    return new LimitSink(plan.offset(), plan.limit(), projection);
+  /** Encodes a part of the result on any thread, and returns the step that appends it. */
+  BooleanSupplier prepareRows(List<Batch> batches) {
+    List<byte[]> blocks = new ArrayList<>();
+    BatchSink encoder = openEncoder(blocks::add);
+    batches.forEach(encoder::accept);
+    encoder.finish();
+    return () -> {
+      blocks.forEach(block -> store.append(block, account));
+      return true;
+    };
+  }
+
+  /** Returns the consumer of the workers' blocks, which hold {@code totalRowCount} rows. */
+  Consumer<byte[]> openBlockSink(long totalRowCount) {
+    hasCopiedBlocks = true;
+    rowCount.add(totalRowCount);
+    return block -> {
+      readerBytes.accumulate(BlockEncoder.getMaxReaderBytes(block));
+      store.append(block, account);
+    };
   }
 
   long getRowCount() {
-    return writer.getRowCount();
+    return rowCount.sum();
   }
 
   long getReaderBytes() {
-    return writer.getReaderBytes();
+    return readerBytes.get();
   }
 
   BatchReader openReader() {
-    return BlockDecoder.open(types, store, 1, account);
+    if (!hasCopiedBlocks) {
+      return BlockDecoder.open(Column.getTypes(plan.resultColumns()), store, 1, account);
+    }
+    BatchReader decoder = BlockDecoder.open(Column.getTypes(fragmentColumns), store, 1, account);
+    return () -> {
+      Batch batch = decoder.read();
+      return batch == null ? null : batch.selectColumns(resultIndexes);
+    };
   }
 
   @Override
   public void close() {
     store.close();
+  }
+
+  private BatchSink openEncoder(Consumer<byte[]> consumer) {
+    BlockEncoder encoder = new BlockEncoder(Column.getTypes(plan.resultColumns()), 0, consumer);
+    return new BatchSink() {
+      @Override
+      public void accept(Batch batch) {
+        encoder.accept(batch.selectColumns(resultIndexes));
+      }
+
+      @Override
+      public void finish() {
+        encoder.finish();
+        rowCount.add(encoder.getRowCount());
+        readerBytes.accumulate(encoder.getReaderBytes());
+      }
+    };
   }
 }
