@@ -131,6 +131,12 @@ final class BlockReader implements BatchReader {
     int stride = rowBytes;
     int shift = firstBit % Byte.SIZE;
     int offset = rowOffset + firstBit / Byte.SIZE;
+    if (Long.numberOfLeadingZeros(mask) >= shift) {
+      for (int row = start; row < end; row++, offset += stride) {
+        output[row] = ((long) Blocks.LONG_VIEW.get(input, offset) >>> shift) & mask;
+      }
+      return;
+    }
     for (int row = start; row < end; row++, offset += stride) {
       long low = (long) Blocks.LONG_VIEW.get(input, offset);
       long high = (long) Blocks.LONG_VIEW.get(input, offset + 1);

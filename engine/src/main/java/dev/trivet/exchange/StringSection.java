@@ -14,7 +14,7 @@ import java.util.Arrays;
  */
 final class StringSection {
   /** A write may overwrite this many bytes below its string. */
-  static final int OVERRUN_BYTES = 2 * Long.BYTES;
+  static final int OVERRUN_BYTES = 4 * Long.BYTES;
 
   private static final int LONG_CODE = 0xFF;
   private static final int NULL_LENGTH = -1;
@@ -89,17 +89,14 @@ final class StringSection {
     return offset;
   }
 
+  /** A fixed number of words is faster than a branch on the length of a short string. */
   private static void copyBytesByEnd(
       byte[] input, int inputEnd, byte[] output, int outputEnd, int length) {
     if (length <= OVERRUN_BYTES && inputEnd >= OVERRUN_BYTES) {
-      Blocks.LONG_VIEW.set(
-          output,
-          outputEnd - Long.BYTES,
-          (long) Blocks.LONG_VIEW.get(input, inputEnd - Long.BYTES));
-      Blocks.LONG_VIEW.set(
-          output,
-          outputEnd - OVERRUN_BYTES,
-          (long) Blocks.LONG_VIEW.get(input, inputEnd - OVERRUN_BYTES));
+      for (int distance = OVERRUN_BYTES; distance > 0; distance -= Long.BYTES) {
+        Blocks.LONG_VIEW.set(
+            output, outputEnd - distance, (long) Blocks.LONG_VIEW.get(input, inputEnd - distance));
+      }
     } else {
       System.arraycopy(input, inputEnd - length, output, outputEnd - length, length);
     }
