@@ -7,7 +7,7 @@ package dev.trivet.io;
  */
 final class BacklogMeter {
   /** A shorter backlog is a burst, or a receiver that waited for a core. */
-  private static final double MIN_PERIOD_SECONDS = 0.2;
+  private static final double MIN_PERIOD_SECONDS = 0.1;
 
   /** Sockets that accept nothing for this long lead to a frozen peer or a cut path. */
   private static final double STALL_SECONDS = 1;
@@ -33,6 +33,10 @@ final class BacklogMeter {
     if (!wasSaturated && isSaturated()) {
       startPeriod();
     }
+  }
+
+  synchronized int getConnectionCount() {
+    return connectionCount;
   }
 
   synchronized long getWrittenBytes() {

@@ -10,9 +10,9 @@ public final class Link {
   /** The limit of the kernel's automatic size. */
   static final int MAX_SOCKET_BUFFER_BYTES = 4 << 20;
 
-  private static final int MIN_SOCKET_BUFFER_BYTES = 64 << 10;
+  private static final int MIN_SOCKET_BUFFER_BYTES = 32 << 10;
 
-  /** A socket keeps the link busy for this long while its event loop waits for a core. */
+  /** The sockets keep the link busy for this long while their event loops wait for a core. */
   private static final double SOCKET_BUFFER_SECONDS = 0.01;
 
   /** Over a shorter time, what the buffers accept overstates what the link carries. */
@@ -98,7 +98,10 @@ public final class Link {
   }
 
   int getSocketBufferBytes() {
-    double bytes = measuredBytesPerSecond * (SOCKET_BUFFER_SECONDS + 2 * roundTripSeconds);
+    double bytes =
+        measuredBytesPerSecond
+            * (SOCKET_BUFFER_SECONDS / Math.max(1, backlogMeter.getConnectionCount())
+                + 2 * roundTripSeconds);
     return Math.clamp((long) bytes, MIN_SOCKET_BUFFER_BYTES, MAX_SOCKET_BUFFER_BYTES);
   }
 

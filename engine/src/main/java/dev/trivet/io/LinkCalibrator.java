@@ -1,8 +1,10 @@
 package dev.trivet.io;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 
 /** Times transfers to one peer. */
@@ -10,15 +12,15 @@ final class LinkCalibrator {
   private static final int FRAME_BYTES = 128 << 10;
   private static final int MAX_FRAME_COUNT = 128;
   private static final int MAX_IN_FLIGHT_COUNT = 32;
-  private static final int ROUND_TRIP_COUNT = 4;
+  private static final int SAMPLE_COUNT = 3;
 
   /** Long enough to exhaust a traffic shaper's burst, and to make a round trip negligible. */
-  private static final double MIN_TRANSFER_SECONDS = 0.05;
+  private static final double MIN_TRANSFER_SECONDS = 0.1;
 
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(20);
 
-  /** Carries a payload that the peer discards. */
-  record Probe() implements Request<Void> {}
+  /** Carries a payload that the peer discards. The response is its arrival time in nanoseconds. */
+  record Probe() implements Request<Long> {}
 
   private final Transport transport;
   private final Clock clock;
@@ -35,7 +37,7 @@ final class LinkCalibrator {
   /** Returns the rate, and gives it to the link. */
   double calibrateLink() {
     double roundTripSeconds = Double.POSITIVE_INFINITY;
-    for (int i = 0; i < ROUND_TRIP_COUNT; i++) {
+    for (int i = 0; i < SAMPLE_COUNT; i++) {
       long startNanos = clock.getNanoTime();
       Futures.await(transport.call(peerNodeId, new Probe()), PEER_TIMEOUT);
       roundTripSeconds = Math.min(roundTripSeconds, clock.getSecondsSince(startNanos));
@@ -47,35 +49,37 @@ final class LinkCalibrator {
   }
 
   private double measureRate() {
-    int frameCount = 1;
-    double seconds = timeTransfer(frameCount);
+    Futures.await(transport.call(peerNodeId, new Probe(), payload, account), PEER_TIMEOUT);
     // A device that reports its busy time is measured by that, which a lack of CPU cannot distort.
     if (account.getSendBusySeconds() > 0) {
       return account.getSentBytes() / account.getSendBusySeconds();
     }
-    while (seconds < MIN_TRANSFER_SECONDS && frameCount < MAX_FRAME_COUNT) {
-      frameCount *= 2;
-      seconds = timeTransfer(frameCount);
+    int frameCount = 1;
+    double[] seconds = new double[SAMPLE_COUNT];
+    for (int index = 0; index < SAMPLE_COUNT; ) {
+      seconds[index] = timeTransfer(frameCount);
+      if (seconds[index++] < MIN_TRANSFER_SECONDS && frameCount < MAX_FRAME_COUNT) {
+        frameCount *= 2;
+        index = 0;
+      }
     }
-    // Cold code can make one transfer long, so the size grows until the best of two is.
-    while ((seconds = Math.min(timeTransfer(frameCount), timeTransfer(frameCount)))
-            < MIN_TRANSFER_SECONDS
-        && frameCount < MAX_FRAME_COUNT) {
-      frameCount *= 2;
-    }
-    return (double) frameCount * FRAME_BYTES / Math.max(seconds, 1e-6);
+    Arrays.sort(seconds);
+    return (double) frameCount * FRAME_BYTES / Math.max(seconds[SAMPLE_COUNT / 2], 1e-6);
   }
 
+  /** Uses the peer's clock, from an extra first frame on, because replies queue behind its data. */
   private double timeTransfer(int frameCount) {
-    long startNanos = clock.getNanoTime();
-    Queue<CompletableFuture<?>> calls = new ArrayDeque<>();
-    for (int i = 0; i < frameCount; i++) {
-      if (calls.size() == MAX_IN_FLIGHT_COUNT) {
-        Futures.await(calls.remove(), PEER_TIMEOUT);
+    List<CompletableFuture<Reply<Long>>> calls = new ArrayList<>();
+    for (int i = 0; i <= frameCount; i++) {
+      if (i >= MAX_IN_FLIGHT_COUNT) {
+        Futures.await(calls.get(i - MAX_IN_FLIGHT_COUNT), PEER_TIMEOUT);
       }
       calls.add(transport.call(peerNodeId, new Probe(), payload, account));
     }
-    calls.forEach(call -> Futures.await(call, PEER_TIMEOUT));
-    return clock.getSecondsSince(startNanos);
+    LongSummaryStatistics arrivals =
+        calls.stream()
+            .mapToLong(call -> Futures.await(call, PEER_TIMEOUT).response())
+            .summaryStatistics();
+    return (arrivals.getMax() - arrivals.getMin()) / 1e9;
   }
 }

@@ -21,7 +21,7 @@ public final class RateCalibrator {
     this.disks = disks;
     this.clock = clock;
     this.laneCount = laneCount;
-    transport.registerAction(LinkCalibrator.Probe.class, _ -> {});
+    transport.registerOnEventLoop(LinkCalibrator.Probe.class, _ -> clock.getNanoTime());
   }
 
   /**

@@ -28,7 +28,10 @@ final class SendQueue {
   private final Queue<Entry> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final RequestQueue<Entry> backlog = new RequestQueue<>();
+
+  /** Whether exchanges use the connection. Others may lead to this machine, and bypass the link. */
   private boolean isMetered;
+
   private boolean isBacklogMetered;
   private int socketBufferBytes = Link.MAX_SOCKET_BUFFER_BYTES;
 
@@ -105,7 +108,7 @@ final class SendQueue {
   }
 
   private void writeFrame(Frame frame) {
-    if (frame.hasPayload()) {
+    if (isMetered && frame.hasPayload()) {
       link.getBacklogMeter().addWrittenBytes(frame.getWireBytes());
     }
     var _ = channel.write(FrameCodec.encode(frame, channel.alloc()), channel.voidPromise());
