@@ -9,6 +9,9 @@ import java.sql.*;
  */
 final int ROW_COUNT = 96 * 2048;
 
+/** The cache misses that later operators cause between two pages. */
+final int EVICTED_LINE_COUNT = Integer.getInteger("misses", 0);
+
 final String[] COLUMNS = {
   "basket_id",
   "line_number",
@@ -53,10 +56,12 @@ void main(String[] arguments) throws Exception {
     chunks[column] = Arrays.copyOf(output.getData(), output.getSize() + ByteInput.PADDING_BYTES);
     decoders[column] = new ChunkDecoder(true);
   }
+  long[] hashTable = new long[1 << 23];
+  SplittableRandom slots = new SplittableRandom(1);
   double[] fractions = {1, 0.3, 0.05};
   double[][] bestNanos = new double[count][fractions.length + 1];
   Arrays.stream(bestNanos).forEach(row -> Arrays.fill(row, Double.MAX_VALUE));
-  for (int trial = 0; trial < 900; trial++) {
+  for (int trial = 0; trial < 450; trial++) {
     int mode = trial % fractions.length;
     Random random = new Random(trial);
     int[] selection =
@@ -64,6 +69,9 @@ void main(String[] arguments) throws Exception {
     PageRows rows = new PageRows(2048, selection, selection.length);
     long[] pageNanos = new long[count];
     for (int page = -1; page < ROW_COUNT / 2048; page++) {
+      for (int i = 0; i < EVICTED_LINE_COUNT; i++) {
+        hashTable[slots.nextInt(hashTable.length)]++;
+      }
       for (int column = 0; column < count; column++) {
         long startNanos = System.nanoTime();
         if (page < 0) {

@@ -14,10 +14,16 @@ final class SymbolDecoder {
   private static final int BASE_SHIFT = LABEL_SHIFT + SymbolWeights.MAX_STATE_BITS;
 
   private static final int RANK_SHIFT = SymbolWeights.MAX_STATE_BITS;
+  private static final int LINE_BYTES = 64;
+  private static final int INTS_PER_LINE = LINE_BYTES / Integer.BYTES;
 
   private int[] table = new int[0];
   private int[] entries = new int[0];
   private int stateBits;
+  private float bytesPerSymbol;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+  private int prefetchedSum;
 
   /** Returns the label of the symbol in an element of {@link #decode}'s result. */
   static int getLabel(int entry) {
@@ -38,6 +44,7 @@ final class SymbolDecoder {
       counters[symbol] = (counters[symbol] << RANK_SHIFT) | labels.applyAsInt(symbol);
     }
     int[] states = table;
+    int widthSum = 0;
     for (int state = 0; state < stateCount; state++) {
       int counter = counters[states[state]];
       counters[states[state]] = counter + (1 << RANK_SHIFT);
@@ -45,7 +52,9 @@ final class SymbolDecoder {
       int width = Integer.numberOfLeadingZeros(rank) - Integer.numberOfLeadingZeros(stateCount);
       int base = (rank << width) - stateCount;
       states[state] = (base << BASE_SHIFT) | ((counter & MAX_LABEL) << LABEL_SHIFT) | width;
+      widthSum += width;
     }
+    bytesPerSymbol = (float) widthSum / stateCount / Byte.SIZE;
   }
 
   /** Returns {@code count} entries for {@link #getLabel}, valid until the next call. */
@@ -53,9 +62,29 @@ final class SymbolDecoder {
     if (entries.length < count + SymbolEncoder.STATE_COUNT) {
       entries = new int[count + SymbolEncoder.STATE_COUNT];
     }
+    if (count >= (1 << stateBits) / INTS_PER_LINE) {
+      prefetchedSum = prefetchLines(input.data, input.position, (int) (count * bytesPerSymbol));
+    }
     int bitCount = decodeEntries(input.data, input.position, table, stateBits, entries, count);
     input.skipBytes(Math.ceilDiv(bitCount, Byte.SIZE));
     return entries;
+  }
+
+  /**
+   * Loads the table and the input into the CPU cache, from which joins evict them between pages.
+   * These loads overlap; the decoder's depend on each other, so it would wait for each miss.
+   */
+  private int prefetchLines(byte[] data, int start, int length) {
+    int sum = 0;
+    int end = start + Math.min(length, data.length - start);
+    for (int offset = start; offset < end; offset += LINE_BYTES) {
+      sum += data[offset];
+    }
+    int[] states = table;
+    for (int state = 0; state < 1 << stateBits; state += INTS_PER_LINE) {
+      sum += states[state];
+    }
+    return sum;
   }
 
   /** Returns the number of bits read. */
