@@ -101,7 +101,7 @@ public final class ProbeGroup {
               : spiller.spillRows(
                   batch, packer.pack(batch), coder.encode(batch), build.residentCount);
       if (resident.rowCount() > 0) {
-        requireNonNull(tableProber).probe(resident, coder.encode(resident));
+        requireNonNull(tableProber).probe(resident);
       }
     }
 

@@ -41,13 +41,7 @@ final class RowFinder {
 
   /** Unless {@code findsFirstMatch}, a range may also start with rows of other codes. */
   void findRanges(long[] codes, int count, boolean findsFirstMatch) {
-    if (starts.length < count) {
-      int capacity = Math.max(count, starts.length * 2);
-      starts = new int[capacity];
-      ends = new int[capacity];
-      scratch = new long[capacity];
-      sharedIndexes = new int[capacity];
-    }
+    reserveRanges(count);
     directory.findRanges(codes, count, starts, ends, sharedIndexes, scratch);
     if (!table.directory.isDirect()) {
       readFirstWords(starts, count);
@@ -56,6 +50,29 @@ final class RowFinder {
     if (table.summary.hasSharedRows()) {
       findSharedRanges(codes, compactFlags(sharedIndexes, count), findsFirstMatch);
     }
+  }
+
+  /** Sets each range to one of {@code rows}. That of row -1 is empty. */
+  void setRanges(int[] rows, int count) {
+    reserveRanges(count);
+    System.arraycopy(rows, 0, starts, 0, count);
+    int[] output = ends;
+    for (int i = 0; i < count; i++) {
+      output[i] = rows[i] + (~rows[i] >>> (Integer.SIZE - 1));
+    }
+  }
+
+  /** Outputs the index and the first row of each range that has one, and returns their number. */
+  int collectFirstPairs(int rangeCount, int[] probeRows, int[] buildRows) {
+    int count = 0;
+    for (int row = 0; row < rangeCount; row++) {
+      int start = starts[row];
+      int end = ends[row];
+      probeRows[count] = row;
+      buildRows[count] = start;
+      count += (start - end) >>> (Integer.SIZE - 1);
+    }
+    return count;
   }
 
   /** Moves the pairs with equal codes to the front of both arrays, and returns their number. */
@@ -86,6 +103,16 @@ final class RowFinder {
       setCount += flag;
     }
     return setCount;
+  }
+
+  private void reserveRanges(int count) {
+    if (starts.length < count) {
+      int capacity = Math.max(count, starts.length * 2);
+      starts = new int[capacity];
+      ends = new int[capacity];
+      scratch = new long[capacity];
+      sharedIndexes = new int[capacity];
+    }
   }
 
   private void readFirstWords(int[] rows, int count) {

@@ -140,7 +140,6 @@ final class SpilledJoin {
     team.runOnAllLanes(
         lane -> {
           RowUnpacker unpacker = new RowUnpacker(spec.probeLayout);
-          KeyCoder coder = new KeyCoder(spec, spec.probeKeyIndexes);
           readAll(
               readers,
               lane,
@@ -148,7 +147,7 @@ final class SpilledJoin {
                 Batch batch = unpacker.unpack(packed);
                 long firstRow = readers.get(lane).getFirstRow();
                 boolean[] matched = matches.getFlags(firstRow, batch.rowCount());
-                probers.get(lane).probePiece(batch, coder.encode(batch), matched, isLastPiece);
+                probers.get(lane).probePiece(batch, matched, isLastPiece);
                 matches.addFlags(firstRow, matched);
               });
         });

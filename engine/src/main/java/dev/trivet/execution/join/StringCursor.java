@@ -4,6 +4,7 @@ import dev.trivet.columnar.ByteRanges;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.BytesVectorBuilder;
+import dev.trivet.columnar.DictionaryVector;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -79,10 +80,17 @@ final class StringCursor {
   void compareColumn(int newColumn, ByteStringVector strings, int[] rows, int[] flags) {
     seekColumn(newColumn);
     byte[] data = strings.data();
+    long[] codes = strings instanceof DictionaryVector coded ? coded.codes() : null;
+    int[] offsets =
+        switch (strings) {
+          case DictionaryVector coded -> coded.dictionary().entries().offsets();
+          case BytesVector flat -> flat.offsets();
+        };
     for (int i = 0; i < count; i++) {
-      int start = strings.getStart(rows[i]);
+      int index = codes == null ? rows[i] : (int) codes[rows[i]];
+      int start = offsets[index];
       int length = lengths[i];
-      if (length != strings.getEnd(rows[i]) - start
+      if (length != offsets[index + 1] - start
           || !ByteRanges.areEqual(data, start, pages[pageIndexes[i]], starts[i], length)) {
         flags[i] = 0;
       }

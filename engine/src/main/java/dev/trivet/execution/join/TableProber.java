@@ -2,6 +2,7 @@ package dev.trivet.execution.join;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.OperatorContext;
@@ -27,12 +28,10 @@ final class TableProber {
   private final boolean needsOneMatch;
   private final boolean[] buildMatches;
 
-  /** Whether a probe row with an equal code gives exactly one output row, and nothing else. */
-  private final boolean isLookup;
-
+  private final KeyCoder coder;
+  private final int[] keyIndexes;
+  private final @Nullable EntryMatcher entryMatcher;
   private final RowFinder finder;
-  private int[] starts = new int[0];
-  private int[] ends = new int[0];
   private int[] probeRows = new int[0];
   private int[] buildRows = new int[0];
 
@@ -59,8 +58,12 @@ final class TableProber {
     needsOneMatch = type == JoinType.SEMI || type == JoinType.ANTI || type == JoinType.MARK;
     emitsPairs = !needsOneMatch && type != JoinType.RIGHT_SEMI && type != JoinType.RIGHT_ANTI;
     this.buildMatches = buildMatches;
-    isLookup =
-        emitsPairs && trustsCodes && table.summary.hasUniqueCodes() && !type.tracksRightMatches();
+    keyIndexes = spec.probeKeyIndexes;
+    coder = new KeyCoder(spec, keyIndexes);
+    entryMatcher =
+        comparator != null && keyIndexes.length == 1 && table.summary.hasUniqueCodes()
+            ? new EntryMatcher(spec, coder, finder, comparator)
+            : null;
   }
 
   static boolean[] createBuildMatches(JoinSpec spec, JoinTable table) {
@@ -68,21 +71,38 @@ final class TableProber {
   }
 
   /** Joins a batch whose rows can match only this table. */
-  void probe(Batch batch, long[] codes) {
+  void probe(Batch batch) {
     int rowCount = batch.rowCount();
-    findRanges(codes, rowCount);
-    if (isLookup && countMatchingRows(rowCount) == rowCount) {
-      projector.project(batch, null, starts, rowCount, /* mayBeMissing= */ false, output);
+    reserveRows(rowCount);
+    Arrays.fill(matches, 0, type == JoinType.INNER ? 0 : rowCount, -1);
+    if (entryMatcher != null && batch.getColumn(keyIndexes[0]) instanceof DictionaryVector keys) {
+      entryMatcher.findRanges(keys, rowCount, probeRows, buildRows);
+      joinFirstPairs(batch, null);
       return;
     }
-    boolean hasOnePairPerRow = table.summary.hasUniqueCodes() || (needsOneMatch && trustsCodes);
-    Arrays.fill(matches, 0, type == JoinType.INNER ? 0 : rowCount, -1);
-    if (!hasOnePairPerRow) {
+    long[] codes = findRanges(batch);
+    if (table.summary.hasUniqueCodes() || (needsOneMatch && trustsCodes)) {
+      joinFirstPairs(batch, comparator);
+    } else {
       enumeratePairs(batch, codes);
       emitProbeRows(batch);
+    }
+  }
+
+  /** Joins each row with the first of its range, unless {@code keyComparator} rejects the pair. */
+  private void joinFirstPairs(Batch batch, @Nullable KeyComparator keyComparator) {
+    int rowCount = batch.rowCount();
+    boolean isLookup =
+        emitsPairs && keyComparator == null && filter == null && !type.tracksRightMatches();
+    if (isLookup && countMatchingRows(rowCount) == rowCount) {
+      projector.project(
+          batch, null, finder.getStarts(), rowCount, /* mayBeMissing= */ false, output);
       return;
     }
-    int count = collectFirstPairs(rowCount);
+    int count = finder.collectFirstPairs(rowCount, probeRows, buildRows);
+    if (keyComparator != null) {
+      count = keyComparator.retainMatches(batch, probeRows, buildRows, count);
+    }
     count = matchPairs(batch, count, count == rowCount);
     if (emitsPairs && type.keepsUnmatchedLeft()) {
       // Each probe row is emitted exactly once, so its columns need no copy.
@@ -98,8 +118,9 @@ final class TableProber {
    *
    * @param matched whether each row matched an earlier piece; updated for this one
    */
-  void probePiece(Batch batch, long[] codes, boolean[] matched, boolean isLastPiece) {
-    findRanges(codes, batch.rowCount());
+  void probePiece(Batch batch, boolean[] matched, boolean isLastPiece) {
+    reserveRows(batch.rowCount());
+    long[] codes = findRanges(batch);
     for (int row = 0; row < batch.rowCount(); row++) {
       matches[row] = matched[row] ? 0 : -1;
     }
@@ -130,14 +151,16 @@ final class TableProber {
     }
   }
 
-  private void findRanges(long[] codes, int rowCount) {
-    reserveRows(rowCount);
-    finder.findRanges(codes, rowCount, !emitsPairs || table.summary.hasUniqueCodes());
-    starts = finder.getStarts();
-    ends = finder.getEnds();
+  /** Returns the rows' codes. */
+  private long[] findRanges(Batch batch) {
+    long[] codes = coder.encode(batch);
+    finder.findRanges(codes, batch.rowCount(), !emitsPairs || table.summary.hasUniqueCodes());
+    return codes;
   }
 
   private int countMatchingRows(int rowCount) {
+    int[] starts = finder.getStarts();
+    int[] ends = finder.getEnds();
     int count = 0;
     for (int row = 0; row < rowCount; row++) {
       count += (starts[row] - ends[row]) >>> (Integer.SIZE - 1);
@@ -145,18 +168,9 @@ final class TableProber {
     return count;
   }
 
-  private int collectFirstPairs(int rowCount) {
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      int start = starts[row];
-      probeRows[count] = row;
-      buildRows[count] = start;
-      count += (start - ends[row]) >>> (Integer.SIZE - 1);
-    }
-    return count;
-  }
-
   private void enumeratePairs(Batch batch, long[] codes) {
+    int[] starts = finder.getStarts();
+    int[] ends = finder.getEnds();
     int capacity = context.getBatchRowCount();
     reserveRows(capacity);
     int count = 0;
@@ -179,6 +193,9 @@ final class TableProber {
 
   private void emitCandidates(Batch batch, long[] codes, int candidateCount) {
     int count = finder.retainEqualCodes(codes, probeRows, buildRows, candidateCount);
+    if (comparator != null) {
+      count = comparator.retainMatches(batch, probeRows, buildRows, count);
+    }
     emitPairs(batch, matchPairs(batch, count, /* isIdentity= */ false), /* isIdentity= */ false);
   }
 
@@ -189,20 +206,15 @@ final class TableProber {
     }
     return needsOneMatch
         ? matches[row] >= 0
-        : trustsCodes && buildRow == starts[row] && buildMatches[buildRow];
+        : trustsCodes && buildRow == finder.getStarts()[row] && buildMatches[buildRow];
   }
 
   /** Drops the pairs that fail the filter, records the others, and returns their number. */
   private int matchPairs(Batch batch, int pairCount, boolean isIdentity) {
-    int count = pairCount;
-    if (comparator != null) {
-      count = comparator.retainMatches(batch, probeRows, buildRows, count);
-    }
-    if (filter != null && count > 0) {
-      count =
-          filter.retainMatches(
-              batch, probeRows, buildRows, count, isIdentity && count == pairCount);
-    }
+    int count =
+        filter == null || pairCount == 0
+            ? pairCount
+            : filter.retainMatches(batch, probeRows, buildRows, pairCount, isIdentity);
     for (int i = 0; type != JoinType.INNER && i < count; i++) {
       if (type == JoinType.SINGLE && matches[probeRows[i]] >= 0) {
         throw new TrivetException(

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.BatchSplitter;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Dictionary;
+import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.KeyHasher;
@@ -25,6 +28,7 @@ import dev.trivet.plan.PlanNode.JoinKey;
 import dev.trivet.plan.PlanNode.Values;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +52,7 @@ class LargeJoinTest {
     FEW_DUPLICATES,
     RANDOM_DUPLICATES,
     MANY_DUPLICATES,
-    SPARSE,
+    SPARSE_WITH_NULLS,
     CLUSTERED_WITH_OUTLIER,
     HOT_KEY_AND_NULLS;
 
@@ -60,7 +64,9 @@ class LargeJoinTest {
         case FEW_DUPLICATES -> row - row % 50 / 49;
         case RANDOM_DUPLICATES -> random % ROW_COUNT;
         case MANY_DUPLICATES -> random % (ROW_COUNT / 4);
-        case SPARSE -> random;
+        // Rows after the build side's repeat its keys.
+        case SPARSE_WITH_NULLS ->
+            row % 9 == 0 ? NULL_KEY : row > ROW_COUNT * 5 / 4 ? getKey(row / 8) : random;
         case CLUSTERED_WITH_OUTLIER -> row == 0 ? 1L << 40 : row;
         case HOT_KEY_AND_NULLS -> row % 7 == 0 ? NULL_KEY : row < ROW_COUNT / 2 + 3 ? 5 : random;
       };
@@ -192,11 +198,35 @@ class LargeJoinTest {
       ((LongVectorBuilder) batch.getColumn(1)).append(row);
       batch.endRow();
       if (batch.isFull(1000) || row == start + count - 1) {
-        sink.accept(batch.build());
+        if (keyType.isLong() || row / 3000 % 2 == 0) {
+          sink.accept(batch.build());
+        } else {
+          pushWithDictionary(batch.build(), sink);
+        }
         batch.clear();
       }
     }
     sink.finish();
+  }
+
+  /** Pushes two batches that share a dictionary of the distinct keys. */
+  private static void pushWithDictionary(Batch batch, BatchSink sink) {
+    ByteStringVector keys = (ByteStringVector) batch.getColumn(0);
+    Map<Bytes, Integer> entries = new LinkedHashMap<>();
+    long[] codes = new long[batch.rowCount()];
+    Arrays.setAll(
+        codes,
+        row ->
+            keys.isNull(row)
+                ? 0
+                : entries.computeIfAbsent(new Bytes(keys.copyValue(row)), _ -> entries.size()));
+    Dictionary dictionary = Dictionary.of(List.copyOf(entries.keySet()));
+    Batch encoded =
+        new Batch(
+            codes.length,
+            new DictionaryVector(codes, dictionary, keys.nulls()),
+            batch.getColumn(1));
+    new BatchSplitter(500, sink).accept(encoded);
   }
 
   /** The lengths cover each way in which strings are stored, hashed and compared. */
