@@ -86,3 +86,11 @@ SELECT part, percentile_disc(0.25) WITHIN GROUP (ORDER BY day) FROM skewed GROUP
 --> p0|2026-01-13
 --> p1|2026-01-13
 --> p2|2026-01-12
+
+-- Distinct counts of longs share one column, in which equal values of different arguments meet.
+SELECT part, count(DISTINCT hot), count(DISTINCT key), count(DISTINCT key) FILTER (WHERE amount > 9), sum(DISTINCT amount),
+       count(DISTINCT day), count(DISTINCT code), count(DISTINCT measure), count(*), max(id) FILTER (WHERE key > 0) FROM skewed GROUP BY ROLLUP (part);
+--> NULL|37|60|37|388.00|50|29|150|240|240
+--> p0|30|60|20|291.00|50|29|64|80|240
+--> p1|29|60|21|263.50|50|29|66|80|235
+--> p2|30|60|21|325.75|50|29|63|80|239

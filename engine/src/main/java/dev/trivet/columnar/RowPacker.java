@@ -105,11 +105,12 @@ public final class RowPacker {
     return usedBits;
   }
 
+  // The JIT converts a boolean to an int without a branch, but not to a long.
   private static long packNullableValues(
       long[] values, boolean[] nulls, long base, long[] word, int shift, int rowCount) {
     long usedBits = 0;
     for (int row = 0; row < rowCount; row++) {
-      long code = (values[row] - base) & ((nulls[row] ? 1L : 0L) - 1);
+      long code = (values[row] - base) & ((nulls[row] ? 1 : 0) - 1);
       usedBits |= code;
       word[row] |= code << shift;
     }
@@ -128,7 +129,7 @@ public final class RowPacker {
     long[] word = words[flag.word()];
     int shift = flag.shift();
     for (int row = 0; row < rowCount; row++) {
-      word[row] |= (nulls[row] ? 1L : 0L) << shift;
+      word[row] |= (long) (nulls[row] ? 1 : 0) << shift;
     }
     return true;
   }

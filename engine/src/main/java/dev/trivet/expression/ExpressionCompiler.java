@@ -31,8 +31,6 @@ import java.util.Set;
 
 /** Builds the evaluator of an expression over batches whose columns are the given input. */
 public final class ExpressionCompiler {
-  /** Reads a long of any type as a BIGINT. Only the optimizer creates calls of it. */
-  public static final String PHYSICAL_VALUE_FUNCTION = "physical_value";
 
   /**
    * The last step of {@code percentile_cont}, on two values and a weight. For the optimizer too.
@@ -138,7 +136,7 @@ public final class ExpressionCompiler {
       return compileArithmetic(call, operator);
     }
     List<CompiledExpression> arguments = call.arguments().stream().map(this::compileNode).toList();
-    if (call.function().equals(PHYSICAL_VALUE_FUNCTION)) {
+    if (call.function().equals(Expressions.PHYSICAL_VALUE_FUNCTION)) {
       return arguments.getFirst();
     }
     boolean isGreatest = call.function().equals("greatest");
@@ -158,6 +156,10 @@ public final class ExpressionCompiler {
       CompiledExpression offset = new ConstantEvaluator(Constant.ofLong(BIGINT, shift.getAsLong()));
       return new LongArithmeticEvaluator(
           LongOperator.ADD, arguments.getFirst(), offset, TIMESTAMP, true);
+    }
+    CompiledExpression kernel = StringKernels.findKernel(call, arguments);
+    if (kernel != null) {
+      return kernel;
     }
     Implementation implementation =
         call.function().equals(INTERPOLATE_FUNCTION)

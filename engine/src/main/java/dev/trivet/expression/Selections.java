@@ -20,10 +20,11 @@ final class Selections {
       return isNull ? 0 : count;
     }
     int kept = 0;
+    int negation = isNull ? 0 : 1;
     for (int i = 0; i < count; i++) {
       int row = selection[i];
       selection[kept] = row;
-      kept += nulls[row] == isNull ? 1 : 0;
+      kept += (nulls[row] ? 1 : 0) ^ negation;
     }
     return kept;
   }

@@ -35,7 +35,9 @@ final class StringFunctions {
     registry
         .define("length char_length character_length", INTEGER, TEXT)
         .withTraits(INFALLIBLE)
-        .computeLong(StringFunctions::countCharacters);
+        .computeLong(
+            row ->
+                StringKernels.countCharacters((ByteStringVector) row.getVector(0), row.getRow()));
     registry
         .define("octet_length", INTEGER, TEXT)
         .computeLong(row -> row.formatValue(0, ZoneOffset.UTC).getBytes(UTF_8).length);
@@ -144,18 +146,6 @@ final class StringFunctions {
         .computeObject(
             row -> Strings.slice(row.getString(0), 0, row.getInt(1)) + createPadding(row));
     registry.define("chr", TEXT, INTEGER).computeObject(row -> createCharacter(row.getInt(0)));
-  }
-
-  /** Counts the bytes that do not continue a UTF-8 character. */
-  private static long countCharacters(Arguments row) {
-    ByteStringVector text = (ByteStringVector) row.getVector(0);
-    byte[] data = text.data();
-    int end = text.getEnd(row.getRow());
-    int count = 0;
-    for (int offset = text.getStart(row.getRow()); offset < end; offset++) {
-      count += (data[offset] & 0xC0) == 0x80 ? 0 : 1;
-    }
-    return count;
   }
 
   private static void appendConcatenation(Arguments row, BytesVectorBuilder output) {

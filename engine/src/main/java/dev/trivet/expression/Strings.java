@@ -2,6 +2,7 @@ package dev.trivet.expression;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.trivet.columnar.ByteRanges;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.columnar.SqlState;
@@ -157,14 +158,29 @@ final class Strings {
 
   /** Changes the case of UTF-8 {@code text} in place, and returns it. */
   static byte[] changeCase(byte[] text, boolean upper) {
+    changeCase(text, text.length, upper);
+    return text;
+  }
+
+  /** Changes the case of the first {@code length} bytes of UTF-8 {@code text} in place. */
+  static void changeCase(byte[] text, int length, boolean upper) {
+    long ones = 0x0101_0101_0101_0101L;
     int first = upper ? 'a' : 'A';
     int last = upper ? 'z' : 'Z';
-    for (int index = 0; index < text.length; index++) {
-      // All bits are set unless the byte is a letter of the other case.
-      int isOutside = ((text[index] - first) | (last - text[index])) >> 31;
-      text[index] = (byte) (text[index] ^ (('a' - 'A') & ~isOutside));
+    int offset = 0;
+    for (; offset <= length - Long.BYTES; offset += Long.BYTES) {
+      long word = ByteRanges.readWord(text, offset);
+      long ascii = word & (0x7F * ones);
+      // The high bit of each byte that is a letter of the other case.
+      long letters =
+          (ascii + (0x80 - first) * ones) & ~(ascii + (0x7F - last) * ones) & ~word & (ones << 7);
+      ByteRanges.writeWord(text, offset, word ^ (letters >>> 2));
     }
-    return text;
+    for (; offset < length; offset++) {
+      if (text[offset] >= first && text[offset] <= last) {
+        text[offset] = (byte) (text[offset] ^ ('a' - 'A'));
+      }
+    }
   }
 
   /** Formats a value with at least {@code width} digits. */

@@ -36,6 +36,11 @@ final class ExpressionDomains {
       case Call call when ARITHMETIC.contains(call.function()) -> inferArithmetic(call);
       case Call call when call.function().equals("||") && call.type().equals(DataType.TEXT) ->
           inferConcatenation(call);
+      case Call(String function, List<Expression> arguments, DataType _)
+          when function.equals(Expressions.PHYSICAL_VALUE_FUNCTION) ->
+          infer(arguments.getFirst());
+      case Call call when call.function().equals("/") && call.type().isInteger() ->
+          inferQuotient(call);
       case Case choice -> {
         List<Expression> results = new ArrayList<>(choice.results());
         results.add(choice.otherwise());
@@ -105,6 +110,17 @@ final class ExpressionDomains {
             .distinct()
             .sorted()
             .toList());
+  }
+
+  private Domain inferQuotient(Call call) {
+    if (call.arguments().getLast() instanceof Constant constant
+        && constant.longValue() instanceof Long divisor
+        && divisor > 0) {
+      Domain dividend = infer(call.arguments().getFirst());
+      return Domain.ofRange(
+          dividend.nullable(), dividend.minimum() / divisor, dividend.maximum() / divisor);
+    }
+    return Domains.getTypeDomain(call.type());
   }
 
   private Domain inferArithmetic(Call call) {

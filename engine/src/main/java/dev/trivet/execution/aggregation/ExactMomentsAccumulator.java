@@ -31,8 +31,22 @@ final class ExactMomentsAccumulator extends ReducingAccumulator<ExactMoments> {
   }
 
   @Override
+  public void add(Batch batch, int[] groups) {
+    long[] values = input.getLongs(batch, 0);
+    boolean[] skipped = input.findSkippedRows(batch);
+    for (int row = 0; row < batch.rowCount(); row++) {
+      if (skipped == null || !skipped[row]) {
+        addValue(groups[row], values[row], batch, row);
+      }
+    }
+  }
+
+  @Override
   void accumulate(int group, Batch batch, int row) {
-    long value = input.getLongs(batch, 0)[row];
+    addValue(group, input.getLongs(batch, 0)[row], batch, row);
+  }
+
+  private void addValue(int group, long value, Batch batch, int row) {
     if (value != (int) value) {
       super.accumulate(group, batch, row);
       return;

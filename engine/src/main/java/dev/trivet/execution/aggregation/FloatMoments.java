@@ -36,6 +36,30 @@ record FloatMoments(long count, double meanX, double meanY, double sxx, double s
     return new FloatMoments(1, x, y, x * 0 + 0, y * 0 + 0, x * 0 + y * 0 + 0);
   }
 
+  /**
+   * Does in place what {@link #combine} does for one more row. Returns false, without a change, if
+   * the state is empty or a result is not finite.
+   */
+  static boolean tryAddRow(double[] fields, int offset, double y, double x) {
+    double count = fields[offset];
+    double share = 1 / (count + 1);
+    double weight = count * share;
+    double deltaX = x - fields[offset + 1];
+    double deltaY = y - fields[offset + 2];
+    double sxx = fields[offset + 3] + weight * deltaX * deltaX;
+    double syy = fields[offset + 4] + weight * deltaY * deltaY;
+    if (count == 0 || !Double.isFinite(sxx + syy)) {
+      return false;
+    }
+    fields[offset] = count + 1;
+    fields[offset + 1] += deltaX * share;
+    fields[offset + 2] += deltaY * share;
+    fields[offset + 3] = sxx;
+    fields[offset + 4] = syy;
+    fields[offset + 5] += weight * deltaX * deltaY;
+    return true;
+  }
+
   /** The pairwise update of Chan, Golub and LeVeque. */
   FloatMoments combine(FloatMoments other) {
     long total = count + other.count;

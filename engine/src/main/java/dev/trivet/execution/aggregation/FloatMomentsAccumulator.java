@@ -45,10 +45,11 @@ final class FloatMomentsAccumulator extends Accumulator {
     long[] ys = input.getLongs(batch, 0);
     long[] xs = input.getLongs(batch, lastArgument);
     for (int row = 0; row < batch.rowCount(); row++) {
-      if (skipped == null || !skipped[row]) {
-        combine(
-            groups[row],
-            FloatMoments.of(Double.longBitsToDouble(ys[row]), Double.longBitsToDouble(xs[row])));
+      double y = Double.longBitsToDouble(ys[row]);
+      double x = Double.longBitsToDouble(xs[row]);
+      if ((skipped == null || !skipped[row])
+          && !FloatMoments.tryAddRow(states, groups[row] * FIELD_COUNT, y, x)) {
+        combine(groups[row], FloatMoments.of(y, x));
       }
     }
   }

@@ -9,6 +9,9 @@ import dev.trivet.columnar.Vector;
  * The minimum or maximum of longs. States are encoded so that the result is always the smallest.
  */
 final class LongExtremeAccumulator extends LongStateAccumulator {
+  /** With more groups, too many rows are a new extreme. */
+  private static final int MAX_BRANCHING_GROUP_COUNT = 4096;
+
   private final boolean isFloatingPoint;
   private final long inversion;
 
@@ -22,9 +25,24 @@ final class LongExtremeAccumulator extends LongStateAccumulator {
   public void add(Batch batch, int[] groups) {
     long[] values = input.getLongs(batch, 0);
     boolean[] skipped = input.findSkippedRows(batch);
+    if (skipped == null && !isFloatingPoint && states.length <= MAX_BRANCHING_GROUP_COUNT) {
+      addIntegers(values, groups, batch.rowCount());
+      return;
+    }
     for (int row = 0; row < batch.rowCount(); row++) {
       if (skipped == null || !skipped[row]) {
         combine(groups[row], encode(values[row]));
+      }
+    }
+  }
+
+  /** Few rows are a new extreme, so the branch is predictable. */
+  private void addIntegers(long[] values, int[] groups, int rowCount) {
+    long[] extremes = states;
+    for (int row = 0; row < rowCount; row++) {
+      long state = values[row] ^ inversion;
+      if (state < extremes[groups[row]] || state == Long.MAX_VALUE) {
+        combine(groups[row], state);
       }
     }
   }

@@ -6,25 +6,26 @@ import dev.trivet.columnar.Field;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.plan.PlanNode;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** An aggregate that flushes its groups when it is full, and bypasses them if it gains little. */
 final class PartialAggregation implements BatchSink {
   private final ReductionPolicy policy = new ReductionPolicy();
-  private final GroupStates states;
+  private final Supplier<GroupStates> statesFactory;
   private final BatchSink downstream;
+  private GroupStates states;
 
   PartialAggregation(
       PlanNode.Aggregate node, List<Field> fields, OperatorContext context, BatchSink downstream) {
     this.downstream = downstream;
-    states = new GroupStates(node, fields, ReductionPolicy.MAX_GROUP_COUNT, context);
+    statesFactory = () -> new GroupStates(node, fields, ReductionPolicy.MAX_GROUP_COUNT, context);
+    states = statesFactory.get();
   }
 
   @Override
   public void accept(Batch batch) {
-    if (policy.isSampleUnreduced(states.getGroupCount()) || !states.tryReserve(batch.rowCount())) {
-      policy.recordFlush(states.getGroupCount());
-      states.emit(downstream);
-      states.clear();
+    if (policy.shouldFlush(states.getGroupCount()) || !states.tryReserve(batch.rowCount())) {
+      flush();
     }
     if (policy.tryBypass(batch.rowCount())) {
       downstream.accept(states.convertRows(batch));
@@ -35,8 +36,8 @@ final class PartialAggregation implements BatchSink {
 
   @Override
   public void finish() {
-    try (states) {
-      states.emit(downstream);
+    try (GroupStates groups = states) {
+      groups.emit(downstream);
     }
     downstream.finish();
   }
@@ -44,5 +45,15 @@ final class PartialAggregation implements BatchSink {
   @Override
   public boolean needsInput() {
     return downstream.needsInput();
+  }
+
+  private void flush() {
+    states.emit(downstream);
+    if (policy.recordFlush(states.getGroupCount())) {
+      states.close();
+      states = statesFactory.get();
+    } else {
+      states.clear();
+    }
   }
 }

@@ -73,7 +73,7 @@ public final class RankFilterOperator implements BatchSink {
       isFull =
           bytes > MAX_PARTIAL_BYTES
               || rows.getGroupCount() + batch.rowCount() > ReductionPolicy.MAX_GROUP_COUNT
-              || policy.isSampleUnreduced(rows.getGroupCount());
+              || policy.shouldFlush(rows.getGroupCount());
     }
     // Growth and compaction each need a second copy.
     if (isFull || (2 * bytes > memory.getBytes() && !memory.tryResize(2 * bytes))) {

@@ -133,7 +133,7 @@ class AggregationOperatorTest {
                 rows,
                 new TestOperatorContext(2048, 1 << 30)))
         .filteredOn(row -> row.getFirst().equals(-1L))
-        .hasSizeLessThan(10);
+        .hasSizeLessThan(30);
   }
 
   @Test

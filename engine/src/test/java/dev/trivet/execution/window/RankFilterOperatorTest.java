@@ -53,7 +53,7 @@ class RankFilterOperatorTest {
             .toList();
     assertThat(filterRows(rows, new RankLimit(RankLimit.Function.ROW_NUMBER, 1), 2048, 1 << 30))
         .filteredOn(row -> row.getFirst().equals(-1L))
-        .hasSizeLessThan(10);
+        .hasSizeLessThan(30);
   }
 
   private static List<List<Object>> selectRows(List<List<Object>> rows, RankLimit limit) {

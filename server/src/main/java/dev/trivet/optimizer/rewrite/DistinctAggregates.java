@@ -10,6 +10,7 @@ import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.And;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Expand;
@@ -37,6 +38,10 @@ final class DistinctAggregates {
   private record DistinctInput(List<Column> arguments, @Nullable Column filter) {
     static DistinctInput of(AggregateCall call) {
       return new DistinctInput(call.arguments(), call.filter());
+    }
+
+    List<AggregateCall> selectCalls(List<AggregateCall> calls) {
+      return calls.stream().filter(call -> of(call).equals(this)).toList();
     }
 
     Expression getCondition() {
@@ -87,7 +92,10 @@ final class DistinctAggregates {
     return PlanNodes.defineColumns(outer, outputs, split.results());
   }
 
-  /** Emits each row once per distinct input, with the other inputs' arguments NULL. */
+  /**
+   * Emits each row once per distinct input, with the other inputs' arguments NULL. Longs that are
+   * only counted share one column, so that the rows stay narrow.
+   */
   private PlanNode expandAndGroupTwice(
       Aggregate aggregate,
       List<DistinctInput> inputs,
@@ -96,26 +104,30 @@ final class DistinctAggregates {
     ExpandBuilder expand = new ExpandBuilder(inputs.size());
     PlanNodes.findInputColumns(aggregate.keys(), plainCalls).forEach(expand::addToAll);
     List<AggregateCall> boundDistinctCalls = new ArrayList<>();
+    Column sharedArgument = allocator.allocate("counted_value", DataType.BIGINT);
     for (int copy = 0; copy < inputs.size(); copy++) {
       DistinctInput input = inputs.get(copy);
+      List<AggregateCall> users = input.selectCalls(distinctCalls);
       Map<Column, Column> arguments = new HashMap<>();
+      boolean isShared =
+          input.arguments().getFirst().type().isOrderedLong()
+              && users.stream().allMatch(call -> call.function().equals("count"));
       for (Column argument : input.arguments()) {
-        arguments.put(argument, expand.addToOne(copy, argument.name(), argument));
+        arguments.put(
+            argument,
+            isShared
+                ? expand.setInOne(copy, sharedArgument, Expressions.getPhysicalValue(argument))
+                : expand.addToOne(copy, argument.name(), argument));
       }
-      // Every function skips the other copies, since their first argument is NULL.
+      // Every function skips the other copies if their first argument is NULL.
       Column filter =
-          input.filter() == null ? null : expand.addToOne(copy, "is_counted", input.filter());
-      distinctCalls.stream()
-          .filter(call -> DistinctInput.of(call).equals(input))
-          .forEach(call -> boundDistinctCalls.add(bindCall(call, arguments, filter)));
+          input.filter() == null && !isShared ? null : expand.addFilter(copy, input.getCondition());
+      users.forEach(call -> boundDistinctCalls.add(bindCall(call, arguments, filter)));
     }
     List<AggregateCall> boundPlainCalls = new ArrayList<>();
     for (AggregateCall call : plainCalls) {
       boundPlainCalls.add(
-          bindCall(
-              call,
-              Map.of(),
-              expand.addToOne(0, "is_counted", DistinctInput.of(call).getCondition())));
+          bindCall(call, Map.of(), expand.addFilter(0, DistinctInput.of(call).getCondition())));
     }
     return groupTwice(
         expand.build(aggregate.input()), aggregate.keys(), boundDistinctCalls, boundPlainCalls);
@@ -132,8 +144,7 @@ final class DistinctAggregates {
     PlanNode plan = aggregate.input();
     List<AggregateCall> calls = new ArrayList<>(plainCalls);
     for (DistinctInput input : inputs) {
-      List<AggregateCall> users =
-          distinctCalls.stream().filter(call -> DistinctInput.of(call).equals(input)).toList();
+      List<AggregateCall> users = input.selectCalls(distinctCalls);
       Column rowNumber = allocator.allocate("row_number", DataType.BIGINT);
       WindowCall.Frame frame =
           new WindowCall.Frame(
@@ -199,11 +210,23 @@ final class DistinctAggregates {
 
     /** Returns a new column that is {@code value} in one copy and NULL in the others. */
     Column addToOne(int owner, String name, Expression value) {
-      Column output = allocator.allocate(name, value.type());
-      outputs.add(output);
-      for (int copy = 0; copy < projections.size(); copy++) {
-        projections.get(copy).add(copy == owner ? value : Constant.ofNull(value.type()));
+      return setInOne(owner, allocator.allocate(name, value.type()), value);
+    }
+
+    /** Returns a new column that is {@code condition} in one copy and false in the others. */
+    Column addFilter(int owner, Expression condition) {
+      outputs.add(allocator.allocate("is_counted", DataType.BOOLEAN));
+      projections.forEach(projection -> projection.add(Constant.FALSE));
+      return setInOne(owner, outputs.getLast(), condition);
+    }
+
+    /** Sets {@code output} in one copy. If it is new, it is NULL in the others. */
+    Column setInOne(int owner, Column output, Expression value) {
+      if (!outputs.contains(output)) {
+        outputs.add(output);
+        projections.forEach(projection -> projection.add(Constant.ofNull(output.type())));
       }
+      projections.get(owner).set(outputs.indexOf(output), value);
       return output;
     }
 

@@ -3,20 +3,18 @@ package dev.trivet.optimizer.skew;
 import static dev.trivet.optimizer.skew.Terms.applyFunction;
 import static dev.trivet.optimizer.skew.Terms.createBigint;
 import static dev.trivet.optimizer.skew.Terms.createChoice;
+import static dev.trivet.plan.Expressions.getPhysicalValue;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.expression.Constants;
-import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.optimizer.estimate.ColumnEstimate;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
 import dev.trivet.plan.Expression;
-import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Cast;
 import dev.trivet.plan.Expression.Constant;
 import java.math.BigDecimal;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts the values of a sort key into ranges, without a look at the data. */
@@ -75,9 +73,5 @@ final class SortRanges {
         createChoice(applyFunction("<", value, createBigint(0)), createBigint(-1), createBigint(1)),
         applyFunction(
             "/", getPhysicalValue(magnitude), createBigint(1L << (MANTISSA_BITS - keptBits))));
-  }
-
-  private static Expression getPhysicalValue(Expression value) {
-    return new Call(ExpressionCompiler.PHYSICAL_VALUE_FUNCTION, List.of(value), DataType.BIGINT);
   }
 }
