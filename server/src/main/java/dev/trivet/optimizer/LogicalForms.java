@@ -9,6 +9,7 @@ import dev.trivet.optimizer.rewrite.Rewriter;
 import dev.trivet.optimizer.rewrite.SharedInputs;
 import dev.trivet.optimizer.search.DependentAggregation;
 import dev.trivet.optimizer.search.LateMaterialization;
+import dev.trivet.optimizer.search.OuterJoinUnion;
 import dev.trivet.optimizer.search.PlanSearch;
 import dev.trivet.optimizer.search.SemiJoinReduction;
 import dev.trivet.optimizer.search.TopRejoin;
@@ -86,6 +87,12 @@ final class LogicalForms {
                         estimator,
                         allocator,
                         settings.forces(Optimization.EAGER_AGGREGATION))),
+            new Rewrite(
+                Optimization.REPLICATION,
+                MAX_RISKY_TIME_FRACTION,
+                plan ->
+                    OuterJoinUnion.propose(
+                        plan, estimator, allocator, settings.forces(Optimization.REPLICATION))),
             new Rewrite(
                 Optimization.SEMI_JOIN_REDUCTION,
                 MAX_RISKY_TIME_FRACTION,

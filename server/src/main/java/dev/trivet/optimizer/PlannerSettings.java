@@ -183,6 +183,7 @@ public record PlannerSettings(
                 Optimization.SEMI_JOIN_REDUCTION,
                 Optimization.PARTITION_SPLITTING,
                 Optimization.CTE_INLINING,
+                Optimization.REPLICATION,
                 Optimization.EAGER_AGGREGATION,
                 Optimization.LATE_LOOKUPS)
             : forcedOptimizations,

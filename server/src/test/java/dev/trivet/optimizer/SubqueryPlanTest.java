@@ -81,11 +81,12 @@ class SubqueryPlanTest {
       strings = {
         "SELECT product_name, count(*), sum(net_amount) FROM products LEFT JOIN sales USING (product_id) GROUP BY 1",
         "SELECT region, sum(quantity * line_number) FROM stores LEFT JOIN baskets USING (store_id) LEFT JOIN sales USING (basket_id) GROUP BY 1",
+        "SELECT sum(quantity * supplier_id) FROM products LEFT JOIN sales USING (product_id)",
         "SELECT brand FROM products LEFT JOIN sales s USING (product_id) WHERE s.basket_id IS NULL",
         "SELECT brand FROM products WHERE is_private_label OR product_id IN (SELECT product_id FROM sales)",
         "SELECT brand FROM products p WHERE EXISTS (SELECT 1 FROM sales s WHERE s.product_id = p.product_id AND s.lot_id < p.supplier_id)"
       })
-  void groupsAFactTableBeforeItMeetsASmallPreservedSide(String sql) {
+  void doesNotRepartitionAFactTableForASmallPreservedSide(String sql) {
     OptimizedPlan plan = SILTMARK.plan(sql);
     assertThat(findNodes(plan, Exchange.class))
         .isNotEmpty()

@@ -29,7 +29,7 @@ final class SqlFileTest {
               "on",
               0,
               7,
-              "semi_join_reduction, late_lookups, partition_splitting"),
+              "replication, semi_join_reduction, late_lookups, partition_splitting"),
           new PlanShape(
               "materialize_all",
               "auto",

@@ -84,11 +84,7 @@ final class OuterJoins {
                             || !PlanNodes.isNullable(join.right(), column)))) {
       return null;
     }
-    return PlanNodes.defineColumns(
-        PlanNodes.createJoin(
-            JoinType.ANTI, join.left(), join.right(), join.residual(), join.left().outputs(), null),
-        join.outputs(),
-        PlanNodes.mapToNulls(rightColumns));
+    return PlanNodes.selectUnmatchedRows(join);
   }
 
   /**

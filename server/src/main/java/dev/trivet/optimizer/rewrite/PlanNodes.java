@@ -230,4 +230,12 @@ public final class PlanNodes {
   static boolean isNullable(PlanNode node, Column output) {
     return Domains.getFields(node).get(output.findIndex(node.outputs())).domain().nullable();
   }
+
+  /** Returns the NULL-extended rows of a LEFT join. */
+  public static PlanNode selectUnmatchedRows(Join join) {
+    PlanNode antiJoin =
+        createJoin(
+            JoinType.ANTI, join.left(), join.right(), join.residual(), join.left().outputs(), null);
+    return defineColumns(antiJoin, join.outputs(), mapToNulls(join.right().outputs()));
+  }
 }

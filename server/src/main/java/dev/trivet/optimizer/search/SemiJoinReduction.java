@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class SemiJoinReduction {
   private static final double MAX_KEPT_FRACTION = 0.3;
 
-  /** A reducer grows by an input only if that leaves at most this part of its rows. */
+  /** A reducer grows by an input only if that leaves at most this part of the groups. */
   private static final double MAX_GROWTH_FRACTION = 0.7;
 
   /** A reducer may hold earlier reducers, so each one can double the plan. */
@@ -138,22 +138,29 @@ public final class SemiJoinReduction {
       if (findKeys(graph, targetMask, seed).isEmpty()) {
         continue;
       }
-      long mask =
-          graph.findDependentJoin(seed) == null ? growReducer(joins, seed, targetMask) : seed;
-      List<Predicates.Equality> keys = findKeys(graph, targetMask, mask);
-      double keptFraction =
-          joins.countCombinations(keys.stream().map(Predicates.Equality::right).toList(), mask)
-              / joins.countCombinations(
-                  keys.stream().map(Predicates.Equality::left).toList(), targetMask);
-      if (keptFraction < (best == null ? maxKeptFraction : best.keptFraction())) {
-        best = new Reducer(mask, keys, keptFraction);
+      Reducer reducer = createReducer(joins, seed, targetMask);
+      reducer =
+          graph.findDependentJoin(seed) == null ? growReducer(joins, reducer, targetMask) : reducer;
+      if (reducer.keptFraction() < (best == null ? maxKeptFraction : best.keptFraction())) {
+        best = reducer;
       }
     }
     return best;
   }
 
-  /** Adds the scans whose inner or semi joins drop rows of {@code mask}. */
-  private static long growReducer(JoinEstimator joins, long mask, long targetMask) {
+  private static Reducer createReducer(JoinEstimator joins, long mask, long targetMask) {
+    List<Predicates.Equality> keys = findKeys(joins.getGraph(), targetMask, mask);
+    return new Reducer(
+        mask,
+        keys,
+        joins.countCombinations(keys.stream().map(Predicates.Equality::right).toList(), mask)
+            / joins.countCombinations(
+                keys.stream().map(Predicates.Equality::left).toList(), targetMask));
+  }
+
+  /** Adds the scans whose inner or semi joins drop rows of {@code reducer}, or supply more keys. */
+  private static Reducer growReducer(JoinEstimator joins, Reducer reducer, long targetMask) {
+    long mask = reducer.mask();
     JoinGraph graph = joins.getGraph();
     JoinConnectivity connectivity = new JoinConnectivity(graph);
     for (long rest = graph.getFullMask() & ~mask & ~targetMask; rest != 0; rest &= rest - 1) {
@@ -161,13 +168,16 @@ public final class SemiJoinReduction {
       JoinGraph.DependentJoin join = graph.findDependentJoin(input);
       if ((join == null || join.type() == JoinType.SEMI)
           && graph.getNodes(input).getFirst() instanceof Scan
-          && connectivity.isConnected(mask | input)
-          && joins.estimateRowCount(mask | input)
-              <= MAX_GROWTH_FRACTION * joins.estimateRowCount(mask)) {
-        return growReducer(joins, mask | input, targetMask);
+          && connectivity.isConnected(mask | input)) {
+        Reducer grown = createReducer(joins, mask | input, targetMask);
+        if (grown.keptFraction() <= MAX_GROWTH_FRACTION * reducer.keptFraction()
+            && joins.estimateRowCount(grown.mask())
+                <= JoinEstimator.MAX_TRUSTED_FAN_OUT * joins.estimateRowCount(mask)) {
+          return growReducer(joins, grown, targetMask);
+        }
       }
     }
-    return mask;
+    return reducer;
   }
 
   /**

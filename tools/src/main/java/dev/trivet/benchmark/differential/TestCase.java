@@ -39,7 +39,8 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
     // Not drawn, so that each seed keeps its query.
     String forced =
         switch (Math.floorMod(settings.hashCode(), 5)) {
-          case 0 -> "replanning, semi_join_reduction, late_lookups, partition_splitting";
+          case 0 ->
+              "replanning, replication, semi_join_reduction, late_lookups, partition_splitting";
           case 1 -> "replanning, cte_inlining, eager_aggregation, semi_join_reduction";
           default -> "";
         };
