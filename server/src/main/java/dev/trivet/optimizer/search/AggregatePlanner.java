@@ -81,10 +81,12 @@ final class AggregatePlanner {
         // A step that combines only a hot group does not protect an exchange by fewer keys.
         addExchanged(partial, isReduced ? colocatingKeys : List.of(), /* isPartial= */ true);
       }
-      if (partial == null
-          || !isReduced
-          || partial.cost().heldBytes() - narrowed.cost().heldBytes()
-              > MAX_PARTIAL_MEMORY_FRACTION * model.getMemoryLimitBytes()) {
+      boolean isCostly =
+          partial == null
+              || !isReduced
+              || partial.cost().heldBytes() - narrowed.cost().heldBytes() > getMaxPartialBytes();
+      // No statistic excludes that a computed key is NULL, or has one value, in most rows.
+      if (partial == null || (isCostly && !hasComputedKey())) {
         addExchanged(narrowed, colocatingKeys, /* isPartial= */ false);
       }
     }
@@ -189,6 +191,7 @@ final class AggregatePlanner {
     double workerBytes =
         partialSize.withRowCount(tableGroupCount * laneCount).getTableBytes()
             * tasks.memoryFactor();
+    workerBytes = hasComputedKey() ? Math.min(workerBytes, getMaxPartialBytes()) : workerBytes;
     double residentFraction = model.getResidentFraction(candidate.cost().heldBytes(), workerBytes);
     // A table that does not fit is flushed whenever it is full, and then reduces less.
     partialSize =
@@ -205,6 +208,10 @@ final class AggregatePlanner {
         output,
         candidate.cost().addStage(work, workerBytes * residentFraction),
         output.bucketLocal() ? candidate.sourceIds() : new BitSet());
+  }
+
+  private double getMaxPartialBytes() {
+    return MAX_PARTIAL_MEMORY_FRACTION * model.getMemoryLimitBytes();
   }
 
   private int countLanes(Candidate candidate) {

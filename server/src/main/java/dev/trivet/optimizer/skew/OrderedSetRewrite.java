@@ -45,6 +45,9 @@ final class OrderedSetRewrite {
   /** With this many rows for each value of a group, counting them costs less than sorting them. */
   private static final double MIN_REDUCTION = 4;
 
+  /** In groups this large, amounts and durations repeat even if no statistic says so. */
+  private static final double MIN_LARGE_GROUP_ROW_COUNT = 10_000;
+
   private final Aggregate aggregate;
   private final ColumnAllocator allocator;
   private final List<AggregateCall> countCalls = new ArrayList<>();
@@ -91,7 +94,9 @@ final class OrderedSetRewrite {
     double minRowCount =
         Math.max(
             SkewDetector.MIN_ROW_COUNT,
-            MIN_REDUCTION * estimator.countKeyCombinations(aggregate.input(), valueKeys));
+            Math.min(
+                MIN_REDUCTION * estimator.countKeyCombinations(aggregate.input(), valueKeys),
+                MIN_LARGE_GROUP_ROW_COUNT * estimator.estimate(aggregate).rowCount()));
     return others != null
             && (estimator.estimate(aggregate.input()).rowCount() >= minRowCount
                 || detector.hasLargePartition(aggregate.input(), aggregate.keys()))
