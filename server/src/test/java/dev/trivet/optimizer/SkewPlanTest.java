@@ -33,8 +33,6 @@ class SkewPlanTest {
         .isInstanceOf(Aggregate.class);
   }
 
-  
-
   @Test
   void filtersRanksBeforeTheExchange() {
     OptimizedPlan plan =
