@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Gatherers;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A workload's generated files, {@code TABLE/*.parquet}, and its cached reference answers. */
@@ -47,7 +48,7 @@ public record Dataset(Workload workload, Path directory) {
     FileCache.createOnce(
         file,
         partial -> {
-          try (Connection duckDb = openDuckDb("VIEW")) {
+          try (Connection duckDb = openDuckDb()) {
             JsonMapper.shared().writeValue(partial, Answer.fetch(duckDb, query.sql()));
           }
         });
@@ -60,18 +61,41 @@ public record Dataset(Workload workload, Path directory) {
     return directory.resolve("answers").resolve(query.name() + "-" + digest + extension);
   }
 
-  /**
-   * Opens DuckDB with the files of each table as a {@code VIEW}, or loaded into a {@code TABLE}.
-   */
-  Connection openDuckDb(String relationKind) throws SQLException {
-    Connection duckDb = DuckDb.open(directory.resolve("spill-" + ProcessHandle.current().pid()));
+  /** Opens DuckDB with the files of each table as a view. */
+  Connection openDuckDb() throws SQLException {
+    Connection duckDb = openEmptyDuckDb();
     for (Table table : workload.getTables()) {
       String files = Jdbc.quoteLiteral(directory.resolve(table.name()).resolve("*.parquet"));
       Jdbc.execute(
-          duckDb,
-          "CREATE %s %s AS FROM read_parquet(%s)".formatted(relationKind, table.name(), files));
+          duckDb, "CREATE VIEW %s AS FROM read_parquet(%s)".formatted(table.name(), files));
     }
     return duckDb;
+  }
+
+  /**
+   * Opens DuckDB with each table in memory. Only a checkpoint compresses the rows, to a fifth, so
+   * one follows each group of files.
+   */
+  Connection loadDuckDb() throws SQLException {
+    Connection duckDb = openEmptyDuckDb();
+    int groupFileCount = Runtime.getRuntime().availableProcessors();
+    for (Table table : workload.getTables()) {
+      String statement = "CREATE TABLE " + table.name() + " AS";
+      for (List<String> files :
+          getFiles(table).stream()
+              .map(Jdbc::quoteLiteral)
+              .gather(Gatherers.windowFixed(groupFileCount))
+              .toList()) {
+        Jdbc.execute(duckDb, statement + " FROM read_parquet([" + String.join(", ", files) + "])");
+        Jdbc.execute(duckDb, "CHECKPOINT");
+        statement = "INSERT INTO " + table.name();
+      }
+    }
+    return duckDb;
+  }
+
+  private Connection openEmptyDuckDb() throws SQLException {
+    return DuckDb.open(directory.resolve("spill-" + ProcessHandle.current().pid()));
   }
 
   private static void generate(Workload workload, Path directory) throws IOException {

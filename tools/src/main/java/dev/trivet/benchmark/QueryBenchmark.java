@@ -40,7 +40,7 @@ public record QueryBenchmark(
   public boolean run(String url, ProcessMeter meter, PrintWriter output)
       throws IOException, SQLException {
     try (Connection trivet = connect(url);
-        Connection duckDb = options.comparesDuckDb() ? dataset.openDuckDb("TABLE") : null) {
+        Connection duckDb = options.comparesDuckDb() ? dataset.loadDuckDb() : null) {
 
       List<Case> cases = new ArrayList<>();
       for (Query query : queries) {

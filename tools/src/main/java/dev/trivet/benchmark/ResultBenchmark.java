@@ -27,7 +27,7 @@ public record ResultBenchmark(Dataset dataset, QueryBenchmark.Options options, P
   /** Returns whether every result had DuckDB's rows, and every sorted one the right order. */
   public boolean streamResults(String url) throws SQLException {
     Run expected;
-    try (Connection duckDb = dataset.openDuckDb("VIEW")) {
+    try (Connection duckDb = dataset.openDuckDb()) {
       expected = streamRows(duckDb, QUERY);
     }
     boolean areAllRight = true;

@@ -48,7 +48,7 @@ public final class SnapshotReference implements AutoCloseable {
   public SnapshotReference(NewSales newSales, int maxLoadCount) throws SQLException {
     this.newSales = newSales;
     dataset = newSales.dataset();
-    duckDb = dataset.openDuckDb("VIEW");
+    duckDb = dataset.openDuckDb();
     int coveredLoadCount = (maxLoadCount / LOAD_COUNT_STEP + 1) * LOAD_COUNT_STEP;
     String sql =
         "SELECT min(%s) FROM baskets WHERE basket_id >= (SELECT count(*) * %d // %d FROM baskets)"

@@ -23,7 +23,7 @@ public record StorageReport(String url, Dataset dataset) {
     output.printf("%-40s %12s %12s%n", "column", "stored bits", "Parquet bits");
     Sizes total = new Sizes(0, 0);
     try (Connection trivet = SqlUrl.parse(url).connect();
-        Connection duckDb = dataset.openDuckDb("VIEW")) {
+        Connection duckDb = dataset.openDuckDb()) {
       for (Table table : dataset.workload().getTables()) {
         total = total.add(printTable(trivet, table, queryParquetBytes(duckDb, table), output));
       }

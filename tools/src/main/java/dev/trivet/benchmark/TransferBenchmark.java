@@ -46,7 +46,7 @@ public record TransferBenchmark(Dataset dataset, int runCount, String python, Pr
   public void run(String url) throws IOException, SQLException {
     Path directory = Files.createTempDirectory("trivet-transfer-");
     try (PostgresServer postgres = PostgresServer.start();
-        Connection duckDb = dataset.openDuckDb("VIEW");
+        Connection duckDb = dataset.openDuckDb();
         Connection trivet = SqlUrl.parse(url).connect();
         Connection reference = postgres.connect()) {
       Path csv = directory.resolve("sales.csv");

@@ -112,6 +112,11 @@ final class BenchmarkOptions {
   boolean keepsRunning;
 
   @Option(
+      names = "--no-throttles",
+      description = "Leave the profile's throttles off after the load.")
+  boolean disablesThrottles;
+
+  @Option(
       names = "--url",
       paramLabel = "URL",
       description = "Use this running cluster, with its throttles as they are.")
@@ -318,7 +323,7 @@ final class BenchmarkOptions {
       long startNanos = System.nanoTime();
       printStep(startNanos, "loaded " + loader.loadTables(emptyTables) + " rows");
     }
-    throttleSwitch.accept(true);
+    throttleSwitch.accept(!disablesThrottles);
     if (comparesParquet) {
       new StorageReport(clusterUrl, dataset).print(getOutput());
     }
