@@ -102,6 +102,14 @@ class EstimateTest {
         .isGreaterThan(20e6);
   }
 
+  @Test
+  void addsNoGroupsForColumnsThatAUniqueKeyDetermines() {
+    assertThat(
+            estimateRows(
+                "SELECT DISTINCT s.basket_id, channel, region FROM sales s JOIN baskets b USING (basket_id) JOIN stores ON stores.store_id = b.store_id"))
+        .isBetween(30e6, 35e6);
+  }
+
   private static double estimateRows(String sql) {
     return SILTMARK.plan(sql).prediction().segments().getLast().rowCount();
   }

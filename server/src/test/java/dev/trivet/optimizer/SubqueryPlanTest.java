@@ -124,6 +124,16 @@ class SubqueryPlanTest {
   }
 
   @Test
+  void joinsTheTotalsOfFewPartitionsInsteadOfSorting() {
+    assertThat(
+            findNodes(
+                SILTMARK.plan(
+                    "SELECT quantity - max(quantity) OVER (PARTITION BY sale_date) FROM sales"),
+                Window.class))
+        .isEmpty();
+  }
+
+  @Test
   void findsTheHotKeysOfAWindowsOutput() {
     OptimizedPlan plan =
         SILTMARK.plan(

@@ -5,6 +5,7 @@ import dev.trivet.plan.Expression.Constant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,9 +49,11 @@ public record ColumnEstimate(
   public record FrequentValue(Constant value, double fraction) {}
 
   /**
-   * A scan's column. The columns of one scan have at most {@code rowCount} distinct combinations.
+   * A scan's column. The columns of that scan and of {@code determinedScans}, which it is joined to
+   * by their unique keys, have at most {@code rowCount} distinct combinations.
    */
-  public record Origin(ScanEstimator scan, Column column, double rowCount) {}
+  public record Origin(
+      ScanEstimator scan, Column column, double rowCount, Set<ScanEstimator> determinedScans) {}
 
   /** Returns the estimate of a computed column. */
   static ColumnEstimate ofDistinctCount(double distinctCount) {
@@ -100,7 +103,10 @@ public record ColumnEstimate(
         range,
         averageLength,
         frequentValues,
-        origin == null ? null : new Origin(origin.scan, origin.column, origin.rowCount * factor));
+        origin == null
+            ? null
+            : new Origin(
+                origin.scan, origin.column, origin.rowCount * factor, origin.determinedScans));
   }
 
   ColumnEstimate withNullFraction(double fraction) {
@@ -190,5 +196,16 @@ public record ColumnEstimate(
 
   double countGroups() {
     return distinctCount + (nullFraction > 0 ? 1 : 0);
+  }
+
+  ColumnEstimate withOrigin(Origin newOrigin) {
+    return new ColumnEstimate(
+        distinctCount, keySpaceSize, nullFraction, range, averageLength, frequentValues, newOrigin);
+  }
+
+  ColumnEstimate withDeterminedScans(Set<ScanEstimator> scans) {
+    return origin == null
+        ? this
+        : withOrigin(new Origin(origin.scan, origin.column, origin.rowCount, scans));
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.trivet.plan.Column;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,10 +76,28 @@ public record Estimate(
         columnsByScan.computeIfAbsent(column.origin().scan(), _ -> new ArrayList<>()).add(column);
       }
     }
-    for (List<ColumnEstimate> scanColumns : columnsByScan.values()) {
-      combinationCount *= countScanCombinations(scanColumns);
+    Map<ScanEstimator, Double> counts = new LinkedHashMap<>();
+    columnsByScan.forEach(
+        (scan, scanColumns) -> counts.put(scan, countScanCombinations(scanColumns)));
+    columnsByScan.values().stream()
+        .map(scanColumns -> requireNonNull(scanColumns.getFirst().origin()))
+        .sorted(Comparator.comparingDouble(ColumnEstimate.Origin::rowCount))
+        .forEach(origin -> mergeDeterminedCounts(origin, counts));
+    for (double count : counts.values()) {
+      combinationCount *= count;
     }
     return Math.min(combinationCount, Estimator.MAX_ROW_COUNT);
+  }
+
+  private static void mergeDeterminedCounts(
+      ColumnEstimate.Origin origin, Map<ScanEstimator, Double> counts) {
+    for (ScanEstimator determined : origin.determinedScans()) {
+      Double count = counts.containsKey(origin.scan()) ? counts.remove(determined) : null;
+      if (count != null) {
+        counts.merge(
+            origin.scan(), count, (own, other) -> Math.min(origin.rowCount(), own * other));
+      }
+    }
   }
 
   private static double countScanCombinations(List<ColumnEstimate> scanColumns) {

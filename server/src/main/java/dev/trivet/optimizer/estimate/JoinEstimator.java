@@ -226,6 +226,7 @@ public final class JoinEstimator {
         }
       }
     }
+    uniqueKeys.recordDependencies(columns);
     double rowCount = estimateRowCount(graph.getFullMask());
     double largestInput =
         inputs.stream().mapToDouble(Estimate::unfilteredRowCount).max().orElseThrow();

@@ -301,7 +301,7 @@ public final class ScanEstimator {
         range,
         stored.averageLength(),
         keepsAllValues ? stored.frequentValues() : List.of(),
-        new ColumnEstimate.Origin(this, column, rowCount));
+        new ColumnEstimate.Origin(this, column, rowCount, Set.of()));
   }
 
   private static double countListedValues(List<Expression> ownConjuncts) {

@@ -14,6 +14,9 @@ import dev.trivet.plan.PlanNode.Window;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Finds the inputs of a join graph that cannot add rows, because the others join them by a unique
@@ -32,7 +35,12 @@ final class UniqueKeyJoins {
    */
   private final List<Lookup> lookups = new ArrayList<>();
 
+  private final JoinGraph graph;
+  private final Estimator estimator;
+
   UniqueKeyJoins(JoinGraph graph, Estimator estimator) {
+    this.graph = graph;
+    this.estimator = estimator;
     for (int index = 0; index < graph.inputs().size(); index++) {
       long inputMask = 1L << index;
       JoinGraph.Input input = graph.inputs().get(index);
@@ -46,7 +54,7 @@ final class UniqueKeyJoins {
                                 inputMask,
                                 key,
                                 key.stream()
-                                    .map(column -> findSources(graph, inputMask, column))
+                                    .map(column -> findSources(inputMask, column))
                                     .toList())));
         case FULL -> {}
         default -> lookups.add(new Lookup(inputMask, List.of(), List.of()));
@@ -88,20 +96,64 @@ final class UniqueKeyJoins {
    */
   boolean hasCommonSource(long mask, long targetMask) {
     for (long rest = mask; rest != 0; rest &= rest - 1) {
-      long reached = 0;
-      for (long next = Long.lowestOneBit(rest);
-          next != 0;
-          next = findLookupInput(reached, mask & ~reached)) {
-        reached |= next;
-      }
-      if (JoinGraph.contains(reached, targetMask)) {
+      if (JoinGraph.contains(findDeterminedInputs(Long.lowestOneBit(rest), mask), targetMask)) {
         return true;
       }
     }
     return false;
   }
 
-  private static long findSources(JoinGraph graph, long inputMask, Column column) {
+  /**
+   * Records in the origins of the whole join's {@code columns} which scans determine others. A
+   * column that equals a unique key gets that key's origin.
+   */
+  void recordDependencies(Map<Column, ColumnEstimate> columns) {
+    for (int index = 0; index < graph.inputs().size(); index++) {
+      if (graph.inputs().get(index).node() instanceof Scan scan) {
+        Set<ScanEstimator> determined =
+            graph
+                .getNodes(findDeterminedInputs(1L << index, graph.getFullMask()) & ~(1L << index))
+                .stream()
+                .filter(Scan.class::isInstance)
+                .map(node -> estimator.getScanEstimator((Scan) node))
+                .collect(Collectors.toSet());
+
+        for (Column column : scan.outputs()) {
+          columns.computeIfPresent(
+              column, (_, estimate) -> estimate.withDeterminedScans(determined));
+        }
+      }
+    }
+    for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
+      lookups.stream()
+          .filter(lookup -> lookup.key.size() == 1 && keyClass.members().containsAll(lookup.key))
+          .findFirst()
+          .map(lookup -> columns.get(lookup.key.getFirst()))
+          .map(ColumnEstimate::origin)
+          .ifPresent(
+              origin ->
+                  keyClass
+                      .members()
+                      .forEach(
+                          member ->
+                              columns.computeIfPresent(
+                                  member, (_, estimate) -> estimate.withOrigin(origin))));
+    }
+  }
+
+  /**
+   * Returns {@code sourceMask} and the inputs of {@code mask} that a chain of unique keys leads to
+   * from it.
+   */
+  private long findDeterminedInputs(long sourceMask, long mask) {
+    long reached = 0;
+    for (long next = sourceMask; next != 0; next = findLookupInput(reached, mask & ~reached)) {
+      reached |= next;
+    }
+    return reached;
+  }
+
+  private long findSources(long inputMask, Column column) {
     JoinGraph.DependentJoin join = graph.findDependentJoin(inputMask);
     long sources = 0;
     for (long rest = graph.getFullMask() & ~inputMask; rest != 0; rest &= rest - 1) {

@@ -20,6 +20,9 @@ import java.util.function.UnaryOperator;
 
 /** Plans the operators that order rows: sorts, limits, windows and top-N filters. */
 final class SortPlanner {
+  /** Buffering a window's row, gathering it in sorted order and evaluating its frames. */
+  private static final double WINDOW_NANOS_PER_ROW = 150;
+
   private final Estimator estimator;
   private final CostModel model;
 
@@ -71,20 +74,20 @@ final class SortPlanner {
     double cpuNanos =
         model.addLaneSkew(
             CpuCosts.getSortNanos(
-                rows.rowCount(), sorted.rowCount() / (isPerBucket ? model.getBucketCount() : 1)),
+                    rows.rowCount(), sorted.rowCount() / (isPerBucket ? model.getBucketCount() : 1))
+                + sorted.rowCount() * WINDOW_NANOS_PER_ROW,
             Math.min(maxFraction, estimate.findLargestFraction(window.partitionKeys())),
             partitioned.getTasks());
     UnaryOperator<PlanNode> factory = node -> PlanNodes.replaceInput(window, node);
     RowSize outputSize = estimator.estimateSize(window);
     return isPerBucket
-        ? partitioned.addBucketOperator(
-            factory, outputSize, cpuNanos, sorted.getTableBytes(), model)
+        ? partitioned.addBucketOperator(factory, outputSize, cpuNanos, sorted.getSortBytes(), model)
         : partitioned.addBlockingOperator(
             factory,
             outputSize,
             partitioned.distribution(),
             cpuNanos,
-            sorted.getTableBytes(),
+            sorted.getSortBytes(),
             model);
   }
 
@@ -141,7 +144,7 @@ final class SortPlanner {
         kept,
         input.distribution(),
         keys.isEmpty() ? 0 : CpuCosts.getSortNanos(rowCount, kept.rowCount()),
-        keys.isEmpty() ? 0 : kept.getTableBytes(),
+        keys.isEmpty() ? 0 : kept.getSortBytes(),
         model);
   }
 

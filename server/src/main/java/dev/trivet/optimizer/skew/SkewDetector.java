@@ -35,6 +35,20 @@ record SkewDetector(Estimator estimator, int laneCount, boolean isForced) {
   /** Up to this many partitions are all treated as large if one is. */
   private static final int MAX_PARTITION_COUNT = 1024;
 
+  /**
+   * With this many rows of each partition on each lane, joining the partitions' totals costs less
+   * than a sort.
+   */
+  private static final double MIN_LANE_ROWS_PER_PARTITION = 10;
+
+  boolean hasFewPartitions(PlanNode input, List<Column> keys) {
+    return estimator.estimate(input).rowCount()
+        >= laneCount
+            * Math.max(
+                MIN_ROW_COUNT,
+                MIN_LANE_ROWS_PER_PARTITION * estimator.countKeyCombinations(input, keys));
+  }
+
   boolean hasLargePartition(PlanNode input, List<Column> keys) {
     Estimate rows = estimator.estimate(input);
     return isForced || rows.findLargestFraction(keys) >= getMinFraction(rows);

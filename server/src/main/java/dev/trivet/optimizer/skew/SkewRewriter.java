@@ -74,8 +74,14 @@ public final class SkewRewriter {
 
   private @Nullable PlanNode rewriteWindow(Window window) {
     if (window.rankLimit() != null
-        || Plans.findNodes(window, PlanNode.class).size() > MAX_INPUT_NODE_COUNT
-        || !detector.hasLargePartition(window.input(), window.partitionKeys())) {
+        || Plans.findNodes(window, PlanNode.class).size() > MAX_INPUT_NODE_COUNT) {
+      return null;
+    }
+    if (window.calls().stream().allMatch(call -> isTotal(call, window))
+        && detector.hasFewPartitions(window.input(), window.partitionKeys())) {
+      return spreadPartitions(window);
+    }
+    if (!detector.hasLargePartition(window.input(), window.partitionKeys())) {
       return null;
     }
     Map<Column, Expression> hotNumbers =
