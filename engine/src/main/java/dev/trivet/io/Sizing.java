@@ -85,7 +85,7 @@ public record Sizing(long memoryBytes, int laneCount) {
    * but a build needs a spare one, and no collection can start while one is being cleared.
    */
   public static int getTablePageBytes(long memoryBytes) {
-    return Integer.highestOneBit(Math.clamp(memoryBytes / 32, 8 << 20, 128 << 20));
+    return Integer.highestOneBit(Math.clamp(memoryBytes / 32, 8 << 20, 32 << 20));
   }
 
   /** Returns the part of the pool in which temporary files are written behind and read ahead. */

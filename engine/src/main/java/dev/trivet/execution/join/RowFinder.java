@@ -10,6 +10,7 @@ final class RowFinder {
   private final JoinTable table;
   private final DirectoryReader directory;
   private final WordGatherer gatherer;
+  private final CodeRuns runs = new CodeRuns();
   private int[] starts = new int[0];
   private int[] ends = new int[0];
   private long[] scratch = new long[0];
@@ -42,6 +43,16 @@ final class RowFinder {
   /** Unless {@code findsFirstMatch}, a range may also start with rows of other codes. */
   void findRanges(long[] codes, int count, boolean findsFirstMatch) {
     reserveRanges(count);
+    if (table.directory.gaplessRowCount == 0 && CodeRuns.hasLongRuns(codes, count)) {
+      int runCount = runs.collectRuns(codes, count);
+      lookUpCodes(runs.getRunCodes(), runCount, findsFirstMatch);
+      runs.expandRanges(starts, ends, count);
+    } else {
+      lookUpCodes(codes, count, findsFirstMatch);
+    }
+  }
+
+  private void lookUpCodes(long[] codes, int count, boolean findsFirstMatch) {
     directory.findRanges(codes, count, starts, ends, sharedIndexes, scratch);
     if (!table.directory.isDirect()) {
       readFirstWords(starts, count);

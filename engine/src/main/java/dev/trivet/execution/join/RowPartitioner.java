@@ -7,6 +7,9 @@ import java.util.stream.Stream;
 
 /** Moves the rows that one lane reads into chunks by partition, which is a range of slots. */
 final class RowPartitioner {
+  /** From this length on, consecutive rows of one partition are faster to copy together. */
+  private static final int MIN_RUN_ROW_COUNT = 16;
+
   private final JoinSpec spec;
   private final SlotFunction function;
   private final int partitionShift;
@@ -35,7 +38,11 @@ final class RowPartitioner {
   void moveRows(RowChunk chunk) {
     chunk.readCodes(spec.codeMask, codes);
     function.findSlots(codes, chunk.rowCount, slots);
-    scatterRows(chunk.words, chunk.rowCount, chunk.wordCount);
+    if (countPartitionChanges(slots, chunk.rowCount, partitionShift) * MIN_RUN_ROW_COUNT < chunk.rowCount) {
+      copyRuns(chunk.words, chunk.rowCount, chunk.wordCount);
+    } else {
+      scatterRows(chunk.words, chunk.rowCount, chunk.wordCount);
+    }
     chunk.recycle();
   }
 
@@ -46,6 +53,31 @@ final class RowPartitioner {
       chunks.getLast().rowCount = positions[partition] / spec.wordCount;
       output.addAll(chunks);
       chunks.clear();
+    }
+  }
+
+  private static int countPartitionChanges(int[] slots, int count, int shift) {
+    int changeCount = 0;
+    for (int row = 1; row < count; row++) {
+      changeCount += -((slots[row] ^ slots[row - 1]) >>> shift) >>> (Integer.SIZE - 1);
+    }
+    return changeCount;
+  }
+
+  private void copyRuns(long[] input, int rowCount, int wordCount) {
+    for (int start = 0, end = 0; start < rowCount; start = end) {
+      int partition = slots[start] >>> partitionShift;
+      if (positions[partition] == chunkLimit) {
+        addChunk(partition);
+        positions[partition] = 0;
+      }
+      int limit = Math.min(rowCount, start + (chunkLimit - positions[partition]) / wordCount);
+      while (end < limit && slots[end] >>> partitionShift == partition) {
+        end++;
+      }
+      int length = (end - start) * wordCount;
+      System.arraycopy(input, start * wordCount, openWords[partition], positions[partition], length);
+      positions[partition] += length;
     }
   }
 

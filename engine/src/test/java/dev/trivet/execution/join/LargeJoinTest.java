@@ -52,6 +52,7 @@ class LargeJoinTest {
     FEW_DUPLICATES,
     RANDOM_DUPLICATES,
     MANY_DUPLICATES,
+    RUNS,
     SPARSE_WITH_NULLS,
     CLUSTERED_WITH_OUTLIER,
     HOT_KEY_AND_NULLS;
@@ -67,6 +68,7 @@ class LargeJoinTest {
         // Rows after the build side's repeat its keys.
         case SPARSE_WITH_NULLS ->
             row % 9 == 0 ? NULL_KEY : row > ROW_COUNT * 5 / 4 ? getKey(row / 8) : random;
+        case RUNS -> row / 4 * 1000;
         case CLUSTERED_WITH_OUTLIER -> row == 0 ? 1L << 40 : row;
         case HOT_KEY_AND_NULLS -> row % 7 == 0 ? NULL_KEY : row < ROW_COUNT / 2 + 3 ? 5 : random;
       };
