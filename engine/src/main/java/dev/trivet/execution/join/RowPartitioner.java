@@ -38,7 +38,8 @@ final class RowPartitioner {
   void moveRows(RowChunk chunk) {
     chunk.readCodes(spec.codeMask, codes);
     function.findSlots(codes, chunk.rowCount, slots);
-    if (countPartitionChanges(slots, chunk.rowCount, partitionShift) * MIN_RUN_ROW_COUNT < chunk.rowCount) {
+    if (countPartitionChanges(slots, chunk.rowCount, partitionShift) * MIN_RUN_ROW_COUNT
+        < chunk.rowCount) {
       copyRuns(chunk.words, chunk.rowCount, chunk.wordCount);
     } else {
       scatterRows(chunk.words, chunk.rowCount, chunk.wordCount);
@@ -76,7 +77,8 @@ final class RowPartitioner {
         end++;
       }
       int length = (end - start) * wordCount;
-      System.arraycopy(input, start * wordCount, openWords[partition], positions[partition], length);
+      System.arraycopy(
+          input, start * wordCount, openWords[partition], positions[partition], length);
       positions[partition] += length;
     }
   }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the rows of all lanes into one {@link JoinTable}. The lanes first move the rows into
@@ -30,7 +29,7 @@ public final class TableBuilder {
   private final int rowCount;
   private final SlotChooser chooser;
   private final StringPages strings;
-  private @Nullable WordPages tableWords;
+  private final WordPages words;
   private SlotFunction function;
   private List<List<RowChunk>> partitions;
   private int partitionEntryCount;
@@ -52,6 +51,7 @@ public final class TableBuilder {
       maximum = Math.max(maximum, rows.getMaximumCode());
     }
     rowCount = Math.toIntExact(count);
+    words = new WordPages(rowCount, spec.wordCount, strings.maxPageBytes);
     chooser = new SlotChooser(spec, rowCount, minimum, Math.max(0, maximum - minimum + 1));
     function = chooser.chooseFunction(chunks);
     partitions = List.of(chunks);
@@ -77,7 +77,9 @@ public final class TableBuilder {
     }
     // Each lane leaves a half-empty chunk in each partition, and has one partition twice.
     long unusedWordCount = (long) laneCount * partitionCount * RowChunk.WORD_CAPACITY / 2;
-    long copiedWordCount = laneCount * 2 * wordCount / partitionCount + pageBytes / Long.BYTES;
+    long copiedWordCount =
+        2 * wordCount * laneCount / partitionCount
+            + (long) pageBytes * getSparePageCount(laneCount) / Long.BYTES;
     return (unusedWordCount + Math.min(wordCount, copiedWordCount)) * Long.BYTES;
   }
 
@@ -96,6 +98,10 @@ public final class TableBuilder {
       maxRecordBytes = Math.max(maxRecordBytes, rows.getMaxRecordBytes());
     }
     return builder.buildPartitions(maxRecordBytes);
+  }
+
+  private static int getSparePageCount(int laneCount) {
+    return Math.ceilDiv(laneCount, 3);
   }
 
   /** A lane has at least four chunks in a partition, so that little of them is unused. */
@@ -132,10 +138,7 @@ public final class TableBuilder {
     RowPartitioner[] partitioners = new RowPartitioner[team.getLaneCount()];
     team.runOnAllLanes(
         lane -> {
-          if (lane == 1) {
-            allocateWords(); // Clearing the first page takes long, and the other lanes have work
-                             // now.
-          }
+          words.allocateAhead(0, getSparePageCount(team.getLaneCount()));
           partitioners[lane] =
               new RowPartitioner(spec, function, entryShift + RankDirectory.ENTRY_SHIFT, count);
           for (RowChunk chunk; (chunk = input.poll()) != null; ) {
@@ -174,12 +177,12 @@ public final class TableBuilder {
     int[] firstRows = computeFirstRows();
     int entryCount = RankDirectory.getEntryCount(function);
     WordPages entries = new WordPages(entryCount, 1, strings.maxPageBytes);
-    WordPages words = allocateWords();
     team.forEachIndex(
         partitions.size(),
         () -> {
           PartitionBuilder builder = createPartitionBuilder();
           return partition -> {
+            words.allocateAhead(firstRows[partition], getSparePageCount(team.getLaneCount()));
             List<RowChunk> chunks = partitions.get(partition);
             int sharedCount = builder.computeEntries(partition, chunks, firstRows[partition]);
             builder.storePartition(chunks, entries, words);
@@ -201,13 +204,6 @@ public final class TableBuilder {
     JoinTable.Summary summary =
         new JoinTable.Summary(rowCount, hasSharedRows, !hasDuplicates, maxRecordBytes);
     return new JoinTable(spec, directory, words, strings, summary);
-  }
-
-  private WordPages allocateWords() {
-    if (tableWords == null) {
-      tableWords = new WordPages(rowCount, spec.wordCount, strings.maxPageBytes);
-    }
-    return tableWords;
   }
 
   private PartitionBuilder createPartitionBuilder() {

@@ -1,9 +1,12 @@
 package dev.trivet.execution.join;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
 /**
- * Rows of equally many words, in few large pages. A page is allocated when any thread first writes
- * to it, so that a table grows while its input is released. Each page starts with a row of zeros,
- * which stands for row -1.
+ * Rows of equally many words, in few large pages. A page is allocated shortly before it is written,
+ * so that a table grows while its input is released. Each page starts with a row of zeros, which
+ * stands for row -1.
  */
 final class WordPages {
   /** With its header, a page then fills whole regions of the collector. */
@@ -14,6 +17,8 @@ final class WordPages {
   private final int pageRowCount;
   private final long pageMultiplier;
   private final long[][] pages;
+  private final Object[] pageLocks;
+  private final AtomicInteger nextPage = new AtomicInteger();
 
   WordPages(int rowCount, int wordCount, int pageBytes) {
     this.rowCount = rowCount;
@@ -21,7 +26,19 @@ final class WordPages {
     pageRowCount = Math.max(2, (pageBytes / Long.BYTES - HEADER_WORD_COUNT) / wordCount - 1);
     pageMultiplier = Long.divideUnsigned(-1, pageRowCount) + 1;
     pages = new long[Math.max(1, Math.ceilDiv(rowCount, pageRowCount))][0];
-    allocatePage(0);
+    pageLocks = Stream.generate(Object::new).limit(pages.length).toArray();
+  }
+
+  /**
+   * Allocates the next page that no thread has begun to, if it is among the {@code pageCount} from
+   * that of {@code row} on. Clearing a page takes long, so lanes clear several ahead of their use.
+   */
+  void allocateAhead(int row, int pageCount) {
+    int endPage = Math.min(pages.length, findPage(row) + pageCount);
+    int page = nextPage.getAndUpdate(next -> next < endPage ? next + 1 : next);
+    if (page < endPage) {
+      allocatePage(page);
+    }
   }
 
   long getRetainedBytes() {
@@ -97,7 +114,7 @@ final class WordPages {
   /** Returns a page for writing. Lanes that write to other pages do not wait for its allocation. */
   private long[] allocatePage(int page) {
     if (pages[page].length == 0) {
-      synchronized (this) {
+      synchronized (pageLocks[page]) {
         int count = Math.min(pageRowCount, rowCount - page * pageRowCount);
         pages[page] = pages[page].length == 0 ? new long[(count + 1) * wordCount] : pages[page];
       }

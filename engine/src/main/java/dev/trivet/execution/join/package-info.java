@@ -1,9 +1,10 @@
 /**
  * The one hash join, for every join type, and its runtime filters.
  *
- * <p>{@link dev.trivet.execution.join.JoinBuilder} packs each build row into words whose low bits
- * hold the row's key code, and places the rows so that a bitmap small enough to stay cached locates
- * most of them ({@link dev.trivet.execution.join.JoinTable}). Dense keys index the bitmap directly.
+ * <p>On each lane, a {@link dev.trivet.execution.join.JoinBuilder} packs build rows into words
+ * whose low bits hold the row's key code. The lanes then build one table together ({@link
+ * dev.trivet.execution.join.TableBuilder}), in which a small bitmap locates most rows. Dense keys
+ * index the bitmap directly.
  *
  * <p>When memory runs out, the builder evicts hash partitions to disk. {@link
  * dev.trivet.execution.join.ProbeGroup} spills their probe rows and joins each pair afterwards,
