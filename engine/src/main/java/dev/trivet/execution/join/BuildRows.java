@@ -93,7 +93,7 @@ final class BuildRows {
 
   /** Passes all rows to {@code consumer} as they were added, and releases them meanwhile. */
   void drainRows(Consumer<Batch> consumer) {
-    long[][] words = new long[spec.wordCount][Math.max(1, RowChunk.WORD_CAPACITY / spec.wordCount)];
+    long[][] words = new long[spec.wordCount][RowChunk.getRowCapacity(spec.wordCount)];
     BytesVectorBuilder[] builders = new BytesVectorBuilder[stringColumns.length];
     Arrays.setAll(builders, _ -> new BytesVectorBuilder());
     StringCursor cursor = new StringCursor(stringPages);

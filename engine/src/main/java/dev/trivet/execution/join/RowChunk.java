@@ -9,6 +9,9 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 final class RowChunk {
   static final int WORD_CAPACITY = 2048;
 
+  /** Wider rows would leave much of a recycled array unused. */
+  private static final int MAX_POOLED_WORD_COUNT = WORD_CAPACITY / 16;
+
   /**
    * Recycled arrays, which the collector then copies at most once however many tables use them. A
    * young one dies at the next collection, which is free, and an old one stays until the old
@@ -23,7 +26,14 @@ final class RowChunk {
   /** Creates an empty chunk with room for at least one row of {@code wordCount} words. */
   RowChunk(int wordCount) {
     this.wordCount = wordCount;
-    words = wordCount > WORD_CAPACITY ? new long[wordCount] : takeArray();
+    words =
+        wordCount > MAX_POOLED_WORD_COUNT
+            ? new long[getRowCapacity(wordCount) * wordCount]
+            : takeArray();
+  }
+
+  static int getRowCapacity(int wordCount) {
+    return Math.max(1, WORD_CAPACITY / wordCount);
   }
 
   /** Returns the last of {@code chunks}, after adding one if none has room. */

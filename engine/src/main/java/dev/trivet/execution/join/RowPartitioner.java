@@ -30,7 +30,7 @@ final class RowPartitioner {
     partitions = Stream.<List<RowChunk>>generate(ArrayList::new).limit(partitionCount).toList();
     openWords = new long[partitionCount][];
     positions = new int[partitionCount];
-    chunkLimit = Math.max(1, RowChunk.WORD_CAPACITY / spec.wordCount) * spec.wordCount;
+    chunkLimit = RowChunk.getRowCapacity(spec.wordCount) * spec.wordCount;
     Arrays.fill(positions, chunkLimit);
   }
 

@@ -30,7 +30,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,22 +178,13 @@ class JoinOperatorTest {
             maxResidentBytes);
     JoinSpec spec = new JoinSpec(join, createFields(Domain.ANY), createFields(scenario.keyDomain));
     List<String> rows = Collections.synchronizedList(new ArrayList<>());
-    CompletableFuture<ProbeGroup> group = new CompletableFuture<>();
-    List<BatchSink> builders =
-        JoinBuilder.create(
-            spec,
-            context,
-            laneCount,
-            build -> group.complete(new ProbeGroup(spec, build, context, laneCount)));
-    TestLanes.runLanes(
+    TestLanes.runJoin(
+        spec,
+        context,
         laneCount,
-        lane -> {
-          push(selectShare(scenario.right, lane, laneCount), context, builders.get(lane));
-          push(
-              selectShare(scenario.left, lane, laneCount),
-              context,
-              group.join().openProber(collect(rows)));
-        });
+        collect(rows),
+        (builder, lane) -> push(selectShare(scenario.right, lane, laneCount), context, builder),
+        (prober, lane) -> push(selectShare(scenario.left, lane, laneCount), context, prober));
     return rows;
   }
 

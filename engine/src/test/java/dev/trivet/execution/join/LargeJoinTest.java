@@ -18,7 +18,13 @@ import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.LongVectorBuilder;
 import dev.trivet.columnar.Vector;
+import dev.trivet.execution.ExecutionContext;
+import dev.trivet.execution.MemoryPool;
+import dev.trivet.execution.TemporarySpace;
 import dev.trivet.execution.TestOperatorContext;
+import dev.trivet.io.CpuScheduler;
+import dev.trivet.io.Disk;
+import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression.Constant;
@@ -26,17 +32,19 @@ import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
 import dev.trivet.plan.PlanNode.Values;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -112,6 +120,36 @@ class LargeJoinTest {
     assertThat(matches.getFlags(0, flags.length)).containsOnly(false);
   }
 
+  @Test
+  @Tag("external")
+  void spilledHotKeyJoinsMoreProbeRowsThanTheIntegerRange(@TempDir Path directory) {
+    MemoryPool pool = new MemoryPool(1 << 30);
+    TemporarySpace space = new TemporarySpace(List.of(new Disk(directory)), pool);
+    LongVector zeros = new LongVector(new long[2048], null);
+    int laneCount = 4;
+    long laneBatchCount = (1L << 31) / 2048 / laneCount + 1;
+    ChecksumSink output = new ChecksumSink(KeyDistribution.DENSE, new AtomicLong());
+    try (ExecutionContext context =
+        new ExecutionContext(
+            pool.createGrant(0), space, new CpuScheduler(laneCount), new IoAccount(), 2048)) {
+      TestLanes.runJoin(
+          createSpec(DataType.BIGINT),
+          context,
+          laneCount,
+          output,
+          (builder, lane) ->
+              pushRows(KeyDistribution.DENSE, DataType.BIGINT, 0, lane == 0 ? 1 : 0, builder),
+          (prober, _) -> {
+            for (long batch = 0; batch < laneBatchCount; batch++) {
+              prober.accept(new Batch(2048, zeros, zeros));
+            }
+            prober.finish();
+          });
+      assertThat(context.getSpilledBytes()).isPositive();
+    }
+    assertThat(output.checksum.get()).isEqualTo(hashPair(0, 0) * 2048 * laneBatchCount * laneCount);
+  }
+
   /** The probe rows have the keys of the second half of the build rows, and as many after them. */
   private static long computeExpectedChecksum(KeyDistribution keys) {
     Map<Long, List<Long>> buildRows =
@@ -141,23 +179,15 @@ class LargeJoinTest {
 
   private static long runJoin(
       KeyDistribution keys, DataType keyType, int laneCount, TestOperatorContext context) {
-    JoinSpec spec = createSpec(keyType);
-    CompletableFuture<ProbeGroup> group = new CompletableFuture<>();
-    List<BatchSink> builders =
-        JoinBuilder.create(
-            spec,
-            context,
-            laneCount,
-            build -> group.complete(new ProbeGroup(spec, build, context, laneCount)));
     ChecksumSink output = new ChecksumSink(keys, new AtomicLong());
-    TestLanes.runLanes(
+    int count = ROW_COUNT / laneCount;
+    TestLanes.runJoin(
+        createSpec(keyType),
+        context,
         laneCount,
-        lane -> {
-          int start = ROW_COUNT / laneCount * lane;
-          int count = ROW_COUNT / laneCount;
-          pushRows(keys, keyType, start, count, builders.get(lane));
-          pushRows(keys, keyType, start + ROW_COUNT / 2, count, group.join().openProber(output));
-        });
+        output,
+        (builder, lane) -> pushRows(keys, keyType, lane * count, count, builder),
+        (prober, lane) -> pushRows(keys, keyType, lane * count + ROW_COUNT / 2, count, prober));
     return output.checksum.get();
   }
 
@@ -169,7 +199,7 @@ class LargeJoinTest {
     List<Field> fields =
         List.of(
             new Field(keyType, keyType.isLong() ? Domain.ofRange(true, 0, 1L << 40) : Domain.ANY),
-            new Field(DataType.BIGINT, Domain.ofRange(false, 0, 2 * ROW_COUNT)));
+            new Field(DataType.BIGINT, Domain.ofRange(false, 0, 2L * ROW_COUNT)));
     Join join =
         new Join(
             1,
@@ -241,6 +271,7 @@ class LargeJoinTest {
   private record ChecksumSink(KeyDistribution keys, AtomicLong checksum) implements BatchSink {
     @Override
     public void accept(Batch batch) {
+      long sum = 0;
       for (int row = 0; row < batch.rowCount(); row++) {
         long buildRow = readLong(batch.getColumn(1), row);
         long key = buildRow < 0 ? NULL_KEY : keys.getKey(buildRow);
@@ -248,8 +279,9 @@ class LargeJoinTest {
             batch.getColumn(2) instanceof ByteStringVector strings && !strings.isNull(row)
                 ? Arrays.equals(strings.copyValue(row), formatKey(key))
                 : readLong(batch.getColumn(2), row) == key;
-        checksum.addAndGet(hasKey ? hashPair(readLong(batch.getColumn(0), row), buildRow) : 1);
+        sum += hasKey ? hashPair(readLong(batch.getColumn(0), row), buildRow) : 1;
       }
+      checksum.addAndGet(sum);
     }
 
     @Override

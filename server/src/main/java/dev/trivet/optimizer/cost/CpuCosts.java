@@ -21,6 +21,14 @@ public final class CpuCosts {
   private static final double CACHE_MISS_NANOS = 16;
   private static final double CACHE_BYTES = 512 * 1024;
 
+  /**
+   * The further cost of a table that exceeds the shared cache: half of that of random keys, since
+   * keys that arrive in order avoid it.
+   */
+  private static final double MEMORY_MISS_NANOS = 12;
+
+  private static final double SHARED_CACHE_BYTES = 32 << 20;
+
   private CpuCosts() {}
 
   public static double getScanNanos(double valueCount, double storedBytes) {
@@ -74,6 +82,7 @@ public final class CpuCosts {
   }
 
   private static double getCacheMissNanos(double bytes) {
-    return CACHE_MISS_NANOS * bytes / (bytes + 4 * CACHE_BYTES);
+    return CACHE_MISS_NANOS * bytes / (bytes + 4 * CACHE_BYTES)
+        + MEMORY_MISS_NANOS * bytes / (bytes + 4 * SHARED_CACHE_BYTES);
   }
 }
