@@ -1,0 +1,63 @@
+# A hard exchange budget that follows the node
+
+## Problem
+
+Streams ran from lane to lane and shared a fixed 12 MB. On 240 workers of 16 lanes that is 61,440 streams a
+worker, so blocks fell to 256 bytes and all took two hops, while the planner priced one hop and 32 KB. The
+budget also only set block sizes: k exchanges that stalled one after another held 12 MB × (1 + 1/2 + … + 1/k),
+and every sender could put two rows of any size into one receiver.
+
+## Options
+
+The sizes are arithmetic, for two concurrent repartitions.
+
+| Option | Why not, or why |
+|---|---|
+| The receiver grants every block from one pool | Three messages a block, and messages are the main cost on small workers. |
+| The receiver advertises windows, as TCP does | The first blocks need N² advertisements or are tiny. Most exchanges end within that round. |
+| Overcommit, and stop reading sockets when full | The credits that would drain the buffers arrive on those sockets: a deadlock. |
+| Overcommit, and spill | The slowest receiver always fills its windows, and its disk is six times slower than its link. |
+| **Senders lease their receivers' memory; grants are the fallback** | No extra message in the common case. |
+
+A sender leases its window times the number of streams that enter a worker. One receiver then holds at most the
+mean of the senders' leases. Three details were needed to make that a bound:
+
+- A lease may not end when its worker's own receiver ends, or a straggler collects the windows of one exchange
+  after another. A second tree reduction (2N messages, skipped under 128 KB) reports that all receivers are empty.
+- A lease shrinks only to what is in flight, so credits carry their sizes.
+- A block ends before the row that would overflow it, and strings fill the same region from its other end. A
+  row larger than its window waits for a grant, one at a time.
+
+8% of the budget stays out of the fair shares, so that a new query finds memory while an outranked one is stalled.
+That shrinks `siltmark-240`'s blocks from 8.3 to 7.7 KB.
+
+The argument is weaker for relays. A relay's input comes from a few neighbors, so their leases bound it and not
+the mean, and an oversized row of a broadcast needs no grant.
+
+## Lanes
+
+Each lane fills its own blocks, and takes a lock only to send one. A block for each worker, shared by the lanes,
+would be 16 times larger but needs a lock or an atomic for every few rows. With 1.2 GB, private blocks reach 128 KB
+on 240 workers and 31 KB on 1,000, which is enough for one hop.
+
+Routing rows straight to the lane of a final aggregate was not built. It multiplies the open blocks by the lane
+count again. In a profile of 228M rows in as many groups (two workers of four lanes), the kernels of both exchanges
+together had under 5% of the samples, so it could gain about 2%.
+
+## CPU per row
+
+One thread routes, packs and scatters rows of six columns (72 bits), and another run decodes them. The host was
+heavily loaded, and equal code differed by up to 30% between runs. Nanoseconds a row, best interval:
+
+| Version | Send, 2 targets | 240 targets of 8 KB | Decode | With two strings of 6 to 31 bytes: send, 2 | 240 | Decode |
+|---|---|---|---|---|---|---|
+| `7026cb3` | 4.8 to 5.2 | 4.8 to 4.9 | not measured | 29 to 41 | 31 to 44 | not measured |
+| Strings in the block's region | 4.6 to 5.5 | 5.1 to 6.3 | 2.7 to 3.7 | 27 to 33 | 32 to 39 | 17 to 22 |
+| Four words for any string up to 32 bytes; one load for an aligned word | 5.0 | 4.8 | 1.7 to 1.8 | 23 to 25 | 27 to 31 | unchanged |
+
+The roofline for the 9-byte row is about 2.5 ns: a hash, a lookup, a cursor update and two stores, and 12 vectorized
+column passes. At 7 ns, 16 lanes repartition 20 GB/s, or 17 times the link.
+
+Failed: a string decoder that first locates all strings and then copies each column in a loop of its own took 19 to
+22 ns, no better than the builder. Blocks of 128 KB for 240 targets cost 57 to 76 ns a row with strings, before and
+after, because every store misses the cache; write-combining buffers are untried.
