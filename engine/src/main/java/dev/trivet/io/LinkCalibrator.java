@@ -56,11 +56,14 @@ final class LinkCalibrator {
     }
     int frameCount = 1;
     double[] seconds = new double[SAMPLE_COUNT];
-    for (int index = 0; index < SAMPLE_COUNT; ) {
-      seconds[index] = timeTransfer(frameCount);
-      if (seconds[index++] < MIN_TRANSFER_SECONDS && frameCount < MAX_FRAME_COUNT) {
+    int sampleCount = 0;
+    while (sampleCount < SAMPLE_COUNT) {
+      seconds[sampleCount] = timeTransfer(frameCount);
+      if (seconds[sampleCount] < MIN_TRANSFER_SECONDS && frameCount < MAX_FRAME_COUNT) {
         frameCount *= 2;
-        index = 0;
+        sampleCount = 0;
+      } else {
+        sampleCount++;
       }
     }
     Arrays.sort(seconds);
