@@ -39,6 +39,17 @@ public record ColumnStatistics(
     return new ColumnStatistics(domain, 0, DistinctCount.EMPTY, List.of(), 0, 0, null);
   }
 
+  static ColumnStatistics createUnbounded(long distinctCount) {
+    return new ColumnStatistics(
+        Domain.ANY.withNullable(false),
+        0,
+        new DistinctCount(distinctCount, DistinctCount.EMPTY.sketch()),
+        List.of(),
+        0,
+        0,
+        null);
+  }
+
   static ColumnStatistics ofNulls(DataType type, long rowCount) {
     Domain domain = createEmpty(type).domain.withNullable(rowCount > 0);
     return new ColumnStatistics(domain, rowCount, DistinctCount.EMPTY, List.of(), 0, 0, null);

@@ -15,6 +15,9 @@ public record StoredColumns(@Nullable List<Integer> indexes, int labelIndex, lon
   public static final int ABSENT = -1;
   public static final StoredColumns IDENTITY = new StoredColumns(null, ABSENT, 0);
 
+  /** Those of an uncommitted load with a label. Its commit fills in the version. */
+  public static final StoredColumns LABELED = new StoredColumns(null, ABSENT, -1);
+
   /**
    * Returns the columns of a load that stores each row's label after the columns of {@code table}.
    */

@@ -4,12 +4,12 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.storage.StorageMessages.SealedSections;
 import dev.trivet.storage.StorageMessages.SectionSummary;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -47,6 +47,18 @@ public record TableStatistics(
         types.stream().map(ColumnStatistics::createEmpty).toList(),
         DistinctCount.EMPTY,
         new Bytes(BatchCodec.encode(types, new BatchBuilder(types).build())));
+  }
+
+  /**
+   * Returns statistics that assume nothing about the values of NOT NULL columns, for planning only.
+   */
+  public static TableStatistics createUnbounded(List<DataType> types, long rowCount) {
+    return new TableStatistics(
+        types,
+        rowCount,
+        Collections.nCopies(types.size(), ColumnStatistics.createUnbounded(rowCount)),
+        DistinctCount.EMPTY,
+        createEmpty(types).sample);
   }
 
   /** Returns the sampled rows, with all columns. */
@@ -110,15 +122,7 @@ public record TableStatistics(
             case ROW_BITS -> Long.SIZE;
           };
       newTypes.add(DataType.BIGINT);
-      newColumns.add(
-          new ColumnStatistics(
-              Domain.ANY.withNullable(false),
-              0,
-              new DistinctCount(distinctCount, DistinctCount.EMPTY.sketch()),
-              List.of(),
-              0,
-              0,
-              null));
+      newColumns.add(ColumnStatistics.createUnbounded(distinctCount));
     }
     List<Integer> oldIndexes =
         IntStream.range(0, newTypes.size())

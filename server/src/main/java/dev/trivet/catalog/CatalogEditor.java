@@ -6,6 +6,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.SampleBudget;
+import dev.trivet.storage.StoredColumns;
 import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -76,7 +77,7 @@ final class CatalogEditor {
       case Change.SetForeignNodes set -> foreignNodeIds = set.nodeIds();
       case Change.RequireEpoch require -> requireEpoch(require.epoch());
       case Change.RequireRunning require -> requireRunning(require.loadId());
-      case Change.Require require -> preconditions.addAll(require.preconditions());
+      case Change.Require require -> require.preconditions().forEach(this::addPrecondition);
       case Change.CreateTable create -> createTable(create);
       case Change.DropTable drop ->
           dropRelation(getTable(tables, drop.tableId()).name(), drop.cascade());
@@ -91,6 +92,15 @@ final class CatalogEditor {
       case Change.CommitLoads commit -> commitLoads(commit);
       case Change.MoveReplicas move -> moveReplicas(move);
       case Change.CompactLoads compact -> compactLoads(compact);
+      case Change.DeleteRows delete -> deleteRows(delete);
+      case Change.RenameTable(long tableId, String newName) ->
+          renameTable(getTable(tables, tableId), newName);
+      case Change.AddColumn add ->
+          putTable(ColumnEdits.addColumn(getTable(tables, add.tableId()), add.column()));
+      case Change.DropColumn(long tableId, int index) ->
+          putTable(ColumnEdits.dropColumn(getTable(tables, tableId), index));
+      case Change.RenameColumn(long tableId, int index, String newName) ->
+          putTable(ColumnEdits.renameColumn(getTable(tables, tableId), index, newName));
     }
   }
 
@@ -104,7 +114,7 @@ final class CatalogEditor {
         (table, shrunk) -> tables.put(table.name(), table.withLoads(table.loads(), shrunk)));
     Set<Long> usedMapIds =
         tables.values().stream()
-            .flatMap(table -> table.loads().stream())
+            .flatMap(Table::streamStoredLoads)
             .map(StoredLoad::replicaMapId)
             .collect(Collectors.toSet());
     replicaMaps.keySet().retainAll(usedMapIds);
@@ -123,12 +133,20 @@ final class CatalogEditor {
         labels);
   }
 
+  private void addPrecondition(Precondition precondition) {
+    if (precondition.precedesChanges()) {
+      precondition.checkState(initialState);
+    } else {
+      preconditions.add(precondition);
+    }
+  }
+
   /** A repeated "TRUNCATE, then load" would delete the first attempt's rows and add none. */
   private void checkSkippedLoad() {
     if (skippedLabel != null && hasDeletedRows) {
       throw new TrivetException(
           SqlState.DUPLICATE_OBJECT,
-          "load label \"%s\" is already committed, so this transaction may not truncate or drop a table that has rows"
+          "load label \"%s\" is already committed, so this transaction may not truncate or drop a table that has rows, or delete or update rows"
               .formatted(skippedLabel));
     }
   }
@@ -168,7 +186,9 @@ final class CatalogEditor {
     boolean hasRows = !table.loads().isEmpty();
     hasDeletedRows |= hasRows;
     putTable(
-        Table.createEmpty(table.id(), table.name(), table.layout())
+        table
+            .withLoads(List.of(), table.statistics().scaleRows(0))
+            .withDeletionLoads(List.of())
             .withRowsVersion(hasRows ? version : table.rowsVersion()));
   }
 
@@ -274,7 +294,8 @@ final class CatalogEditor {
       StoredLoad load = commit.loads().get(i);
       LoadRecord record =
           commit.records().get(i).withOutcome(LoadRecord.State.COMMITTED, load.rowCount());
-      if (!claimLabel(record)) {
+      boolean marksRows = load.columns().equals(StoredColumns.LABELED);
+      if (!claimLabel(record, marksRows)) {
         skippedLabel = record.label();
         commit.loads().forEach(duplicate -> abortLoad(duplicate.loadId()));
         return;
@@ -282,7 +303,7 @@ final class CatalogEditor {
       runningLoads.remove(load.loadId());
       loadHistory.add(record);
       if (load.rowCount() > 0) {
-        loads.add(load);
+        loads.add(marksRows ? load.withColumns(load.columns().withLabelVersion(version)) : load);
       }
     }
     commit.replicaMaps().forEach(map -> replicaMaps.putIfAbsent(map.id(), map));
@@ -293,12 +314,13 @@ final class CatalogEditor {
   }
 
   /** Returns false if an earlier entry owns the label. The loads of one entry may share one. */
-  private boolean claimLabel(LoadRecord record) {
+  private boolean claimLabel(LoadRecord record, boolean marksRows) {
     String label = record.label();
     if (label == null) {
       return true;
     }
-    LabelCommit owner = labels.getOrDefault(label, new LabelCommit(version, record, List.of()));
+    LabelCommit owner =
+        labels.getOrDefault(label, new LabelCommit(version, record, List.of(), marksRows));
     if (owner.version() != version) {
       return false;
     }
@@ -310,30 +332,34 @@ final class CatalogEditor {
     return true;
   }
 
+  private void deleteRows(Change.DeleteRows delete) {
+    hasDeletedRows = true;
+    checkSkippedLoad();
+    runningLoads.remove(delete.load().loadId());
+    putLoads(
+        LoadEdits.deleteRows(getTable(tables, delete.tableId()), delete).withRowsVersion(version),
+        delete.replicas());
+  }
+
+  /** To a transaction that has read {@code newName}, these are other rows. */
+  private void renameTable(Table table, String newName) {
+    requireUnusedName(newName);
+    tables.remove(table.name());
+    putTable(table.withDefinition(newName, table.layout()).withRowsVersion(version));
+  }
+
   private void moveReplicas(Change.MoveReplicas move) {
-    Table table = getTable(tables, move.tableId());
-    List<StoredLoad> loads =
-        table.loads().stream()
-            .map(
-                load ->
-                    load.loadId() == move.loadId() && load.replicaMapId() == move.oldMapId()
-                        ? load.withReplicaMapId(move.replicas().id())
-                        : load)
-            .toList();
-    putLoads(table.withLoads(loads, table.statistics()), move.replicas());
+    putLoads(LoadEdits.moveReplicas(getTable(tables, move.tableId()), move), move.replicas());
   }
 
   private void compactLoads(Change.CompactLoads compact) {
-    Table table = getTable(tables, compact.tableId());
-    List<StoredLoad> loads = new ArrayList<>(table.loads());
-    Set<Long> sourceIds = Set.copyOf(compact.sourceIds());
-    loads.removeIf(load -> sourceIds.contains(load.loadId()));
-    if (loads.size() + sourceIds.size() != table.loads().size()) {
-      throw createConflict("table \"%s\" changed during its compaction", table.name());
-    }
+    boolean hasRowChange =
+        runningLoads.values().stream()
+            .anyMatch(load -> load.deletion() && load.tableId() == compact.tableId());
     runningLoads.remove(compact.load().loadId());
-    loads.add(compact.load());
-    putLoads(table.withLoads(loads, table.statistics()), compact.replicas());
+    putLoads(
+        LoadEdits.compactLoads(getTable(tables, compact.tableId()), compact, hasRowChange),
+        compact.replicas());
   }
 
   private void putLoads(Table table, ReplicaMap replicas) {

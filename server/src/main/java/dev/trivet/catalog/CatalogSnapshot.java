@@ -110,7 +110,8 @@ public final class CatalogSnapshot implements AutoCloseable {
     state.checkNotBehind();
     Table table = getTable(tableId);
     List<ReplicaMap> maps =
-        table.loads().stream()
+        table
+            .streamStoredLoads()
             .map(StoredLoad::replicaMapId)
             .distinct()
             .map(state.replicaMaps()::get)
@@ -120,6 +121,7 @@ public final class CatalogSnapshot implements AutoCloseable {
         table.name(),
         table.layout().getTypes(),
         table.loads(),
+        table.deletionLoads(),
         maps,
         getScanPlacement().getBucketCount());
   }
@@ -137,7 +139,7 @@ public final class CatalogSnapshot implements AutoCloseable {
             state.loadHistory().stream(),
             state.labels().values().stream().map(CatalogState.LabelCommit::load))
         .flatMap(Function.identity())
-        .filter(load -> !load.compaction())
+        .filter(load -> !load.compaction() && !load.deletion())
         .distinct()
         .sorted(
             Comparator.comparingLong(LoadRecord::startMillis).thenComparingLong(LoadRecord::loadId))

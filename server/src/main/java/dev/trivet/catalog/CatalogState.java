@@ -6,6 +6,7 @@ import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StoredLoad;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,8 +51,13 @@ public record CatalogState(
           List.of(),
           Map.of());
 
-  /** The version that committed a label, its first load, and the tables of all its loads. */
-  public record LabelCommit(long version, LoadRecord load, List<Long> tableIds) {
+  /**
+   * The version that committed a label, its first load, and the tables of all its loads.
+   *
+   * @param marksRows whether its rows have {@code version} in a hidden column; false before format
+   *     4
+   */
+  public record LabelCommit(long version, LoadRecord load, List<Long> tableIds, boolean marksRows) {
     public LabelCommit {
       // Snapshots of formats 1 and 2 have no tableIds.
       tableIds = Objects.requireNonNullElse(tableIds, List.of(load.tableId()));
@@ -59,7 +65,7 @@ public record CatalogState(
 
     LabelCommit withTable(long tableId) {
       return new LabelCommit(
-          version, load, Stream.concat(tableIds.stream(), Stream.of(tableId)).toList());
+          version, load, Stream.concat(tableIds.stream(), Stream.of(tableId)).toList(), marksRows);
     }
   }
 
@@ -96,7 +102,7 @@ public record CatalogState(
   /** Returns the loads of all tables, by id. */
   public Map<Long, StoredLoad> getStoredLoads() {
     return tables.values().stream()
-        .flatMap(table -> table.loads().stream())
+        .flatMap(Table::streamStoredLoads)
         .collect(Collectors.toMap(StoredLoad::loadId, load -> load));
   }
 
@@ -109,6 +115,31 @@ public record CatalogState(
     return placement == null
         || placement.isMember(nodeId)
         || replicaMaps.values().stream().anyMatch(map -> map.nodeIds().contains(nodeId));
+  }
+
+  /**
+   * Returns this state with {@code newTables}, for a query of loads that also use {@code
+   * addedMaps}.
+   */
+  public CatalogState replaceTables(List<Table> newTables, List<ReplicaMap> addedMaps) {
+    Map<String, Table> allTables = new HashMap<>(tables);
+    newTables.forEach(table -> allTables.put(table.name(), table));
+    Map<String, View> otherViews = new HashMap<>(views);
+    otherViews.keySet().removeAll(allTables.keySet());
+    Map<Long, ReplicaMap> allMaps = new HashMap<>(replicaMaps);
+    addedMaps.forEach(map -> allMaps.put(map.id(), map));
+    return new CatalogState(
+        version,
+        history,
+        foreignNodeIds,
+        placement,
+        allTables,
+        otherViews,
+        users,
+        allMaps,
+        runningLoads,
+        loadHistory,
+        labels);
   }
 
   /** Returns a transaction's view of its uncommitted {@code changes}. */

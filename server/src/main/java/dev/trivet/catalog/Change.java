@@ -6,6 +6,7 @@ import dev.trivet.storage.StoredLoad;
 import dev.trivet.storage.TableLayout;
 import dev.trivet.storage.TableStatistics;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One step of a catalog entry. An entry's changes apply together or not at all. The record names
@@ -76,7 +77,23 @@ public sealed interface Change {
   record MoveReplicas(long tableId, long loadId, long oldMapId, ReplicaMap replicas)
       implements Change {}
 
-  /** Replaces loads by one that has the same rows. */
+  /** Replaces loads by one that has their live rows, or deletion loads by their merge. */
   record CompactLoads(long tableId, List<Long> sourceIds, StoredLoad load, ReplicaMap replicas)
       implements Change {}
+
+  /**
+   * Deletes the rows that the deletion load {@code load} marks.
+   *
+   * @param rowCounts by the id of each load in which it marks rows, their count
+   */
+  record DeleteRows(long tableId, StoredLoad load, ReplicaMap replicas, Map<Long, Long> rowCounts)
+      implements Change {}
+
+  record RenameTable(long tableId, String newName) implements Change {}
+
+  record AddColumn(long tableId, TableLayout.ColumnLayout column) implements Change {}
+
+  record DropColumn(long tableId, int columnIndex) implements Change {}
+
+  record RenameColumn(long tableId, int columnIndex, String newName) implements Change {}
 }

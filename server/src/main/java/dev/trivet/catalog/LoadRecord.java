@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param startMillis the start, in milliseconds since 1970-01-01 UTC
  * @param coordinatorId the coordinator that drives the load
  * @param compaction whether it merges earlier loads; users do not see such a load
+ * @param deletion whether it marks deleted rows; users do not see it, and while it runs, no
+ *     compaction of its table commits
  */
 public record LoadRecord(
     long loadId,
@@ -17,6 +19,7 @@ public record LoadRecord(
     String coordinatorId,
     long startMillis,
     boolean compaction,
+    boolean deletion,
     State state,
     long rowCount) {
   /** A load leaves {@code RUNNING} once, by a catalog entry. */
@@ -35,6 +38,7 @@ public record LoadRecord(
         coordinatorId,
         startMillis,
         compaction,
+        deletion,
         state,
         rowCount);
   }
@@ -48,6 +52,7 @@ public record LoadRecord(
         coordinatorId,
         startMillis,
         compaction,
+        deletion,
         newState,
         newRowCount);
   }

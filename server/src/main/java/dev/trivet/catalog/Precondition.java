@@ -6,8 +6,11 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.trivet.catalog.CatalogState.LabelCommit;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.storage.Deletions;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,59 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Precondition {
   /** Throws unless the fact holds in {@code state}, which has none of the transaction's changes. */
   void checkState(CatalogState state);
+
+  /** Returns whether the changes cannot even be applied unless the fact holds. */
+  default boolean precedesChanges() {
+    return false;
+  }
+
+  /** The table has the same name and columns, unless it was dropped. */
+  record SameDefinition(long tableId, long alterationCount) implements Precondition {
+    public static SameDefinition of(Table table) {
+      return new SameDefinition(table.id(), table.alterationCount());
+    }
+
+    @Override
+    public boolean precedesChanges() {
+      return true;
+    }
+
+    @Override
+    public void checkState(CatalogState state) {
+      for (Table table : state.tables().values()) {
+        if (table.id() == tableId && table.alterationCount() != alterationCount) {
+          throw createConflict("another transaction has altered table \"%s\"", table.name());
+        }
+      }
+    }
+  }
+
+  /** The loads exist, each with this count of deleted rows, and so with the same live rows. */
+  record SameDeletions(long tableId, Map<Long, Long> rowCounts) implements Precondition {
+    public static SameDeletions of(long tableId, Map<Long, Deletions> deletions) {
+      return new SameDeletions(
+          tableId,
+          deletions.entrySet().stream()
+              .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().rowCount())));
+    }
+
+    @Override
+    public boolean precedesChanges() {
+      return true;
+    }
+
+    @Override
+    public void checkState(CatalogState state) {
+      Table table = CatalogEditor.getTable(state.tables(), tableId);
+      if (!of(tableId, table.getDeletions())
+          .rowCounts
+          .entrySet()
+          .containsAll(rowCounts.entrySet())) {
+        throw createConflict(
+            "another transaction has changed the rows of table \"%s\"", table.name());
+      }
+    }
+  }
 
   /** No entry after {@code version} has added or deleted rows of the table. */
   record SameRows(String tableName, long version) implements Precondition {

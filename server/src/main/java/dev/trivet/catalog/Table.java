@@ -1,28 +1,50 @@
 package dev.trivet.catalog;
 
+import dev.trivet.storage.Deletions;
 import dev.trivet.storage.StoredLoad;
 import dev.trivet.storage.TableLayout;
 import dev.trivet.storage.TableStatistics;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A table at one catalog version.
  *
  * @param id never reused, so a table that is dropped and created again is another table
- * @param statistics merged over {@code loads}; its domains are exact bounds for their rows
+ * @param deletionLoads the loads that the {@link Deletions} of {@code loads} name
+ * @param statistics merged over {@code loads}; its domains bound their rows
  * @param rowsVersion the version that last added or deleted rows, which compaction and repair do
  *     not; 0 in a snapshot of format 1 or 2
+ * @param alterationCount how often the name or the columns have changed
  */
 public record Table(
     long id,
     String name,
     TableLayout layout,
     List<StoredLoad> loads,
+    List<StoredLoad> deletionLoads,
     TableStatistics statistics,
-    long rowsVersion) {
+    long rowsVersion,
+    long alterationCount) {
+  public Table {
+    // Snapshots of formats 1 to 3 have none.
+    deletionLoads = Objects.requireNonNullElse(deletionLoads, List.of());
+  }
+
   public static Table createEmpty(long id, String name, TableLayout layout) {
     return new Table(
-        id, name, layout, List.of(), TableStatistics.createEmpty(layout.getTypes()), 0);
+        id,
+        name,
+        layout,
+        List.of(),
+        List.of(),
+        TableStatistics.createEmpty(layout.getTypes()),
+        0,
+        0);
   }
 
   public List<String> getColumnNames() {
@@ -30,14 +52,48 @@ public record Table(
   }
 
   public long getRowCount() {
-    return loads.stream().mapToLong(StoredLoad::rowCount).sum();
+    return loads.stream().mapToLong(StoredLoad::getLiveRowCount).sum();
+  }
+
+  /** Returns every load that has files: those of rows, and those of deletions. */
+  public Stream<StoredLoad> streamStoredLoads() {
+    return Stream.concat(loads.stream(), deletionLoads.stream());
+  }
+
+  /** Returns the deleted rows of each load, by its id. */
+  public Map<Long, Deletions> getDeletions() {
+    return loads.stream().collect(Collectors.toMap(StoredLoad::loadId, StoredLoad::deletions));
   }
 
   public Table withLoads(List<StoredLoad> newLoads, TableStatistics newStatistics) {
-    return new Table(id, name, layout, List.copyOf(newLoads), newStatistics, rowsVersion);
+    return new Table(
+        id,
+        name,
+        layout,
+        List.copyOf(newLoads),
+        deletionLoads,
+        newStatistics,
+        rowsVersion,
+        alterationCount);
   }
 
   Table withRowsVersion(long version) {
-    return new Table(id, name, layout, loads, statistics, version);
+    return new Table(id, name, layout, loads, deletionLoads, statistics, version, alterationCount);
+  }
+
+  /** Returns this table with those of {@code candidates} that its loads refer to. */
+  Table withDeletionLoads(List<StoredLoad> candidates) {
+    Set<Long> usedIds =
+        loads.stream()
+            .flatMap(load -> load.deletions().loadIds().stream())
+            .collect(Collectors.toSet());
+    List<StoredLoad> used =
+        candidates.stream().filter(load -> usedIds.contains(load.loadId())).toList();
+    return new Table(id, name, layout, loads, used, statistics, rowsVersion, alterationCount);
+  }
+
+  Table withDefinition(String newName, TableLayout newLayout) {
+    return new Table(
+        id, newName, newLayout, loads, deletionLoads, statistics, rowsVersion, alterationCount + 1);
   }
 }

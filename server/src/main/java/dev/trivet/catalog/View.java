@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,5 +43,26 @@ public record View(
 
   public View withTimeZone(ZoneId zone) {
     return new View(name, sql, columnNames, dependencies, zone.getId(), visibleColumnCounts);
+  }
+
+  /** Returns this view after {@code dependency} has lost a column that the view does not use. */
+  public View withoutColumn(String dependency, int columnIndex) {
+    Map<String, Integer> counts = new HashMap<>(visibleColumnCounts);
+    counts.computeIfPresent(dependency, (_, count) -> columnIndex < count ? count - 1 : count);
+    return new View(name, sql, columnNames, dependencies, timeZone, counts);
+  }
+
+  /** Returns this view with {@code newSql}, which names {@code dependency} as {@code newName}. */
+  public View renameDependency(String dependency, String newName, String newSql) {
+    UnaryOperator<String> rename = old -> old.equals(dependency) ? newName : old;
+    Map<String, Integer> counts = new HashMap<>();
+    visibleColumnCounts.forEach((old, count) -> counts.put(rename.apply(old), count));
+    return new View(
+        name,
+        newSql,
+        columnNames,
+        dependencies.stream().map(rename).sorted().toList(),
+        timeZone,
+        counts);
   }
 }

@@ -16,6 +16,7 @@ import dev.trivet.sql.binder.BoundInsert;
 import dev.trivet.sql.binder.BoundQuery;
 import dev.trivet.sql.binder.TableDefinition;
 import dev.trivet.sql.binder.TableDefinitions;
+import dev.trivet.storage.TableLayout;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -45,11 +46,15 @@ record LoadCommands(StatementContext context, QueryRecord record) {
           .sendNotice("load label \"" + label + "\" is already committed, skipping");
       return Optional.empty();
     }
+    reserveStagedBytes(context, table.layout());
+    return Optional.of(transaction.beginLoad(table.id(), label.isEmpty() ? null : label));
+  }
+
+  static void reserveStagedBytes(StatementContext context, TableLayout layout) {
     context
         .getSession()
         .transaction()
-        .addStagedBytes(STAGED_BYTES_PER_COLUMN * table.layout().columns().size());
-    return Optional.of(transaction.beginLoad(table.id(), label.isEmpty() ? null : label));
+        .addStagedBytes(STAGED_BYTES_PER_COLUMN * layout.columns().size());
   }
 
   Result insert(Statement.Insert insert) {

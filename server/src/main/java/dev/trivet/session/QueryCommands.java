@@ -3,6 +3,7 @@ package dev.trivet.session;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.query.QueryProgress;
 import dev.trivet.coordinator.query.QueryRequest;
 import dev.trivet.coordinator.query.QueryResult;
 import dev.trivet.coordinator.query.QueryRunner;
@@ -82,7 +83,29 @@ record QueryCommands(StatementContext context, QueryRecord record) {
     return result;
   }
 
+  /**
+   * Runs a query that serves the statement or its commit, and that {@code system.queries} omits.
+   */
+  static QueryResult runInternalQuery(
+      StatementContext context, BoundQuery query, @Nullable ResultLoad load) {
+    return context
+        .getSession()
+        .getServices()
+        .queryRunner()
+        .run(createRequest(context, query, load, new QueryProgress()));
+  }
+
   Result explain(Statement.Explain explain) {
+    if (explain.statement() instanceof Statement.ChangeRows change && !explain.analyze()) {
+      RowChangeCommands.Target target =
+          RowChangeCommands.Target.create(
+              context, context.createBinder().resolveTable(change.table()));
+      BoundQuery rows = target.context().createBinder().bindRowChange(target.table(), change);
+      return formatPlan(
+          explain,
+          getRunner().explain(createRequest(target.context(), rows, null, record.getProgress())),
+          null);
+    }
     BoundQuery query = bindExplained(explain);
     if (!explain.analyze()) {
       return formatPlan(explain, getRunner().explain(createRequest(query, null)), null);
@@ -168,6 +191,14 @@ record QueryCommands(StatementContext context, QueryRecord record) {
   }
 
   private QueryRequest createRequest(BoundQuery query, @Nullable ResultLoad load) {
+    return createRequest(context, query, load, record.getProgress());
+  }
+
+  private static QueryRequest createRequest(
+      StatementContext context,
+      BoundQuery query,
+      @Nullable ResultLoad load,
+      QueryProgress progress) {
     Settings settings = context.getSession().settings();
     return new QueryRequest(
         query,
@@ -183,7 +214,7 @@ record QueryCommands(StatementContext context, QueryRecord record) {
                 settings
                     .getValue(SettingDefinitions.EXCHANGE_COMPRESSION)
                     .toUpperCase(Locale.ROOT))),
-        record.getProgress(),
+        progress,
         load);
   }
 }

@@ -18,7 +18,8 @@ record SchemaCommands(StatementContext context) {
   Result createTable(Statement.CreateTable create) {
     Transaction transaction = context.beginWrite("CREATE TABLE");
     if (!skipsExisting(create.table(), create.ifNotExists())) {
-      TableDefinition definition = TableDefinitions.define(create);
+      TableDefinition definition =
+          TableDefinitions.define(create, context.createBinder()::resolveTable);
       transaction.createTable(definition.name(), definition.layout());
     }
     return Result.ofTag("CREATE TABLE");
@@ -64,7 +65,7 @@ record SchemaCommands(StatementContext context) {
     return Result.ofTag("TRUNCATE TABLE");
   }
 
-  /** Only checks the names: each load leaves statistics, and no table has dead rows. */
+  /** Only checks the names: each load leaves statistics, and compaction removes deleted rows. */
   Result analyzeTables(Statement.Analyze analyze) {
     analyze.tables().forEach(context.createBinder()::resolveTable);
     if (analyze.command().equals("CREATE INDEX")) {
@@ -83,8 +84,7 @@ record SchemaCommands(StatementContext context) {
     return skips;
   }
 
-  private List<String> selectExisting(
-      List<QualifiedName> relations, boolean ifExists, String kind) {
+  List<String> selectExisting(List<QualifiedName> relations, boolean ifExists, String kind) {
     List<String> names = relations.stream().map(this::getName).distinct().toList();
     for (String name : names) {
       if (!hasRelation(name)) {

@@ -43,6 +43,23 @@ final class StatementContext implements SessionContext, AutoCloseable {
     return snapshot;
   }
 
+  /** Has the statement take a new snapshot, unless the transaction has only one. */
+  void renewSnapshot() {
+    close();
+    snapshot = null;
+  }
+
+  /**
+   * Returns this statement's context with another catalog, whose files an open snapshot must
+   * retain.
+   */
+  StatementContext withState(CatalogState state) {
+    StatementContext copy = new StatementContext(session, parameters);
+    copy.snapshot = new CatalogSnapshot(state, () -> {});
+    copy.user = user;
+    return copy;
+  }
+
   /** Returns the rights at the start of the statement. An older snapshot retains no revoked one. */
   User getUser() {
     CatalogState state = getSnapshot().getState();

@@ -116,6 +116,7 @@ final class StatementExecutor {
   private static boolean isDefinition(Statement statement) {
     return switch (statement) {
       case Statement.CreateTable _,
+          Statement.AlterTable _,
           Statement.CreateView _,
           Statement.CreateUser _,
           Statement.AlterUser _ ->
@@ -147,6 +148,10 @@ final class StatementExecutor {
       case Statement.Explain explain -> queries.explain(explain);
       case Statement.CopyTo copy -> queries.copyTo(copy);
       case Statement.Insert insert -> loads.insert(insert);
+      case Statement.ChangeRows change -> new RowChangeCommands(context, record).changeRows(change);
+      case Statement.AlterTable alter -> TableAlteration.alterTable(alter, context);
+      case Statement.Call call when RowChangeCommands.isWithdrawal(call) ->
+          new RowChangeCommands(context, record).withdrawLoad(call);
       case Statement.CopyFrom copy -> loads.copyFrom(copy);
       case Statement.CreateTableAs create -> loads.createTableAs(create);
       case Statement.Call call when CancelProcedure.isCalledBy(call) ->
@@ -191,10 +196,15 @@ final class StatementExecutor {
       }
       case Statement.Call call when ClusterProcedures.isDefined(call) ->
           new ClusterProcedures(context).describeCall(call);
+      case Statement.Call call when RowChangeCommands.isWithdrawal(call) -> {
+        RowChangeCommands.bindLabel(call, context);
+        yield null;
+      }
       case Statement.Call call -> DirectLoads.describeCall(call, context);
       case Statement.Execute execute -> session.objects().getStatement(execute.name()).columns();
       default -> {
         switch (statement) {
+          case Statement.ChangeRows change -> RowChangeCommands.describeChange(change, context);
           case Statement.Insert insert -> context.createBinder().bindInsert(insert);
           case Statement.CreateTableAs create -> describeQuery(create.query(), context);
           case Statement.DeclareCursor declare -> describeQuery(declare.query(), context);

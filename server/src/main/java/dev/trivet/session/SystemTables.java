@@ -184,8 +184,9 @@ record SystemTables(StatementContext context) implements CatalogSource {
             layout.sortIndex() == TableLayout.UNSORTED ? null : names.get(layout.sortIndex()))
         .setValue("row_count", table.getRowCount())
         .setValue("load_count", table.loads().size())
-        .setValue("moving_load_count", table.loads().stream().filter(isPlaced.negate()).count())
-        .setValue("stored_bytes", table.loads().stream().mapToLong(StoredLoad::storedBytes).sum());
+        .setValue("moving_load_count", table.streamStoredLoads().filter(isPlaced.negate()).count())
+        .setValue(
+            "stored_bytes", table.streamStoredLoads().mapToLong(StoredLoad::storedBytes).sum());
   }
 
   private static Stream<CatalogRow> describeColumns(Table table) {

@@ -73,7 +73,13 @@ final class SyntheticCatalog {
         SqlParser.parse(
             keyed ? schema : schema.replaceAll("DISTRIBUTED [^;\n]*;", "DISTRIBUTED RANDOMLY;"))) {
       TableDefinition definition =
-          TableDefinitions.define((Statement.CreateTable) parsed.statement());
+          TableDefinitions.define(
+              (Statement.CreateTable) parsed.statement(),
+              name ->
+                  tables.stream()
+                      .filter(table -> table.name().equals(name.name()))
+                      .findAny()
+                      .orElseThrow());
       List<String> fields = lines.get(definition.name());
       TableStatistics statistics =
           createStatistics(
@@ -84,8 +90,8 @@ final class SyntheticCatalog {
       StoredLoad load =
           new StoredLoad(tables.size(), statistics.rowCount(), BucketSet.of(IntStream.of(0)), 0, 0);
       tables.add(
-          new Table(
-              tables.size(), definition.name(), definition.layout(), List.of(load), statistics, 0));
+          Table.createEmpty(tables.size(), definition.name(), definition.layout())
+              .withLoads(List.of(load), statistics));
     }
     return tables;
   }

@@ -21,7 +21,14 @@ public final class TestCatalogs {
   public static List<Table> createTables(String script) {
     List<Table> tables = new ArrayList<>();
     for (ParsedStatement parsed : SqlParser.parse(script)) {
-      TableDefinition table = TableDefinitions.define((Statement.CreateTable) parsed.statement());
+      TableDefinition table =
+          TableDefinitions.define(
+              (Statement.CreateTable) parsed.statement(),
+              name ->
+                  tables.stream()
+                      .filter(earlier -> earlier.name().equals(name.name()))
+                      .findAny()
+                      .orElseThrow());
       tables.add(Table.createEmpty(tables.size() + 1L, table.name(), table.layout()));
     }
     return tables;

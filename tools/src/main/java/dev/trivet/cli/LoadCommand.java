@@ -47,6 +47,9 @@ final class LoadCommand implements Runnable {
       description = "Creates a missing table with types that fit all files.")
   private boolean create;
 
+  @Option(names = "--replace", description = "Replaces the table's rows, in the same commit.")
+  private boolean replace;
+
   @Option(names = "--skip-unknown-columns", description = "Ignores columns that the table lacks.")
   private boolean skipUnknownColumns;
 
@@ -119,7 +122,8 @@ final class LoadCommand implements Runnable {
             keepBlankRows,
             skipUnknownColumns,
             allowRounding);
-    LoadRequest request = new LoadRequest(url, table, paths, label, create, options, threadCount);
+    LoadRequest request =
+        new LoadRequest(url, table, paths, label, create, options, threadCount, replace);
     long startNanos = System.nanoTime();
     LoadResult result;
     try (ProgressBar progress = new ProgressBar(spec.commandLine().getErr())) {

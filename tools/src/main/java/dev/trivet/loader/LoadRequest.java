@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param paths files, and directories that stand for the files below them
  * @param label if a load with this label is already committed, nothing is loaded
  * @param createTable whether a missing table is created from the files' columns
+ * @param replaceRows whether the commit also deletes the table's earlier rows
  */
 public record LoadRequest(
     String url,
@@ -19,7 +20,20 @@ public record LoadRequest(
     @Nullable String label,
     boolean createTable,
     FileOptions options,
-    int threadCount) {
+    int threadCount,
+    boolean replaceRows) {
+  /** Creates a request that keeps the table's rows. */
+  public LoadRequest(
+      String url,
+      String table,
+      List<Path> paths,
+      @Nullable String label,
+      boolean createTable,
+      FileOptions options,
+      int threadCount) {
+    this(url, table, paths, label, createTable, options, threadCount, false);
+  }
+
   public static LoadRequest of(String url, String table, List<Path> paths) {
     return new LoadRequest(
         url, table, paths, null, false, FileOptions.DEFAULT, getDefaultThreadCount());

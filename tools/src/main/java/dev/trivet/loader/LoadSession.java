@@ -62,6 +62,9 @@ final class LoadSession implements AutoCloseable {
       String label = connection.unwrap(PGConnection.class).escapeLiteral(request.label());
       executeSql("SET LOCAL trivet.load_label = '" + label + "'");
     }
+    if (request.replaceRows() && !isLabelCommitted()) {
+      executeSql("TRUNCATE " + quoteName(tableName));
+    }
     return selectString("CALL trivet.begin_load(?)", tableName)
         .map(text -> Serialization.fromBytes(Base64.getDecoder().decode(text), LoadTicket.class));
   }
@@ -90,6 +93,14 @@ final class LoadSession implements AutoCloseable {
   @Override
   public void close() throws SQLException {
     connection.close();
+  }
+
+  private boolean isLabelCommitted() throws SQLException {
+    return request.label() != null
+        && selectString(
+                "SELECT label FROM system.loads WHERE label = ? AND state = 'committed'",
+                request.label())
+            .isPresent();
   }
 
   private Optional<String> selectString(String sql, String parameter) throws SQLException {

@@ -60,6 +60,21 @@ class StoredClusterTest extends ClusterFixture {
   }
 
   @Test
+  void acceptsChangesOfItsRowsAndColumns() throws IOException, SQLException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-2-views"), directory);
+    startCluster(OPTIONS);
+    try (Connection connection = cluster.connect()) {
+      Jdbc.execute(
+          connection,
+          "ALTER TABLE typed ADD extra int; DELETE FROM typed WHERE id = 1; UPDATE typed SET extra = 7 WHERE id = 2");
+      assertThat(queryRows(connection, "SELECT count(*), sum(extra) FROM typed"))
+          .containsExactly("23|7");
+      assertThatThrownBy(() -> Jdbc.execute(connection, "CALL trivet.withdraw_load('second-load')"))
+          .hasMessageContaining("did not mark its rows");
+    }
+  }
+
+  @Test
   void rewritesEveryFormat1DataFile() throws IOException, SQLException {
     copyDirectory(STORED_CLUSTERS.resolve("format-2-views"), directory);
     List<Path> oldFiles = new ArrayList<>(listFiles("worker-0", ".*\\.data"));

@@ -47,6 +47,19 @@ class CsvLoadTest extends LoadTestBase {
   }
 
   @Test
+  void replacesRowsOnlyWithASuccessfulNewLoad() throws IOException, SQLException {
+    client.execute(
+        "CREATE TABLE replaced_rows " + COLUMNS + "; INSERT INTO replaced_rows VALUES (7)");
+    failLoad("--replace", "replaced_rows", writeFile("bad.csv", CLEAN + "x,,,\n"));
+    client.assertRows("SELECT store_id FROM replaced_rows", "7");
+    Path file = writeFile("good.csv", CLEAN);
+    loadFiles("--replace", "--label=replacement", "replaced_rows", file);
+    assertThat(loadFiles("--replace", "--label=replacement", "replaced_rows", file))
+        .contains("already committed");
+    client.assertRows("SELECT store_id FROM replaced_rows", "1");
+  }
+
+  @Test
   void refusesAmbiguousValuesUntilAnOptionSettlesThem() throws IOException, SQLException {
     client.execute("CREATE TABLE ambiguous " + COLUMNS);
     Path file = directory.resolve("ambiguous.csv");

@@ -12,12 +12,14 @@ statement
   : query                                                                         #selectStatement
   | 'insert' 'into' qualifiedName nameList? query                                 #insert
   | 'create' 'table' ifNotExists? qualifiedName
-    '(' columnDefinition (',' columnDefinition)* ')' placement                    #createTable
+    '(' tableElement (',' tableElement)* ')' placement                            #createTable
   | 'create' 'table' ifNotExists? qualifiedName nameList? before=placement
     'as' query ('with' noData='no'? 'data')? after=placement                      #createTableAs
   | 'create' ('or' replace='replace')? 'view' qualifiedName nameList? 'as' query  #createView
   | 'create' 'index' ifNotExists? identifier? 'on' qualifiedName
     '(' orderItem (',' orderItem)* ')'                                            #createIndex
+  | 'alter' 'table' ifExists? 'only'? qualifiedName
+    (renaming | columnChange (',' columnChange)*)                                 #alterTable
   | 'drop' (view='view' | 'table') ifExists? qualifiedNames
     (cascade='cascade' | 'restrict')?                                             #dropRelation
   | 'truncate' 'table'? qualifiedNames (('restart' | 'continue') 'identity')?
@@ -61,6 +63,22 @@ sessionStatement
 ifExists: 'if' 'exists';
 ifNotExists: 'if' 'not' 'exists';
 columnDefinition: identifier typeName (notNull='not' 'null' | 'null' | collation)*;
+tableElement: columnDefinition | 'like' qualifiedName (('including' | 'excluding') label)*;
+renaming: 'rename' ('column'? oldName=identifier)? 'to' newName=identifier;
+
+columnChange
+  : 'add' 'column'? ifNotExists? columnDefinition
+  | 'drop' 'column'? ifExists? identifier (cascade='cascade' | 'restrict')?
+  ;
+
+rowChange
+  : ( 'delete' 'from' changedTable ('using' fromItem (',' fromItem)*)?
+    | 'update' changedTable 'set' assignment (',' assignment)* ('from' fromItem (',' fromItem)*)?
+    ) ('where' where=expression)?
+  ;
+
+changedTable: 'only'? qualifiedName ('as'? identifier)?;
+assignment: (identifier | nameList) '=' expression;
 
 placement
   : ('distributed' ('by' nameList | replicated='replicated' | random='randomly'))?
@@ -95,9 +113,13 @@ userOption: 'encrypted'? 'password' string | accessMode | IDENTIFIER;
 
 // Queries
 
+// A rowChange is here so that no prediction has to look past a WITH clause.
 query
-  : withClause? queryTerm (setOperator queryTerm)* orderBy?
-    (limitClause offsetClause? | offsetClause limitClause?)?
+  : withClause?
+    ( queryTerm (setOperator queryTerm)* orderBy?
+      (limitClause offsetClause? | offsetClause limitClause?)?
+    | rowChange
+    )
   ;
 
 withClause: 'with' commonTable (',' commonTable)*;
@@ -288,7 +310,8 @@ functionName: IDENTIFIER | QUOTED_IDENTIFIER | unreservedKeyword | 'left' | 'rig
 label: identifier | typeFunctionKeyword | reservedKeyword;
 
 unreservedKeyword
-  : 'abort' | 'alter' | 'at' | 'begin' | 'by' | 'call' | 'cascade' | 'characteristics' | 'close'
+  : 'add' | 'column' | 'delete' | 'excluding' | 'including' | 'rename' | 'update'
+  | 'abort' | 'alter' | 'at' | 'begin' | 'by' | 'call' | 'cascade' | 'characteristics' | 'close'
   | 'commit' | 'committed' | 'continue' | 'copy' | 'csv' | 'cube' | 'current' | 'cursor' | 'data'
   | 'day' | 'deallocate' | 'declare' | 'delimiter' | 'discard' | 'distributed' | 'drop'
   | 'encoding' | 'encrypted' | 'escape' | 'execute' | 'explain' | 'filter' | 'first' | 'following'

@@ -2,32 +2,36 @@ package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
-import dev.trivet.catalog.Change;
-import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
-import dev.trivet.coordinator.transaction.LoadReplicas;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.io.Clock;
+import dev.trivet.io.Futures;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.StoredLoad;
-import dev.trivet.storage.TableVersion;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
  * Merges a table's loads of one {@link CompactionTier}, since a scan pays seeks for each. It also
- * rewrites each load that predates a split or file format 2.
+ * rewrites each load that has many deleted rows, or predates a split or file format 2.
  */
 final class Compactor {
   /** A large rewrite that keeps failing, as on a full disk, takes at most a tenth of the time. */
   private static final int RETRY_DELAY_RATIO = 9;
+
+  /**
+   * Bounds the wasted space and scan time. A rewrite then copies nine rows for each deleted one.
+   */
+  private static final double MAX_DELETED_FRACTION = 0.1;
 
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(10);
 
@@ -38,10 +42,7 @@ final class Compactor {
   private final Map<Long, Long> retryNanosByTable = new HashMap<>();
   private final CompactionTier tier;
   private final Clock clock;
-  private final Catalog catalog;
-  private final Transactions transactions;
-  private final Membership membership;
-  private final Transport transport;
+  private final LoadMerger merger;
 
   Compactor(
       CompactionTier tier,
@@ -52,10 +53,7 @@ final class Compactor {
       Clock clock) {
     this.tier = tier;
     this.clock = clock;
-    this.catalog = catalog;
-    this.transactions = transactions;
-    this.membership = membership;
-    this.transport = transport;
+    merger = new LoadMerger(catalog, transactions, membership, transport, clock);
   }
 
   /** Compacts each table once. The snapshot's lease keeps the sources on disk. */
@@ -64,6 +62,7 @@ final class Compactor {
         .keySet()
         .retainAll(snapshot.getTables().stream().map(Table::id).collect(Collectors.toSet()));
     retryNanosByTable.values().removeIf(retryNanos -> retryNanos - clock.getNanoTime() <= 0);
+    TrivetException failure = null;
     for (Table table : snapshot.getTables()) {
       long startNanos = clock.getNanoTime();
       try {
@@ -75,26 +74,71 @@ final class Compactor {
           long endNanos = clock.getNanoTime();
           retryNanosByTable.put(table.id(), endNanos + RETRY_DELAY_RATIO * (endNanos - startNanos));
         }
-        throw e;
+        // A table whose statements keep defeating its merges must not starve the others.
+        failure = e;
+        Futures.checkInterrupted();
       }
+    }
+    if (failure != null) {
+      throw failure;
     }
   }
 
-  /** Runs at most one merge, and rewrites at most one outdated load. */
+  /** For rows and for deletions, runs at most one merge and rewrites at most one outdated load. */
   private void compactTable(CatalogSnapshot snapshot, Table table, Set<Long> format1LoadIds) {
-    List<StoredLoad> sources = tier.chooseSources(table.loads(), isQuiet(table));
-    if (!sources.isEmpty()) {
-      compactLoads(snapshot, table, sources);
-    }
+    boolean isQuiet = isQuiet(table);
     int bucketCount = snapshot.getPlacement().getBucketCount();
-    table.loads().stream()
+    Predicate<StoredLoad> isOutdated =
+        load ->
+            format1LoadIds.contains(load.loadId())
+                || snapshot.getState().getReplicaMap(load).getBucketCount() < bucketCount
+                || load.deletions().rowCount()
+                    > (isQuiet && load.isTiny() ? 0 : MAX_DELETED_FRACTION * load.rowCount());
+    compactLoads(
+        table.loads(),
+        tier.chooseSources(table.loads(), isQuiet),
+        isOutdated,
+        sources -> merger.mergeRows(table, sources));
+    compactLoads(
+        table.deletionLoads(),
+        chooseDeletionSources(table, isQuiet),
+        isOutdated,
+        sources -> merger.mergeDeletions(table, sources));
+  }
+
+  private void compactLoads(
+      List<StoredLoad> loads,
+      List<StoredLoad> sources,
+      Predicate<StoredLoad> isOutdated,
+      Consumer<List<Long>> merge) {
+    if (!sources.isEmpty()) {
+      merge.accept(sources.stream().map(StoredLoad::loadId).toList());
+    }
+    loads.stream()
         .filter(load -> CompactionTier.findTier(load) == tier && !sources.contains(load))
-        .filter(
-            load ->
-                format1LoadIds.contains(load.loadId())
-                    || snapshot.getState().getReplicaMap(load).getBucketCount() < bucketCount)
+        .filter(isOutdated)
         .max(Comparator.comparingLong(StoredLoad::rowCount))
-        .ifPresent(load -> compactLoads(snapshot, table, List.of(load)));
+        .ifPresent(load -> merge.accept(List.of(load.loadId())));
+  }
+
+  /**
+   * Chooses among those of one load, so that a merge keeps no unrelated words for as long as that
+   * lives.
+   */
+  private List<StoredLoad> chooseDeletionSources(Table table, boolean isQuiet) {
+    return table.loads().stream()
+        .map(load -> Set.copyOf(load.deletions().loadIds()))
+        .filter(ids -> ids.size() > 1)
+        .distinct()
+        .map(
+            ids ->
+                tier.chooseSources(
+                    table.deletionLoads().stream()
+                        .filter(load -> ids.contains(load.loadId()))
+                        .toList(),
+                    isQuiet))
+        .max(Comparator.comparingInt(List::size))
+        .orElse(List.of());
   }
 
   private boolean isQuiet(Table table) {
@@ -104,42 +148,5 @@ final class Compactor {
             new Observation(table.loads(), clock.getNanoTime()),
             (old, current) -> old.loads.equals(current.loads) ? old : current);
     return clock.getSecondsSince(observation.sinceNanos) >= QUIET_PERIOD.toSeconds();
-  }
-
-  private void compactLoads(CatalogSnapshot snapshot, Table table, List<StoredLoad> sources) {
-    Placement placement = snapshot.getPlacement();
-    TableVersion whole = snapshot.getTableVersion(table.id());
-    TableVersion source =
-        new TableVersion(
-            table.id(),
-            table.name(),
-            whole.types(),
-            sources,
-            whole.replicaMaps(),
-            whole.bucketCount());
-    List<List<String>> nodeIds = LoadReplicas.chooseNodes(membership, placement, table.name());
-    long loadId = transactions.registerLoad(table, null, true).loadId();
-    try {
-      LoadReplicas replicas = new LoadReplicas(transport, membership, table, loadId, nodeIds);
-      replicas.compactRows(
-          source,
-          membership.getUpWorkers().stream()
-              .mapToDouble(MoveThrottle::getBytesPerSecond)
-              .min()
-              .orElseThrow());
-      replicas.restoreCopies(placement);
-      StoredLoad merged = replicas.getStoredLoad();
-      List<Long> sourceIds = source.loads().stream().map(StoredLoad::loadId).toList();
-      long version =
-          catalog.commitChanges(
-              List.of(
-                  new Change.RequireEpoch(placement.epoch()),
-                  new Change.RequireRunning(loadId),
-                  new Change.CompactLoads(
-                      table.id(), sourceIds, merged, replicas.getReplicaMap())));
-      transactions.recordCommit(version, replicas.streamHolderIds());
-    } finally {
-      transactions.releaseLoad(loadId);
-    }
   }
 }

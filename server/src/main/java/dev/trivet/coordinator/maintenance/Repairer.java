@@ -113,7 +113,7 @@ final class Repairer {
     List<Repair> repairs = new ArrayList<>();
     Set<String> laggingIds = new HashSet<>();
     for (Table table : snapshot.getTables()) {
-      for (StoredLoad load : table.loads()) {
+      for (StoredLoad load : table.streamStoredLoads().toList()) {
         RepairPlan plan =
             new RepairPlan(
                 load,

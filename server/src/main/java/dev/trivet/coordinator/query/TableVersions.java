@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The tables of a snapshot, restricted to the replicas on a query's usable workers. */
 final class TableVersions {
@@ -56,7 +57,13 @@ final class TableVersions {
       maps.add(restricted);
     }
     return new TableVersion(
-        tableId, table.tableName(), table.types(), table.loads(), maps, table.bucketCount());
+        tableId,
+        table.tableName(),
+        table.types(),
+        table.loads(),
+        table.deletionLoads(),
+        maps,
+        table.bucketCount());
   }
 
   private ReplicaMap restrict(ReplicaMap map) {
@@ -68,7 +75,8 @@ final class TableVersions {
   }
 
   private static void checkUnused(TableVersion table, ReplicaMap map, int bucket) {
-    for (StoredLoad load : table.loads()) {
+    for (StoredLoad load :
+        Stream.concat(table.loads().stream(), table.deletionLoads().stream()).toList()) {
       if (load.replicaMapId() == map.id() && load.buckets().contains(bucket)) {
         throw new TrivetException(
             SqlState.SYSTEM_ERROR,

@@ -7,11 +7,9 @@ import dev.trivet.coordinator.membership.FailureDiagnoser;
 import dev.trivet.storage.LoadTarget;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StoredLoad;
-import dev.trivet.storage.TableStatistics;
 import dev.trivet.storage.WriteSummary;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,25 +19,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Load {
   private final Placement placement;
-  private final BiConsumer<Load, TableStatistics> stageLoad;
+  private final LoadDefinition definition;
   private final FailureDiagnoser diagnoser;
   private final LoadRecord record;
   private final LoadReplicas replicas;
   private @Nullable StoredLoad storedLoad;
 
-  Load(
-      Transactions transactions,
-      Table table,
-      Placement placement,
-      @Nullable String label,
-      BiConsumer<Load, TableStatistics> stageLoad) {
+  Load(Transactions transactions, LoadDefinition definition, Placement placement) {
+    Table table = definition.table();
     this.placement = placement;
-    this.stageLoad = stageLoad;
+    this.definition = definition;
     diagnoser = transactions.getDiagnoser();
     List<List<String>> nodeIds =
         diagnoser.callWithConfirmedView(
             () -> LoadReplicas.chooseNodes(transactions.getMembership(), placement, table.name()));
-    record = transactions.registerLoad(table, label, false);
+    record = transactions.registerLoad(table, definition.label(), false, definition.isDeletion());
     replicas =
         new LoadReplicas(
             transactions.getTransport(),
@@ -64,7 +58,7 @@ public final class Load {
     }
     replicas.sealRows(summary);
     restoreCopies(placement);
-    stageLoad.accept(this, summary.statistics().withSections(replicas.getSections()));
+    definition.onFinish().accept(this, summary.statistics().withSections(replicas.getSections()));
   }
 
   /** Replaces the copies on workers that have failed. */
@@ -73,12 +67,16 @@ public final class Load {
         diagnoser.callWithConfirmedView(
             () -> {
               replicas.restoreCopies(currentPlacement);
-              return replicas.getStoredLoad();
+              return replicas.getStoredLoad().withColumns(definition.columns());
             });
   }
 
   boolean isStaged() {
     return storedLoad != null;
+  }
+
+  LoadDefinition getDefinition() {
+    return definition;
   }
 
   LoadRecord getRecord() {

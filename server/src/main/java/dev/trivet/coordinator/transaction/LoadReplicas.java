@@ -176,7 +176,7 @@ public final class LoadReplicas {
     // A split can leave a bucket without rows. The total tells that from a failure of both
     // replicas.
     holders.values().removeIf(Map::isEmpty);
-    long expectedRowCount = source.loads().stream().mapToLong(StoredLoad::rowCount).sum();
+    long expectedRowCount = source.loads().stream().mapToLong(StoredLoad::getLiveRowCount).sum();
     if (getStoredLoad().rowCount() != expectedRowCount) {
       throw new TrivetException(
           failures.isEmpty() ? SqlState.INTERNAL_ERROR : SqlState.INSUFFICIENT_RESOURCES,

@@ -38,11 +38,20 @@ final class ReadSet {
   }
 
   /** Returns nothing for a table that this transaction has created, which no other can change. */
-  Optional<String> findTableName(long tableId) {
+  Optional<Table> findTable(long tableId) {
     return statementState.tables().values().stream()
         .filter(table -> table.id() == tableId)
-        .map(Table::name)
         .findAny();
+  }
+
+  Optional<String> findTableName(long tableId) {
+    return findTable(tableId).map(Table::name);
+  }
+
+  Optional<Precondition> requireDefinition(long tableId) {
+    Optional<Precondition> precondition = findTable(tableId).map(Precondition.SameDefinition::of);
+    precondition.ifPresent(preconditions::add);
+    return precondition;
   }
 
   /** Records a query of {@code relationNames}, and through {@code views} of their tables. */
@@ -65,6 +74,10 @@ final class ReadSet {
 
   void requireRelation(String name) {
     preconditions.add(Precondition.SameRelation.of(statementState, name));
+    Table table = statementState.tables().get(name);
+    if (table != null) {
+      requireDefinition(table.id());
+    }
   }
 
   /** Covers every view that dropping or replacing the relation would drop or change. */

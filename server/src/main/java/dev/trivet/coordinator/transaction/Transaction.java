@@ -11,6 +11,7 @@ import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.storage.StoredColumns;
 import dev.trivet.storage.TableLayout;
 import dev.trivet.storage.TableStatistics;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Transaction implements AutoCloseable {
   private record GroupKey(long tableId, @Nullable String label) {}
+
+  /** {@code hasNewDeletions} is whether the preconditions of a {@link RowChange} have advanced. */
+  private record CommitCheck(Placement placement, boolean hasNewDeletions) {}
 
   private final Transactions transactions;
   private final Catalog catalog;
@@ -44,6 +49,7 @@ public final class Transaction implements AutoCloseable {
   private final List<LoadGroup> groups = new ArrayList<>();
   private final ReadSet readSet = new ReadSet();
   private final List<Load> loads = new ArrayList<>();
+  private final List<RowChange> rowChanges = new ArrayList<>();
   private @Nullable CatalogSnapshot firstSnapshot;
   private boolean ended;
 
@@ -70,6 +76,7 @@ public final class Transaction implements AutoCloseable {
     try {
       transactions.getMembership().awaitStableView();
       onCommittedState.accept(base.getState());
+      checkRowChanges(base);
       return stagedChanges.isEmpty()
           ? base
           : new CatalogSnapshot(base.getState().applyChanges(getChanges()), base::close);
@@ -118,7 +125,27 @@ public final class Transaction implements AutoCloseable {
 
   public void truncateTable(long tableId) {
     getReadSet().findTableName(tableId).ifPresent(readSet::requireRows);
+    readSet.requireDefinition(tableId);
     stageChange(new Change.TruncateTable(tableId));
+  }
+
+  /** Stages a change of the table's definition. The caller adapts the views that read the table. */
+  public void alterTable(long tableId, Change change) {
+    getReadSet().requireDefinition(tableId);
+    readSet.findTableName(tableId).ifPresent(readSet::requireRelationAndDependents);
+    if (loads.stream()
+        .anyMatch(load -> !load.isStaged() && load.getRecord().tableId() == tableId)) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "cannot alter a table before trivet.finish_load ends its load");
+    }
+    stageChange(change);
+  }
+
+  /** Conflicts as a drop does, because a copy of the table may take its name. */
+  public void renameTable(long tableId, String newName) {
+    getReadSet().findTableName(tableId).ifPresent(readSet::requireRows);
+    alterTable(tableId, new Change.RenameTable(tableId, newName));
   }
 
   public void createView(View view, boolean replace) {
@@ -169,26 +196,69 @@ public final class Transaction implements AutoCloseable {
    */
   public Load beginLoad(long tableId, @Nullable String label) {
     transactions.applyBackpressure(tableId);
-    try (CatalogSnapshot snapshot = openSnapshot(_ -> {})) {
-      snapshot.getState().checkNotBehind();
-      Load load =
-          new Load(
-              transactions,
-              snapshot.getTable(tableId),
-              snapshot.getPlacement(),
-              label,
-              (finished, statistics) ->
-                  stageLoad(new GroupKey(tableId, label), finished, statistics));
-      loads.add(load);
-      return load;
+    Optional<Precondition> boundDefinition = getReadSet().requireDefinition(tableId);
+    try (CatalogSnapshot snapshot =
+        openSnapshot(state -> boundDefinition.ifPresent(bound -> bound.checkState(state)))) {
+      StoredColumns columns = label == null ? StoredColumns.IDENTITY : StoredColumns.LABELED;
+      return startLoad(
+          new LoadDefinition(snapshot.getTable(tableId), label, false, columns, this::stageLoad),
+          snapshot);
     }
   }
 
-  /** Aborts {@code load}, which is not finished, and begins another of its table and label. */
+  /** Starts a DELETE or an UPDATE, which must take its snapshot after this returns. */
+  public RowChange beginRowChange(Table table, DeletionQueries queries) {
+    getReadSet().requireDefinition(table.id());
+    // Otherwise a compaction either waits for this transaction, or would outdate its snapshot.
+    if (!repeatableRead
+        && rowChanges.stream().noneMatch(change -> change.getTableId() == table.id())) {
+      transactions.applyBackpressure(table.id());
+      transactions.getBarrier(table).awaitCompactions();
+    }
+    return new RowChange(this, table, queries);
+  }
+
+  /** Begins a load like {@code load}, which is not finished, and then aborts that. */
   public Load restartLoad(Load load) {
+    Load next = startLoad(load.getDefinition());
+    abortLoad(load);
+    return next;
+  }
+
+  Load startLoad(LoadDefinition definition) {
+    try (CatalogSnapshot snapshot = openSnapshot(_ -> {})) {
+      return startLoad(definition, snapshot);
+    }
+  }
+
+  private Load startLoad(LoadDefinition definition, CatalogSnapshot snapshot) {
+    snapshot.getState().checkNotBehind();
+    loads.add(new Load(transactions, definition, snapshot.getPlacement()));
+    return loads.getLast();
+  }
+
+  void abortLoads(List<LoadDefinition> definitions) {
+    List.copyOf(loads).stream()
+        .filter(load -> definitions.contains(load.getDefinition()))
+        .forEach(this::abortLoad);
+  }
+
+  private void abortLoad(Load load) {
     loads.remove(load);
     transactions.abortLoads(List.of(load.getRecord().loadId()));
-    return beginLoad(load.getTarget().tableId(), load.getRecord().label());
+  }
+
+  /** Returns the table as the current statement sees it, but without this transaction's changes. */
+  Optional<Table> findCommittedTable(long tableId) {
+    return getReadSet().findTable(tableId);
+  }
+
+  /** Throws if another transaction has already committed a change of the same rows. */
+  void stageRowChange(RowChange change) {
+    rowChanges.add(change);
+    stagedChanges.add(change::createPrecondition);
+    stagedChanges.add(change::createChange);
+    openSnapshot(_ -> {}).close();
   }
 
   /**
@@ -229,9 +299,11 @@ public final class Transaction implements AutoCloseable {
     rollback();
   }
 
-  /** Repeats if the placement changes between the last check of the replicas and the entry. */
+  /**
+   * Repeats if the placement changes, or other rows are deleted, between the checks and the entry.
+   */
   private long commitEntry() {
-    Placement placement = readPlacement();
+    Placement placement = checkLatestState().placement;
     while (true) {
       List<Change> entry = new ArrayList<>();
       for (Load load : loads) {
@@ -249,8 +321,9 @@ public final class Transaction implements AutoCloseable {
         if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
           throw e;
         }
-        placement = readPlacement();
-        if (placement.epoch() == checkedEpoch) {
+        CommitCheck check = checkLatestState();
+        placement = check.placement;
+        if (placement.epoch() == checkedEpoch && !check.hasNewDeletions) {
           throw e;
         }
       }
@@ -258,12 +331,20 @@ public final class Transaction implements AutoCloseable {
   }
 
   /** Needs a quorum, so a commit without one is refused and not left with an unknown outcome. */
-  private Placement readPlacement() {
+  private CommitCheck checkLatestState() {
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
       transactions.getMembership().awaitStableView();
       snapshot.getState().checkNotBehind();
-      return snapshot.getPlacement();
+      return new CommitCheck(snapshot.getPlacement(), checkRowChanges(snapshot));
     }
+  }
+
+  private boolean checkRowChanges(CatalogSnapshot committed) {
+    boolean hasNewDeletions = false;
+    for (RowChange change : rowChanges) {
+      hasNewDeletions |= change.checkConcurrentChanges(committed);
+    }
+    return hasNewDeletions;
   }
 
   private void stageChange(Change change) {
@@ -274,7 +355,8 @@ public final class Transaction implements AutoCloseable {
     openGroups.clear();
   }
 
-  private void stageLoad(GroupKey key, Load load, TableStatistics statistics) {
+  void stageLoad(Load load, TableStatistics statistics) {
+    GroupKey key = new GroupKey(load.getRecord().tableId(), load.getRecord().label());
     checkOpen();
     getReadSet().requireLabel(load.getRecord());
     LoadGroup group = openGroups.get(key);

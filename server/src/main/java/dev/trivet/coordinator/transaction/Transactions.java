@@ -76,7 +76,8 @@ public final class Transactions {
   }
 
   /** Enters a running load in the catalog. {@link #releaseLoad} must follow. */
-  public LoadRecord registerLoad(Table table, @Nullable String label, boolean compaction) {
+  public LoadRecord registerLoad(
+      Table table, @Nullable String label, boolean compaction, boolean deletion) {
     LoadRecord record =
         new LoadRecord(
             0,
@@ -86,6 +87,7 @@ public final class Transactions {
             transport.getNodeId(),
             clock.getEpochMillis(),
             compaction,
+            deletion,
             LoadRecord.State.RUNNING,
             0);
     registeringCount.incrementAndGet();
@@ -126,7 +128,7 @@ public final class Transactions {
    * Aborts those of the loads that have not committed, and never throws. The abort is an entry like
    * the commit, so after an unknown outcome the log's order decides.
    */
-  void abortLoads(List<Long> loadIds) {
+  public void abortLoads(List<Long> loadIds) {
     if (!loadIds.isEmpty()) {
       var _ =
           Futures.supplyAsync(() -> catalog.commitChanges(List.of(new Change.AbortLoads(loadIds))))
@@ -164,6 +166,10 @@ public final class Transactions {
               SqlState.CANNOT_CONNECT_NOW, "the catalog lost its quorum; nothing was committed", e)
           : e;
     }
+  }
+
+  public CompactionBarrier getBarrier(Table table) {
+    return new CompactionBarrier(catalog, clock, table);
   }
 
   Catalog getCatalog() {

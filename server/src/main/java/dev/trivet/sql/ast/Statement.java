@@ -12,9 +12,34 @@ public sealed interface Statement {
   /** {@code columnNames} is empty if the statement lists none. */
   record Insert(QualifiedName table, List<String> columnNames, Query query) implements Statement {}
 
+  /**
+   * UPDATE, or DELETE if there are no {@code assignments}.
+   *
+   * @param from the items of FROM or USING
+   */
+  record ChangeRows(
+      List<Query.CommonTable> commonTables,
+      QualifiedName table,
+      @Nullable String alias,
+      List<Assignment> assignments,
+      List<FromItem> from,
+      @Nullable SqlExpression where)
+      implements Statement {
+    public boolean isUpdate() {
+      return !assignments.isEmpty();
+    }
+  }
+
+  /** One column of an UPDATE's SET clause. */
+  record Assignment(String columnName, SqlExpression value) {}
+
+  /** ALTER TABLE. */
+  record AlterTable(QualifiedName table, boolean ifExists, List<Alteration> alterations)
+      implements Statement {}
+
   /** CREATE TABLE with a column list. */
   record CreateTable(
-      QualifiedName table, boolean ifNotExists, List<ColumnDefinition> columns, Placement placement)
+      QualifiedName table, boolean ifNotExists, List<TableElement> columns, Placement placement)
       implements Statement {}
 
   /** CREATE TABLE AS. WITH NO DATA becomes LIMIT 0 in {@code query}. */
@@ -100,7 +125,7 @@ public sealed interface Statement {
   /** {@code target} is {@code ALL}, {@code PLANS}, {@code SEQUENCES} or {@code TEMP}. */
   record Discard(String target) implements Statement {}
 
-  /** PREPARE of a {@link Select} or an {@link Insert}. */
+  /** PREPARE of a {@link Select}, an {@link Insert} or a {@link ChangeRows}. */
   record Prepare(String name, List<TypeName> parameterTypes, Statement statement)
       implements Statement {}
 
@@ -126,7 +151,7 @@ public sealed interface Statement {
   /** A null {@code name} means ALL. */
   record CloseCursor(@Nullable String name) implements Statement {}
 
-  /** EXPLAIN of a {@link Select}, an {@link Insert} or a {@link CreateTableAs}. */
+  /** EXPLAIN of a statement that runs a query. */
   record Explain(Statement statement, boolean analyze, boolean json) implements Statement {}
 
   /** CREATE USER or CREATE ROLE. */
@@ -138,8 +163,14 @@ public sealed interface Statement {
   /** DROP USER or DROP ROLE. */
   record DropUser(List<String> names, boolean ifExists) implements Statement {}
 
-  /** One column of CREATE TABLE. */
-  record ColumnDefinition(String name, TypeName type, boolean notNull) {}
+  /** One entry of the column list of CREATE TABLE. */
+  sealed interface TableElement {}
+
+  /** One column. */
+  record ColumnDefinition(String name, TypeName type, boolean notNull) implements TableElement {}
+
+  /** LIKE, which stands for the columns of {@code table}. */
+  record LikeTable(QualifiedName table) implements TableElement {}
 
   /**
    * The DISTRIBUTED and SORTED BY clauses.
@@ -147,7 +178,9 @@ public sealed interface Statement {
    * @param keyColumns the columns of DISTRIBUTED BY; empty for the default, the first column
    * @param sortColumn null for the default
    */
-  record Placement(DistributionKind kind, List<String> keyColumns, @Nullable String sortColumn) {}
+  record Placement(DistributionKind kind, List<String> keyColumns, @Nullable String sortColumn) {
+    public static final Placement DEFAULT = new Placement(DistributionKind.HASH, List.of(), null);
+  }
 
   /** The forms of the DISTRIBUTED clause. */
   enum DistributionKind {

@@ -1,6 +1,7 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.expression.Casts;
 import dev.trivet.io.TimeSlice;
@@ -11,10 +12,13 @@ import dev.trivet.sql.planner.PlanContext;
 import dev.trivet.sql.planner.PlanProperties;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,8 @@ final class BindContext {
   private final Set<String> relationNames = new HashSet<>();
   private final ExpressionMatcher matcher;
   private final List<Column> references = new ArrayList<>();
+  private final Map<List<String>, Set<Integer>> relationPositions = new HashMap<>();
+  private BiFunction<Table, Relation, Relation> tableEditor = (_, relation) -> relation;
   private @Nullable View currentView;
   private int nestingDepth;
   private boolean readsCatalog;
@@ -68,6 +74,20 @@ final class BindContext {
   /** Returns the modifiable set of tables and views that the statement has named so far. */
   Set<String> getRelationNames() {
     return relationNames;
+  }
+
+  /** Returns the modifiable set of the positions at which a view's text names a relation. */
+  Set<Integer> getRelationPositions(View view, String name) {
+    return relationPositions.computeIfAbsent(List.of(view.name(), name), _ -> new HashSet<>());
+  }
+
+  /** Changes the columns that names can refer to in each table, without changing its scan. */
+  void setTableEditor(BiFunction<Table, Relation, Relation> editor) {
+    tableEditor = editor;
+  }
+
+  Relation editTable(Table table, Relation relation) {
+    return tableEditor.apply(table, relation);
   }
 
   ExpressionMatcher getMatcher() {

@@ -19,6 +19,7 @@ import dev.trivet.sql.planner.PlanProperties;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Binds one statement. */
@@ -76,6 +77,27 @@ public final class Binder {
         table,
         createBoundQuery(
             finishPlan(rows), rows, () -> createGuardedBinder().bindInsert(insert).query()));
+  }
+
+  /** See {@link RowChangeBinder#bindChange}. */
+  public BoundQuery bindRowChange(Table table, Statement.ChangeRows change) {
+    return bindRows(table, binder -> binder.bindChange(change));
+  }
+
+  /** See {@link RowChangeBinder#bindWithdrawal}. */
+  public BoundQuery bindWithdrawal(Table table, long labelVersion) {
+    return bindRows(table, binder -> binder.bindWithdrawal(labelVersion));
+  }
+
+  /** See {@link RowChangeBinder#bindReplacedRows}. */
+  public BoundQuery bindReplacedRows(Table updatedRows) {
+    return bindRows(updatedRows, RowChangeBinder::bindReplacedRows);
+  }
+
+  private BoundQuery bindRows(Table table, Function<RowChangeBinder, Relation> step) {
+    Relation rows = step.apply(new RowChangeBinder(context, table));
+    return createBoundQuery(
+        finishPlan(rows), rows, () -> createGuardedBinder().bindRows(table, step));
   }
 
   public List<DataType> getViewTypes(View view) {

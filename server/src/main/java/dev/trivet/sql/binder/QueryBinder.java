@@ -51,7 +51,7 @@ final class QueryBinder {
   }
 
   /** A CTE is bound once, which also checks one that is never used. Later uses copy its plan. */
-  private Scope bindCommonTables(List<Query.CommonTable> tables, Scope outer) {
+  Scope bindCommonTables(List<Query.CommonTable> tables, Scope outer) {
     Scope scope = outer;
     Set<String> names = new HashSet<>();
     for (Query.CommonTable table : tables) {

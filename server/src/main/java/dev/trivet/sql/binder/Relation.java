@@ -42,6 +42,10 @@ record Relation(
     return new Relation(newPlan, columns, names, newOrder, untypedValues);
   }
 
+  Relation selectFirstColumns(int count) {
+    return of(plan, columns.subList(0, count), names.subList(0, count));
+  }
+
   Relation withNames(List<String> newNames) {
     return new Relation(plan, columns, newNames, order, untypedValues);
   }

@@ -12,6 +12,7 @@ import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.binder.VirtualTables.VirtualTable;
 import dev.trivet.sql.parser.SqlParser;
+import dev.trivet.storage.TableLayout;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,9 @@ final class RelationBinder {
     Relation relation =
         findView(name).map(this::bindView).orElseGet(() -> bindTable(resolveTable(name)));
     context.getRelationNames().add(name.name());
+    context
+        .findCurrentView()
+        .ifPresent(view -> context.getRelationPositions(view, name.name()).add(name.position()));
     return createSource(relation, USER_SCHEMA, name);
   }
 
@@ -98,8 +102,22 @@ final class RelationBinder {
   }
 
   private Relation bindTable(Table table) {
+    Relation rows = bindScan(table, table.layout());
+    return context.editTable(
+        table, rows.selectFirstColumns(getVisibleCount(table.name(), rows.columns().size())));
+  }
+
+  private int getVisibleCount(String relationName, int columnCount) {
+    return context
+        .findCurrentView()
+        .map(reader -> reader.visibleColumnCounts().get(relationName))
+        .orElse(columnCount);
+  }
+
+  /** {@code scanned} may have hidden columns, if the statistics of {@code table} do. */
+  Relation bindScan(Table table, TableLayout scanned) {
     List<PlanNode.ScanColumn> columns = new ArrayList<>();
-    for (ColumnLayout layout : table.layout().columns()) {
+    for (ColumnLayout layout : scanned.columns()) {
       int index = columns.size();
       Column column = context.getPlans().allocate(layout.name(), layout.type());
       columns.add(
@@ -128,11 +146,7 @@ final class RelationBinder {
               .formatted(view.name(), names.size(), relation.columns().size()),
           0);
     }
-    int columnCount =
-        context
-            .findCurrentView()
-            .map(reader -> reader.visibleColumnCounts().get(view.name()))
-            .orElse(names.size());
+    int columnCount = getVisibleCount(view.name(), names.size());
     return new Relation(
         relation.plan(),
         relation.columns().subList(0, columnCount),

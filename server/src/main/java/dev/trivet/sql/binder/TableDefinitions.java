@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Checks and resolves the definitions of tables and views. */
@@ -39,17 +40,34 @@ public final class TableDefinitions {
     return name.name();
   }
 
-  public static TableDefinition define(Statement.CreateTable create) {
-    List<ColumnLayout> columns =
-        create.columns().stream()
-            .map(
-                column ->
-                    new ColumnLayout(
-                        Identifiers.truncateName(column.name()),
-                        TypeNames.resolve(column.type()),
-                        column.notNull()))
-            .toList();
-    return createDefinition(create.table(), columns, create.placement());
+  /** A table that is only LIKE another takes its placement too, unless the statement has one. */
+  public static TableDefinition define(
+      Statement.CreateTable create, Function<QualifiedName, Table> resolveTable) {
+    List<ColumnLayout> columns = new ArrayList<>();
+    TableLayout copied = null;
+    for (Statement.TableElement element : create.columns()) {
+      switch (element) {
+        case Statement.ColumnDefinition column -> columns.add(defineColumn(column));
+        case Statement.LikeTable like -> {
+          copied = resolveTable.apply(like.table()).layout();
+          columns.addAll(copied.columns());
+        }
+      }
+    }
+    TableDefinition definition =
+        createDefinition(create.table(), List.copyOf(columns), create.placement());
+    return copied != null
+            && create.columns().size() == 1
+            && create.placement().equals(Statement.Placement.DEFAULT)
+        ? new TableDefinition(definition.name(), copied)
+        : definition;
+  }
+
+  public static ColumnLayout defineColumn(Statement.ColumnDefinition column) {
+    return new ColumnLayout(
+        Identifiers.truncateName(column.name()),
+        TypeNames.resolve(column.type()),
+        column.notNull());
   }
 
   public static TableDefinition define(Statement.CreateTableAs create, BoundQuery query) {

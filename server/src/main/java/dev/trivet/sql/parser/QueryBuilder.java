@@ -68,14 +68,21 @@ final class QueryBuilder {
     return expressions;
   }
 
+  List<Query.CommonTable> buildCommonTables(QueryContext query) {
+    return query.withClause() == null
+        ? List.of()
+        : query.withClause().commonTable().stream().map(this::buildCommonTable).toList();
+  }
+
   Query buildQuery(QueryContext query) {
+    if (query.rowChange() != null) {
+      throw SqlException.unsupported(
+          "a data-modifying statement inside another statement", getPosition(query.rowChange()));
+    }
     QueryBody body =
         buildSetOperations(
             query.queryTerm().stream().map(this::buildTerm).toList(), query.setOperator());
-    List<Query.CommonTable> commonTables =
-        query.withClause() == null
-            ? List.of()
-            : query.withClause().commonTable().stream().map(this::buildCommonTable).toList();
+    List<Query.CommonTable> commonTables = buildCommonTables(query);
     LimitClauseContext limit = query.limitClause();
     OffsetClauseContext offset = query.offsetClause();
     Query outer =
@@ -248,7 +255,7 @@ final class QueryBuilder {
         Tokens.getOptionalName(item.label() == null ? item.identifier() : item.label()));
   }
 
-  private FromItem buildFromItem(FromItemContext item) {
+  FromItem buildFromItem(FromItemContext item) {
     FromItem result = buildTable(item.tablePrimary());
     int tableCount = 1;
     for (JoinClauseContext join : item.joinClause()) {

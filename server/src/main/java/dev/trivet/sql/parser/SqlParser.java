@@ -68,6 +68,10 @@ public final class SqlParser {
     return block.items().getFirst().expression();
   }
 
+  static ScriptContext parseTree(String text) {
+    return parseScript(tokenize(text, _ -> {}));
+  }
+
   private static CommonTokenStream tokenize(String text, LongConsumer reserver) {
     if (text.length() > SqlLimits.MAX_STATEMENT_LENGTH) {
       throw createSizeError("characters", SqlLimits.MAX_STATEMENT_LENGTH);

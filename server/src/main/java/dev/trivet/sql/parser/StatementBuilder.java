@@ -13,6 +13,7 @@ import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.LiteralKind;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.ast.Statement.DistributionKind;
+import dev.trivet.sql.parser.PostgresParser.AlterTableContext;
 import dev.trivet.sql.parser.PostgresParser.AnalyzeContext;
 import dev.trivet.sql.parser.PostgresParser.ColumnDefinitionContext;
 import dev.trivet.sql.parser.PostgresParser.CopyFromContext;
@@ -36,6 +37,7 @@ import dev.trivet.sql.parser.PostgresParser.SelectStatementContext;
 import dev.trivet.sql.parser.PostgresParser.SessionContext;
 import dev.trivet.sql.parser.PostgresParser.StatementContext;
 import dev.trivet.sql.parser.PostgresParser.StringContext;
+import dev.trivet.sql.parser.PostgresParser.TableElementContext;
 import dev.trivet.sql.parser.PostgresParser.TruncateContext;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,6 +57,9 @@ final class StatementBuilder {
 
   static Statement build(StatementContext context) {
     return switch (context) {
+      case SelectStatementContext change when change.query().rowChange() != null ->
+          ChangeStatementBuilder.buildRowChange(change.query());
+      case AlterTableContext alter -> ChangeStatementBuilder.buildAlterTable(alter);
       case SelectStatementContext select -> new Statement.Select(buildQuery(select.query()));
       case InsertContext insert ->
           new Statement.Insert(
@@ -65,7 +70,7 @@ final class StatementBuilder {
           new Statement.CreateTable(
               getQualifiedName(create.qualifiedName()),
               create.ifNotExists() != null,
-              create.columnDefinition().stream().map(StatementBuilder::buildColumn).toList(),
+              create.tableElement().stream().map(StatementBuilder::buildElement).toList(),
               buildPlacement(create.placement()));
       case CreateTableAsContext create -> buildCreateTableAs(create);
       case CreateViewContext create ->
@@ -128,7 +133,13 @@ final class StatementBuilder {
         buildPlacement(create.before.getChildCount() > 0 ? create.before : create.after));
   }
 
-  private static Statement.ColumnDefinition buildColumn(ColumnDefinitionContext column) {
+  private static Statement.TableElement buildElement(TableElementContext element) {
+    return element.columnDefinition() == null
+        ? new Statement.LikeTable(getQualifiedName(element.qualifiedName()))
+        : buildColumn(element.columnDefinition());
+  }
+
+  static Statement.ColumnDefinition buildColumn(ColumnDefinitionContext column) {
     column.collation().forEach(TypeBuilder::checkCollation);
     return new Statement.ColumnDefinition(
         getName(column.identifier()), TypeBuilder.build(column.typeName()), column.notNull != null);

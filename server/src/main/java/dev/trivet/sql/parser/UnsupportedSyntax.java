@@ -27,11 +27,11 @@ final class UnsupportedSyntax {
   /** Matches from the first token of a statement. Group 1 is the feature's name. */
   private static final Pattern STATEMENT =
       Pattern.compile(
-          "(?:EXPLAIN (?:ANALYZE )?)?(UPDATE|DELETE|MERGE|GRANT|REVOKE|COMMENT|DO|LISTEN|NOTIFY|LOCK"
+          "(?:EXPLAIN (?:ANALYZE )?)?(MERGE|GRANT|REVOKE|COMMENT|DO|LISTEN|NOTIFY|LOCK"
               + "|LOAD|CHECKPOINT|CLUSTER|REINDEX|REFRESH|REASSIGN|IMPORT|SECURITY LABEL"
               + "|SET CONSTRAINTS|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) (?:PREPARED|AND CHAIN)"
               + "|FETCH (?:PRIOR|FIRST|LAST|ABSOLUTE|RELATIVE|BACKWARD)"
-              + "|ALTER (?:TABLE|VIEW|USER|ROLE)|(?:CREATE(?: OR REPLACE)?|ALTER|DROP) (?:"
+              + "|ALTER (?:VIEW|USER|ROLE)|(?:CREATE(?: OR REPLACE)?|ALTER|DROP) (?:"
               + OBJECT_KINDS
               + "))\\b.*");
 
@@ -39,6 +39,7 @@ final class UnsupportedSyntax {
   private static final Pattern CLAUSE =
       Pattern.compile(
           "(WITH RECURSIVE|TABLESAMPLE|RETURNING|ON CONFLICT|OVERLAPS|VARIADIC|DEFAULT VALUES"
+              + "|CURRENT OF"
               + "|FOR (?:UPDATE|SHARE|NO KEY UPDATE|KEY SHARE)|PRIMARY KEY|FOREIGN KEY|REFERENCES"
               + "|UNIQUE|CHECK|CONSTRAINT|GENERATED|INHERITS|ON COMMIT|TABLESPACE|OVERRIDING"
               + "|PARTITION (?:OF|BY (?:RANGE|LIST|HASH))|EXCLUDE (?:CURRENT ROW|GROUP|TIES|NO OTHERS)"
@@ -71,16 +72,30 @@ final class UnsupportedSyntax {
     if (offending.getType() == PostgresLexer.UNSUPPORTED_STRING) {
       return Optional.of("a B'', X'' or U&'' constant");
     }
-    boolean definesTable = opening.startsWith("CREATE TABLE");
+    boolean altersTable = opening.startsWith("ALTER TABLE");
+    boolean definesTable = altersTable || opening.startsWith("CREATE TABLE");
     boolean hasWith = opening.startsWith("WITH");
     return Optional.ofNullable(
         switch (Tokens.getKeyword(offending)) {
           case "default" -> definesTable ? "a column DEFAULT" : null;
-          case "like" -> definesTable ? "CREATE TABLE LIKE" : null;
+          case "alter",
+              "attach",
+              "cluster",
+              "detach",
+              "disable",
+              "enable",
+              "inherit",
+              "owner",
+              "replica",
+              "reset",
+              "set",
+              "validate" ->
+              altersTable
+                  ? "ALTER TABLE ... " + offending.getText().toUpperCase(Locale.ROOT)
+                  : null;
           case "with" -> definesTable ? "a storage parameter list" : null;
           case "into" -> hasWith || opening.startsWith("SELECT") ? "SELECT INTO" : null;
-          case "insert", "update", "delete" ->
-              hasWith ? "WITH in a data-modifying statement" : null;
+          case "insert" -> hasWith ? "WITH in a data-modifying statement" : null;
           case "using" -> opening.startsWith("SELECT") ? "ORDER BY USING" : null;
           case "where" -> opening.startsWith("COPY") ? "COPY with WHERE" : null;
           case ":" -> opening.startsWith("SELECT") ? "an array slice" : null;

@@ -146,9 +146,9 @@ final class SqlParserTest {
       quoteCharacter = '`',
       textBlock =
           """
-          UPDATE t SET a = 1 | UPDATE
-          SELECT 1; DELETE FROM t | DELETE
-          ALTER TABLE t ADD COLUMN b int | ALTER TABLE
+          UPDATE t SET a = 1 RETURNING a | RETURNING
+          SELECT 1; MERGE INTO t | MERGE
+          ALTER TABLE t ALTER COLUMN b TYPE int | ALTER TABLE ... ALTER
           CREATE MATERIALIZED VIEW v AS SELECT 1 | CREATE MATERIALIZED VIEW
           CREATE TEMP TABLE t (a int) | CREATE TEMP TABLE
           CREATE UNIQUE INDEX i ON t (a) | CREATE UNIQUE INDEX

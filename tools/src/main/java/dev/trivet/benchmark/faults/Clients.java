@@ -17,12 +17,12 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
- * The concurrent clients of a run: one that loads and one that queries on each coordinator, and one
- * that truncates.
+ * The concurrent clients of a run: one that loads and one that queries on each coordinator, one
+ * that truncates, and two that delete and update.
  */
 final class Clients {
   private static final int COORDINATOR_COUNT = 3;
-  private static final int CLIENT_COUNT = 2 * COORDINATOR_COUNT + 1;
+  private static final int CLIENT_COUNT = 2 * COORDINATOR_COUNT + 3;
   private static final List<String> ISOLATION_LEVELS = List.of("READ COMMITTED", "REPEATABLE READ");
   private static final int MAX_WRITE_PAUSE_MILLIS = 200;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
@@ -31,7 +31,8 @@ final class Clients {
   private enum Role {
     LOADER,
     READER,
-    TRUNCATER
+    TRUNCATER,
+    CHANGER
   }
 
   private final String url;
@@ -113,7 +114,8 @@ final class Clients {
   }
 
   private void runClient(int index, RandomGenerator random) {
-    Role role = Role.values()[index / COORDINATOR_COUNT];
+    Role role =
+        index > 2 * COORDINATOR_COUNT ? Role.CHANGER : Role.values()[index / COORDINATOR_COUNT];
     try (ClientSession session = openSession(role + "-" + index, index)) {
       while (!isStopping) {
         switch (role) {
@@ -121,6 +123,8 @@ final class Clients {
           case READER ->
               runAttempt(
                   index, () -> new QueryClient(session).attemptQuery(QuerySpec.generate(random)));
+          case CHANGER ->
+              runAttempt(index, () -> new RowChangeClient(session).attemptChange(random));
           case TRUNCATER -> {
             String isolationLevel = Choices.choose(ISOLATION_LEVELS, random);
             runAttempt(index, () -> new TruncateClient(session).attemptTruncation(isolationLevel));

@@ -25,6 +25,10 @@ sealed interface Event {
   record Truncation(String isolationLevel, Call call, @Nullable Long commitNanos)
       implements Event, Write {}
 
+  /** One attempt of a {@link RowChangeClient}. Attempts on different parts share no row. */
+  record RowChange(FaultTable table, int part, Call call, @Nullable Long commitNanos)
+      implements Event, Write {}
+
   /** The data files of a foreign directory, just before the operator removes them. */
   record ForeignFiles(String nodeId, int fileCount, List<String> deletedFiles) implements Event {}
 

@@ -17,18 +17,20 @@ public final class HistoryChecker {
       long acknowledgedLoadCount,
       long unknownLoadCount,
       long truncationCount,
+      long rowChangeCount,
       long answerCount,
       long queryErrorCount,
       double maxRecoverySeconds,
       List<Violation> violations) {
     @Override
     public String toString() {
-      return "%d faults, %d acknowledged loads, %d unknown outcomes, %d truncations, %d answers, %d query errors, %d violations, longest recovery %.1f s"
+      return "%d faults, %d acknowledged loads, %d unknown outcomes, %d truncations, %d row changes, %d answers, %d query errors, %d violations, longest recovery %.1f s"
           .formatted(
               faultCount,
               acknowledgedLoadCount,
               unknownLoadCount,
               truncationCount,
+              rowChangeCount,
               answerCount,
               queryErrorCount,
               violations.size(),
@@ -63,6 +65,9 @@ public final class HistoryChecker {
         loads.stream().filter(Event.Load::isAcknowledged).count(),
         loads.stream().filter(load -> load.mayHaveCommitted() && !load.isAcknowledged()).count(),
         History.selectEvents(events, Event.Truncation.class).stream()
+            .filter(Event.Write::isAcknowledged)
+            .count(),
+        History.selectEvents(events, Event.RowChange.class).stream()
             .filter(Event.Write::isAcknowledged)
             .count(),
         answers.size(),

@@ -32,6 +32,7 @@ final class ServiceChecker {
     ServiceChecker checker = new ServiceChecker(events);
     History.selectEvents(events, Event.Query.class).forEach(checker::checkQuery);
     checker.checkWrites();
+    checker.checkRowChanges(History.selectEvents(events, Event.RowChange.class));
     return checker.violations;
   }
 
@@ -65,6 +66,17 @@ final class ServiceChecker {
       }
     }
     truncations.forEach(truncation -> checkWrite(truncation, "TRUNCATE", truncatedTableWrites));
+  }
+
+  private void checkRowChanges(List<Event.RowChange> changes) {
+    for (Event.RowChange change : changes) {
+      checkWrite(
+          change,
+          "a change of " + change.table(),
+          changes.stream()
+              .filter(other -> other.table() == change.table() && other.part() == change.part())
+              .toList());
+    }
   }
 
   /** Only the concurrent commit of one of {@code conflictingWrites} justifies SQLSTATE 40001. */

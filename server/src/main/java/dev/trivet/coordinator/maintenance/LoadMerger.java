@@ -1,0 +1,166 @@
+package dev.trivet.coordinator.maintenance;
+
+import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.Precondition;
+import dev.trivet.catalog.Table;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.transaction.CompactionBarrier;
+import dev.trivet.coordinator.transaction.LoadReplicas;
+import dev.trivet.coordinator.transaction.Transactions;
+import dev.trivet.io.Clock;
+import dev.trivet.io.Transport;
+import dev.trivet.storage.Deletions;
+import dev.trivet.storage.HiddenColumn;
+import dev.trivet.storage.StoredColumns;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.TableVersion;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+
+/**
+ * Rewrites loads as one, and commits that. It gives up in favor of a concurrent DELETE, UPDATE or
+ * ALTER TABLE, so that none of them fails.
+ */
+record LoadMerger(
+    Catalog catalog,
+    Transactions transactions,
+    Membership membership,
+    Transport transport,
+    Clock clock) {
+  /**
+   * Merges those of the loads {@code sourceIds} that the table still has, without their deleted
+   * rows.
+   */
+  void mergeRows(Table table, List<Long> sourceIds) {
+    CompactionBarrier barrier = transactions.getBarrier(table);
+    if (!barrier.hasLongRowChange()) {
+      runAsLoad(
+          table,
+          loadId -> barrier.awaitRowChanges() && writeRows(table.id(), sourceIds, loadId, barrier));
+    }
+  }
+
+  /** Merges the deletion loads {@code sourceIds}, if the table still has them all. */
+  void mergeDeletions(Table table, List<Long> sourceIds) {
+    try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+      if (snapshot.getState().getStoredLoads().keySet().containsAll(sourceIds)) {
+        TableVersion source = snapshot.getTableVersion(table.id()).selectDeletionLoads(sourceIds);
+        runAsLoad(
+            table,
+            loadId ->
+                new Merge(snapshot, source, Deletions.LAYOUT, loadId)
+                    .commit(StoredColumns.IDENTITY, List.of()));
+      }
+    }
+  }
+
+  /**
+   * Registers a compaction for {@code action}, and aborts it unless that returns true for a commit.
+   */
+  private void runAsLoad(Table table, LongPredicate action) {
+    long loadId = transactions.registerLoad(table, null, true, false).loadId();
+    boolean isCommitted = false;
+    try {
+      isCommitted = action.test(loadId);
+    } finally {
+      if (isCommitted) {
+        transactions.releaseLoad(loadId);
+      } else {
+        transactions.abortLoads(List.of(loadId));
+      }
+    }
+  }
+
+  private boolean writeRows(
+      long tableId, List<Long> sourceIds, long loadId, CompactionBarrier barrier) {
+    long startNanos = clock.getNanoTime();
+    try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+      Table table = snapshot.getTable(tableId);
+      Map<Long, StoredLoad> loads = snapshot.getState().getStoredLoads();
+      List<StoredLoad> sources =
+          sourceIds.stream().map(loads::get).filter(Objects::nonNull).toList();
+      if (sources.isEmpty()) {
+        return false;
+      }
+      boolean hasLabels = sources.stream().anyMatch(load -> load.columns().hasLabels());
+      Merge merge =
+          new Merge(
+              snapshot,
+              snapshot.getTableVersion(tableId).withLoads(sources),
+              HiddenColumn.extendLayout(table.layout(), hasLabels ? 1 : 0),
+              loadId);
+      if (!barrier.awaitLongRowChanges(Duration.ofNanos(clock.getNanoTime() - startNanos))) {
+        return false;
+      }
+      // A new registration pauses row changes again, so that the running ones can end.
+      List<Long> pauseIds =
+          barrier.hasRowChange()
+              ? List.of(transactions.registerLoad(table, null, true, false).loadId())
+              : List.of();
+      try {
+        return barrier.awaitRowChanges()
+            && merge.commit(
+                hasLabels ? StoredColumns.ofStoredLabels(table.layout()) : StoredColumns.IDENTITY,
+                List.of(
+                    Precondition.SameDefinition.of(table),
+                    Precondition.SameDeletions.of(
+                        tableId,
+                        sources.stream()
+                            .collect(
+                                Collectors.toMap(StoredLoad::loadId, StoredLoad::deletions)))));
+      } finally {
+        transactions.abortLoads(pauseIds);
+      }
+    }
+  }
+
+  /** A merged load that is durable on two workers. */
+  private final class Merge {
+    private final Placement placement;
+    private final TableVersion source;
+    private final LoadReplicas replicas;
+
+    Merge(CatalogSnapshot snapshot, TableVersion source, TableLayout layout, long loadId) {
+      this.source = source;
+      placement = snapshot.getPlacement();
+      replicas =
+          new LoadReplicas(
+              transport,
+              membership,
+              Table.createEmpty(source.tableId(), source.tableName(), layout),
+              loadId,
+              LoadReplicas.chooseNodes(membership, placement, source.tableName()));
+      replicas.compactRows(
+          source,
+          membership.getUpWorkers().stream()
+              .mapToDouble(MoveThrottle::getBytesPerSecond)
+              .min()
+              .orElseThrow());
+    }
+
+    /** Returns true, or throws. */
+    boolean commit(StoredColumns columns, List<Precondition> preconditions) {
+      replicas.restoreCopies(placement);
+      StoredLoad merged = replicas.getStoredLoad().withColumns(columns);
+      List<Long> sourceIds = source.loads().stream().map(StoredLoad::loadId).toList();
+      long version =
+          catalog.commitChanges(
+              List.of(
+                  new Change.RequireEpoch(placement.epoch()),
+                  new Change.RequireRunning(merged.loadId()),
+                  new Change.Require(preconditions),
+                  new Change.CompactLoads(
+                      source.tableId(), sourceIds, merged, replicas.getReplicaMap())));
+      transactions.recordCommit(version, replicas.streamHolderIds());
+      return true;
+    }
+  }
+}

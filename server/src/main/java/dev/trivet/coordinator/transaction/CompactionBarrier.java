@@ -1,0 +1,82 @@
+package dev.trivet.coordinator.transaction;
+
+import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.Table;
+import dev.trivet.io.Clock;
+import dev.trivet.storage.StoredLoad;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/**
+ * Lets a table's compactions and {@link RowChange}s alternate. The catalog rejects a compaction
+ * while a row change runs, so without these waits a stream of statements would starve compaction.
+ * Only progress depends on them, and so on the coordinators' clocks.
+ */
+public final class CompactionBarrier {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+  private static final long MIN_PAUSE_MILLIS = 2000;
+  private static final long PAUSE_MILLIS_PER_LOAD = 50;
+  private static final long MAX_PAUSE_MILLIS = 30_000;
+
+  private final Catalog catalog;
+  private final Clock clock;
+  private final long tableId;
+
+  /** How long after its start a compaction delays new row changes. It grows with the backlog. */
+  private final long pauseMillis;
+
+  CompactionBarrier(Catalog catalog, Clock clock, Table table) {
+    this.catalog = catalog;
+    this.clock = clock;
+    tableId = table.id();
+    long tinyCount = table.streamStoredLoads().filter(StoredLoad::isTiny).count();
+    pauseMillis = Math.min(MIN_PAUSE_MILLIS + PAUSE_MILLIS_PER_LOAD * tinyCount, MAX_PAUSE_MILLIS);
+  }
+
+  /** Returns whether a row change has run for so long that a pause is unlikely to outlast it. */
+  public boolean hasLongRowChange() {
+    return isRunning(load -> load.deletion() && getAgeMillis(load) > pauseMillis / 2);
+  }
+
+  /** Waits for up to {@code timeout}, and returns whether no long row change remains. */
+  public boolean awaitLongRowChanges(Duration timeout) {
+    return waitWhile(this::hasLongRowChange, timeout);
+  }
+
+  public boolean hasRowChange() {
+    return isRunning(LoadRecord::deletion);
+  }
+
+  /** Waits for up to half of the pause, and returns whether no row change remains. */
+  public boolean awaitRowChanges() {
+    return waitWhile(this::hasRowChange, Duration.ofMillis(pauseMillis / 2));
+  }
+
+  void awaitCompactions() {
+    waitWhile(
+        () -> isRunning(load -> load.compaction() && getAgeMillis(load) < pauseMillis),
+        Duration.ofMillis(pauseMillis));
+  }
+
+  private boolean waitWhile(BooleanSupplier condition, Duration timeout) {
+    long startNanos = clock.getNanoTime();
+    while (condition.getAsBoolean()) {
+      if (clock.getNanoTime() - startNanos >= timeout.toNanos()) {
+        return false;
+      }
+      clock.sleep(POLL_INTERVAL);
+    }
+    return true;
+  }
+
+  private boolean isRunning(Predicate<LoadRecord> predicate) {
+    return catalog.getLocalState().runningLoads().values().stream()
+        .anyMatch(load -> load.tableId() == tableId && predicate.test(load));
+  }
+
+  private long getAgeMillis(LoadRecord load) {
+    return clock.getEpochMillis() - load.startMillis();
+  }
+}

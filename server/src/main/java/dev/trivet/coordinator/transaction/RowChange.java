@@ -1,0 +1,215 @@
+package dev.trivet.coordinator.transaction;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.Precondition;
+import dev.trivet.catalog.Table;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.storage.Deletions;
+import dev.trivet.storage.HiddenColumn;
+import dev.trivet.storage.StoredColumns;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.TableStatistics;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One DELETE or UPDATE: a deletion load that marks the old rows, and for an UPDATE a load of the
+ * new ones. The deletion load runs from before the statement's snapshot until the transaction ends,
+ * which keeps compaction from changing the rows' addresses.
+ */
+public final class RowChange {
+  /**
+   * The ids of the tables that stand for loads in internal queries. Stored tables have positive
+   * ones.
+   */
+  private static final long OWN_TABLE_ID = -1;
+
+  private static final long OTHERS_TABLE_ID = -2;
+
+  private final Transaction transaction;
+  private final Table table;
+  private final DeletionQueries queries;
+  private final List<LoadDefinition> definitions = new ArrayList<>();
+  private Load deletionLoad;
+  private @Nullable Load updateLoad;
+  private @Nullable TableStatistics updateStatistics;
+  private Map<Long, Long> rowCounts = Map.of();
+
+  /** For each committed load with changed rows, the deletions that are known to mark other rows. */
+  private final Map<Long, Deletions> checkedDeletions = new HashMap<>();
+
+  /** An internal table, and a state in which it can be queried. */
+  public record InternalTable(Table table, CatalogState state) {}
+
+  RowChange(Transaction transaction, Table table, DeletionQueries queries) {
+    this.transaction = transaction;
+    this.table = Table.createEmpty(table.id(), table.name(), table.layout());
+    this.queries = queries;
+    deletionLoad =
+        startLoad(
+            new LoadDefinition(
+                createTarget(Deletions.LAYOUT),
+                null,
+                true,
+                StoredColumns.IDENTITY,
+                (finished, _) -> deletionLoad = finished));
+  }
+
+  public Load getDeletionLoad() {
+    return deletionLoad;
+  }
+
+  /** Begins the load of an UPDATE's new rows, each with the hidden columns of its old row. */
+  public Load beginUpdateLoad() {
+    TableLayout layout = table.layout();
+    List<Integer> tableColumns = IntStream.range(0, layout.columns().size()).boxed().toList();
+    return startLoad(
+        new LoadDefinition(
+            createTarget(HiddenColumn.extendLayout(layout, HiddenColumn.COUNT)),
+            null,
+            false,
+            StoredColumns.ofStoredLabels(layout),
+            (finished, statistics) -> {
+              updateLoad = finished;
+              updateStatistics = statistics;
+              transaction.stageLoad(
+                  finished, statistics.selectColumns(layout.getTypes(), tableColumns));
+            }));
+  }
+
+  /** Returns the finished update load as a table, once, so that its statistics are not retained. */
+  public InternalTable takeUpdatedRows(CatalogState state) {
+    Load load = Objects.requireNonNull(updateLoad);
+    Table rows =
+        Table.createEmpty(OWN_TABLE_ID, table.name(), load.getTarget().layout())
+            .withLoads(
+                List.of(load.getStoredLoad().withColumns(StoredColumns.IDENTITY)),
+                Objects.requireNonNull(updateStatistics));
+    updateStatistics = null;
+    return new InternalTable(
+        rows, state.replaceTables(List.of(rows), List.of(load.getReplicaMap())));
+  }
+
+  /**
+   * Stages the finished deletion load, and returns the count of the rows that it marks.
+   *
+   * @param state that of the statement's open snapshot
+   */
+  public long stageDeletion(CatalogState state) {
+    Table own = getOwnDeletions();
+    rowCounts =
+        queries.countRows(
+            state.replaceTables(List.of(own), List.of(deletionLoad.getReplicaMap())), own);
+    transaction
+        .findCommittedTable(table.id())
+        .ifPresent(committed -> checkedDeletions.putAll(committed.getDeletions()));
+    checkedDeletions.keySet().retainAll(rowCounts.keySet());
+    transaction.stageRowChange(this);
+    return rowCounts.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Ends a statement that matched no row. */
+  public void discardLoads() {
+    transaction.abortLoads(definitions);
+  }
+
+  long getTableId() {
+    return table.id();
+  }
+
+  /**
+   * Throws if {@code committed} has deleted one of these rows. Returns whether it has deleted other
+   * rows of their loads since the last check.
+   */
+  boolean checkConcurrentChanges(CatalogSnapshot committed) {
+    if (checkedDeletions.isEmpty()) {
+      return false;
+    }
+    Table current = committed.getTable(table.id());
+    Map<Long, Deletions> deletions = new HashMap<>(current.getDeletions());
+    deletions.keySet().retainAll(checkedDeletions.keySet());
+    if (deletions.size() < checkedDeletions.size()) {
+      throw createConflict();
+    }
+    Set<Long> newLoadIds = new HashSet<>();
+    deletions.forEach(
+        (loadId, now) -> {
+          Deletions checked = Objects.requireNonNull(checkedDeletions.get(loadId));
+          if (now.rowCount() != checked.rowCount()) {
+            now.loadIds().stream()
+                .filter(id -> !checked.loadIds().contains(id))
+                .forEach(newLoadIds::add);
+          }
+        });
+    if (newLoadIds.isEmpty()) {
+      return false;
+    }
+    Table own = getOwnDeletions();
+    Table others =
+        createDeletionTable(
+            OTHERS_TABLE_ID,
+            table.name() + " (concurrent changes)",
+            current.deletionLoads().stream()
+                .filter(load -> newLoadIds.contains(load.loadId()))
+                .toList());
+    if (queries.hasCommonRow(
+        committed
+            .getState()
+            .replaceTables(List.of(own, others), List.of(deletionLoad.getReplicaMap())),
+        own,
+        others)) {
+      throw createConflict();
+    }
+    checkedDeletions.putAll(deletions);
+    return true;
+  }
+
+  Change createPrecondition() {
+    return new Change.Require(
+        checkedDeletions.isEmpty()
+            ? List.of()
+            : List.of(Precondition.SameDeletions.of(table.id(), checkedDeletions)));
+  }
+
+  Change createChange() {
+    return new Change.DeleteRows(
+        table.id(), deletionLoad.getStoredLoad(), deletionLoad.getReplicaMap(), rowCounts);
+  }
+
+  private Load startLoad(LoadDefinition definition) {
+    definitions.add(definition);
+    return transaction.startLoad(definition);
+  }
+
+  private Table createTarget(TableLayout layout) {
+    return Table.createEmpty(table.id(), table.name(), layout);
+  }
+
+  private Table getOwnDeletions() {
+    return createDeletionTable(OWN_TABLE_ID, table.name(), List.of(deletionLoad.getStoredLoad()));
+  }
+
+  private static Table createDeletionTable(long tableId, String name, List<StoredLoad> loads) {
+    long wordCount = loads.stream().mapToLong(StoredLoad::rowCount).sum();
+    return Table.createEmpty(tableId, name, Deletions.LAYOUT)
+        .withLoads(loads, TableStatistics.createUnbounded(Deletions.LAYOUT.getTypes(), wordCount));
+  }
+
+  private TrivetException createConflict() {
+    return new TrivetException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access due to concurrent update of table \"%s\""
+            .formatted(table.name()));
+  }
+}

@@ -1,0 +1,141 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.catalog.Table;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.Statement;
+import dev.trivet.sql.parser.SqlParser;
+import dev.trivet.sql.planner.PlanBuilder;
+import dev.trivet.sql.planner.Plans;
+import dev.trivet.storage.HiddenColumn;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Binds the queries of a DELETE or an UPDATE. The statistics of {@code table} cover its hidden
+ * columns.
+ */
+record RowChangeBinder(BindContext context, Table table) {
+  private static final int ADDRESS_COLUMN_COUNT = HiddenColumn.COUNT - 1;
+
+  /** The addresses are distinct, so the sum of their bits is their union. */
+  private static final String WORDS_QUERY =
+      """
+      SELECT section_key, load_id, word_index, sum(row_bits)::bigint, count(*)
+      FROM addresses AS a (section_key, load_id, word_index, row_bits)
+      GROUP BY 1, 2, 3""";
+
+  /**
+   * Returns the rows of a DELETE's deletion load, or an UPDATE's new rows with the hidden columns
+   * of the old ones. A row that joins several times is changed once.
+   */
+  Relation bindChange(Statement.ChangeRows change) {
+    Scope outer = new QueryBinder(context).bindCommonTables(change.commonTables(), Scope.EMPTY);
+    Relation target = bindTarget();
+    Relation visible = target.selectFirstColumns(table.layout().columns().size());
+    String alias = change.alias();
+    Namespace names =
+        Namespace.of(visible.names(), visible.columns())
+            .nameTable(
+                alias == null ? RelationBinder.USER_SCHEMA : null,
+                alias == null ? table.name() : alias);
+    PlanBuilder builder = new PlanBuilder(context.getPlans(), target.plan());
+    boolean hasJoin = !change.from().isEmpty();
+    if (hasJoin) {
+      Source joined = new FromBinder(context, outer).bindAll(change.from());
+      names = names.merge(joined.namespace());
+      builder.addJoin(JoinType.INNER, joined.plan(), Constant.TRUE);
+    }
+    Scope scope = outer.nest(names);
+    if (change.where() != null) {
+      builder.addFilter(
+          new ExpressionBinder(context, scope, "WHERE").bindCondition(change.where()));
+    }
+    List<Column> address = getAddress(target);
+    if (!change.isUpdate()) {
+      return groupAddresses(
+          hasJoin ? Plans.distinct(builder.getPlan(), address) : builder.getPlan(), address);
+    }
+    List<Column> columns =
+        builder.addDistinctColumns(bindValues(change.assignments(), target, scope), target.names());
+    PlanNode plan = builder.getPlan();
+    if (hasJoin) {
+      plan =
+          Plans.limitRank(
+              Plans.rank(context.getPlans(), plan, "row_number", address, List.of()), 0, 1);
+    }
+    return Relation.of(plan, columns, target.names());
+  }
+
+  /** Returns the rows of the deletion load that withdraws a label. */
+  Relation bindWithdrawal(long labelVersion) {
+    Relation target = bindTarget();
+    Expression hasLabel =
+        context
+            .getTyping()
+            .resolveCall(
+                "=",
+                target.columns().get(table.layout().columns().size()),
+                Constant.ofLong(DataType.BIGINT, labelVersion));
+    return groupAddresses(Plans.filter(target.plan(), List.of(hasLabel)), getAddress(target));
+  }
+
+  /**
+   * Returns the rows of an UPDATE's deletion load, if {@code table} has what {@link #bindChange}
+   * returned.
+   */
+  Relation bindReplacedRows() {
+    Relation rows = new RelationBinder(context).bindScan(table, table.layout());
+    return groupAddresses(rows.plan(), getAddress(rows));
+  }
+
+  private Relation bindTarget() {
+    context.getPlans().countTable();
+    context.getRelationNames().add(table.name());
+    return new RelationBinder(context)
+        .bindScan(table, HiddenColumn.extendLayout(table.layout(), HiddenColumn.COUNT));
+  }
+
+  private List<Expression> bindValues(
+      List<Statement.Assignment> assignments, Relation target, Scope scope) {
+    List<Expression> values = new ArrayList<>(target.columns());
+    Set<Integer> assignedIndexes = new HashSet<>();
+    for (Statement.Assignment assignment : assignments) {
+      int index =
+          TableDefinitions.findColumnIndexes(table, List.of(assignment.columnName())).getFirst();
+      if (!assignedIndexes.add(index)) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR,
+            "multiple assignments to same column \"" + assignment.columnName() + "\"",
+            assignment.value().position());
+      }
+      values.set(
+          index,
+          new ExpressionBinder(context, scope, "UPDATE")
+              .bindForAssignment(assignment.value(), target.columns().get(index)));
+    }
+    return values;
+  }
+
+  private Relation groupAddresses(PlanNode plan, List<Column> address) {
+    Relation addresses = Relation.of(context.getPlans().share(Plans.select(plan, address)));
+    return new QueryBinder(context)
+        .bindQuery(
+            SqlParser.parseQuery(WORDS_QUERY),
+            Scope.EMPTY.withCommonTables(Map.of("addresses", addresses)));
+  }
+
+  private static List<Column> getAddress(Relation rows) {
+    return rows.columns()
+        .subList(rows.columns().size() - ADDRESS_COLUMN_COUNT, rows.columns().size());
+  }
+}

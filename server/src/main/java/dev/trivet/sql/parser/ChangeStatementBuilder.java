@@ -1,0 +1,84 @@
+package dev.trivet.sql.parser;
+
+import static dev.trivet.sql.parser.Tokens.getName;
+import static dev.trivet.sql.parser.Tokens.getQualifiedName;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.Alteration;
+import dev.trivet.sql.ast.SqlExpression;
+import dev.trivet.sql.ast.Statement;
+import dev.trivet.sql.parser.PostgresParser.AlterTableContext;
+import dev.trivet.sql.parser.PostgresParser.AssignmentContext;
+import dev.trivet.sql.parser.PostgresParser.ColumnChangeContext;
+import dev.trivet.sql.parser.PostgresParser.QueryContext;
+import dev.trivet.sql.parser.PostgresParser.RenamingContext;
+import dev.trivet.sql.parser.PostgresParser.RowChangeContext;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Converts DELETE, UPDATE and ALTER TABLE. */
+final class ChangeStatementBuilder {
+  private ChangeStatementBuilder() {}
+
+  static Statement buildRowChange(QueryContext query) {
+    RowChangeContext change = query.rowChange();
+    QueryBuilder queries = new QueryBuilder();
+    ExpressionBuilder expressions = queries.getExpressionBuilder();
+    return new Statement.ChangeRows(
+        queries.buildCommonTables(query),
+        getQualifiedName(change.changedTable().qualifiedName()),
+        Tokens.getOptionalName(change.changedTable().identifier()),
+        change.assignment().stream()
+            .flatMap(assignment -> buildAssignments(assignment, expressions))
+            .toList(),
+        change.fromItem().stream().map(queries::buildFromItem).toList(),
+        expressions.buildOptional(change.where));
+  }
+
+  static Statement buildAlterTable(AlterTableContext alter) {
+    return new Statement.AlterTable(
+        getQualifiedName(alter.qualifiedName()),
+        alter.ifExists() != null,
+        alter.renaming() == null
+            ? alter.columnChange().stream().map(ChangeStatementBuilder::buildColumnChange).toList()
+            : List.of(buildRenaming(alter.renaming())));
+  }
+
+  private static Stream<Statement.Assignment> buildAssignments(
+      AssignmentContext assignment, ExpressionBuilder expressions) {
+    SqlExpression value = expressions.build(assignment.expression());
+    if (assignment.nameList() == null) {
+      return Stream.of(new Statement.Assignment(getName(assignment.identifier()), value));
+    }
+    if (!(value instanceof SqlExpression.Row row)) {
+      throw SqlException.unsupported(
+          "a source other than a row of values for a column list of SET", value.position());
+    }
+    List<String> names = Tokens.getNames(assignment.nameList());
+    if (names.size() != row.fields().size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "number of columns does not match number of values",
+          value.position());
+    }
+    return IntStream.range(0, names.size())
+        .mapToObj(index -> new Statement.Assignment(names.get(index), row.fields().get(index)));
+  }
+
+  private static Alteration buildColumnChange(ColumnChangeContext change) {
+    return change.columnDefinition() == null
+        ? new Alteration.DropColumn(
+            getName(change.identifier()), change.ifExists() != null, change.cascade != null)
+        : new Alteration.AddColumn(
+            StatementBuilder.buildColumn(change.columnDefinition()), change.ifNotExists() != null);
+  }
+
+  private static Alteration buildRenaming(RenamingContext renaming) {
+    String newName = Tokens.getTruncatedName(renaming.newName);
+    return renaming.oldName == null
+        ? new Alteration.RenameTable(newName)
+        : new Alteration.RenameColumn(getName(renaming.oldName), newName);
+  }
+}
