@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +57,7 @@ public final class BlockStore implements AutoCloseable {
   private final double residentFraction;
   private final List<Block> blocks = new ArrayList<>();
   private final TemporarySpace.@Nullable File[] files;
+  private final long[] diskBytes;
   private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
 
   /** The indexes of the blocks of the next run, which are resident until it is complete. */
@@ -70,7 +70,6 @@ public final class BlockStore implements AutoCloseable {
   private long writeLimitBytes;
   private long unwrittenBytes;
   private long pendingBytes;
-  private int nextDiskIndex;
   private long totalBytes;
   private long fileBytes;
   private boolean closed;
@@ -81,7 +80,7 @@ public final class BlockStore implements AutoCloseable {
     this.memory = memory;
     this.residentFraction = residentFraction;
     files = new TemporarySpace.File[space.getDiskCount()];
-    nextDiskIndex = ThreadLocalRandom.current().nextInt(files.length);
+    diskBytes = new long[files.length];
   }
 
   /** Adds {@code block}, which must stay unchanged. Blocks while the write buffer is full. */
@@ -217,11 +216,11 @@ public final class BlockStore implements AutoCloseable {
     if (unwrittenIndexes.isEmpty()) {
       return;
     }
-    nextDiskIndex = (nextDiskIndex + 1) % files.length;
-    if (files[nextDiskIndex] == null) {
-      files[nextDiskIndex] = space.createFile(nextDiskIndex);
+    int diskIndex = space.chooseDisk(diskBytes, unwrittenBytes);
+    if (files[diskIndex] == null) {
+      files[diskIndex] = space.createFile(diskIndex);
     }
-    TemporarySpace.File file = requireNonNull(files[nextDiskIndex]);
+    TemporarySpace.File file = requireNonNull(files[diskIndex]);
     space.submitRun(
         () -> {
           while (!unwrittenIndexes.isEmpty()) {

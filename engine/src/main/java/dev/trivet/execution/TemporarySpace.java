@@ -21,6 +21,7 @@ public final class TemporarySpace {
   final SpillBuffers buffers;
   private final List<Disk> disks;
   private final long limitBytes;
+  private final long[] writtenBytes;
   private final AtomicLong nextFileNumber = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
 
@@ -35,6 +36,7 @@ public final class TemporarySpace {
   public TemporarySpace(List<Disk> disks, MemoryPool pool, long limitBytes) {
     this.disks = disks;
     this.limitBytes = limitBytes;
+    writtenBytes = new long[disks.size()];
     buffers = new SpillBuffers(disks, pool);
     disks.forEach(disk -> runCleanup(() -> disk.deleteDirectory(DIRECTORY)));
   }
@@ -45,6 +47,23 @@ public final class TemporarySpace {
 
   int getDiskCount() {
     return disks.size();
+  }
+
+  /**
+   * Returns the disk for a run of {@code byteCount}, and adds the run to its {@code storeBytes}. It
+   * is the disk with the least of that store, and among those with the least of all stores.
+   */
+  synchronized int chooseDisk(long[] storeBytes, long byteCount) {
+    int best = 0;
+    for (int disk = 1; disk < storeBytes.length; disk++) {
+      if (storeBytes[disk] < storeBytes[best]
+          || (storeBytes[disk] == storeBytes[best] && writtenBytes[disk] < writtenBytes[best])) {
+        best = disk;
+      }
+    }
+    storeBytes[best] += byteCount;
+    writtenBytes[best] += byteCount;
+    return best;
   }
 
   /** Creates a file on disk {@code diskIndex} or, if that disk has failed, on another. */

@@ -10,7 +10,9 @@ import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.SpillFile;
 import dev.trivet.execution.SpillPartitions;
 import dev.trivet.plan.JoinType;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +22,15 @@ final class SpilledJoin {
   /** This much of a partition is loaded without asking, so that any grant makes progress. */
   private static final int MIN_PIECE_BYTES = 8 << 10;
 
+  /** A null file has no rows. */
+  private record Partition(@Nullable SpillFile buildFile, @Nullable SpillFile probeFile) {}
+
   private final JoinSpec spec;
   private final OperatorContext context;
   private final LaneTeam team;
   private final List<BatchSink> downstreams;
+  private final Queue<Partition> partitions = new ArrayDeque<>();
+  private List<SpillFile.Reader> nextBuildReaders = List.of();
 
   SpilledJoin(JoinSpec spec, OperatorContext context, LaneTeam team, List<BatchSink> downstreams) {
     this.spec = spec;
@@ -39,17 +46,26 @@ final class SpilledJoin {
 
   void joinPartitions(BuildSide parent, SpillPartitions probeFiles) {
     for (int index = parent.residentCount; index < HybridBuild.PARTITION_COUNT; index++) {
-      SpillFile buildFile = parent.spilled.getFile(index);
-      SpillFile probeFile = probeFiles.getFile(index);
-      if ((buildFile != null || spec.join.type().keepsUnmatchedLeft())
-          && (probeFile != null || spec.join.type().keepsUnmatchedRight())
-          && needsOutput()) {
-        joinPartition(parent, buildFile, probeFile);
+      Partition partition = new Partition(parent.spilled.getFile(index), probeFiles.getFile(index));
+      if ((partition.buildFile != null || spec.join.type().keepsUnmatchedLeft())
+          && (partition.probeFile != null || spec.join.type().keepsUnmatchedRight())) {
+        partitions.add(partition);
       }
     }
+    openNextBuildFile();
+    while (!partitions.isEmpty() && needsOutput()) {
+      Partition partition = partitions.remove();
+      joinPartition(parent, partition.buildFile, partition.probeFile);
+    }
+    nextBuildReaders.forEach(BatchReader::close);
   }
 
-  /** A null file has no rows. */
+  private void openNextBuildFile() {
+    nextBuildReaders =
+        partitions.isEmpty() ? List.of() : openReaders(partitions.element().buildFile);
+  }
+
+  /** Uses {@link #nextBuildReaders}, and replaces them. */
   private void joinPartition(
       BuildSide parent, @Nullable SpillFile buildFile, @Nullable SpillFile probeFile) {
     try (MemoryReservation readBuffers = context.createReservation()) {
@@ -61,6 +77,7 @@ final class SpilledJoin {
         joinRecursively(buildFile, probeFile, parent.depth + 1);
       } else {
         joinPieces(buildFile, probeFile);
+        openNextBuildFile();
       }
     }
   }
@@ -72,10 +89,11 @@ final class SpilledJoin {
 
   private void joinRecursively(SpillFile buildFile, @Nullable SpillFile probeFile, int depth) {
     HybridBuild build = new HybridBuild(spec, context, team, depth);
-    List<SpillFile.Reader> buildReaders = openReaders(buildFile);
+    List<SpillFile.Reader> buildReaders = nextBuildReaders;
     team.runOnAllLanes(lane -> readAll(buildReaders, lane, packed -> build.addRows(lane, packed)));
-    // Opened first, so that the disks read ahead while the table is built.
+    // Opened first, so that the disks read ahead while the table is built and probed.
     List<SpillFile.Reader> probeReaders = openReaders(probeFile);
+    openNextBuildFile();
     ProbeGroup group = new ProbeGroup(spec, build.buildSide(), context, team);
     team.runOnAllLanes(
         lane -> {
@@ -91,7 +109,7 @@ final class SpilledJoin {
     JoinType type = spec.join.type();
     boolean tracksProbeRows = type.keepsUnmatchedLeft() || type == JoinType.SEMI;
     long trackedRowCount = probeFile != null && tracksProbeRows ? probeFile.getRowCount() : 0;
-    List<SpillFile.Reader> buildReaders = openReaders(buildFile);
+    List<SpillFile.Reader> buildReaders = nextBuildReaders;
     try (MemoryReservation matchMemory = context.createReservation()) {
       matchMemory.resize(trackedRowCount / Byte.SIZE);
       ProbeMatches matches = new ProbeMatches(trackedRowCount);
