@@ -86,25 +86,6 @@ final class RowFinder {
     return count;
   }
 
-  /** Moves the pairs with equal codes to the front of both arrays, and returns their number. */
-  int retainEqualCodes(long[] codes, int[] probeRows, int[] buildRows, int count) {
-    if (table.directory.hasEntryPerCode()) {
-      return count;
-    }
-    if (scratch.length < count) {
-      scratch = new long[buildRows.length];
-    }
-    readFirstWords(buildRows, count);
-    int equalCount = 0;
-    for (int i = 0; i < count; i++) {
-      long difference = (scratch[i] & table.codeMask) ^ codes[probeRows[i]];
-      probeRows[equalCount] = probeRows[i];
-      buildRows[equalCount] = buildRows[i];
-      equalCount += (int) ((difference - 1) >>> (Long.SIZE - 1));
-    }
-    return equalCount;
-  }
-
   /** Replaces flags of 0 or 1 with the indexes of the ones, and returns their number. */
   static int compactFlags(int[] flags, int count) {
     int setCount = 0;
@@ -156,6 +137,10 @@ final class RowFinder {
     directory.findSharedRanges(sharedIndexes, count, sharedStarts, sharedEnds, scratch);
     int pendingCount =
         !findsFirstMatch || table.directory.hasEntryPerCode() ? 0 : collectNonEmptyRanges(count);
+    if (!findsFirstMatch) {
+      readFirstWords(
+          sharedStarts, count); // The caller's loop would not overlap these cache misses.
+    }
     while (pendingCount > 0) {
       pendingCount = skipMismatches(pendingCount);
     }

@@ -169,18 +169,27 @@ final class TableProber {
   }
 
   private void enumeratePairs(Batch batch, long[] codes) {
+    WordPages words = table.words;
+    long[] page = words.getPageCount() == 1 ? words.getPage(0) : null;
+    int wordCount = words.wordCount;
+    long codeMask = table.codeMask;
     int[] starts = finder.getStarts();
     int[] ends = finder.getEnds();
     int capacity = context.getBatchRowCount();
     reserveRows(capacity);
     int count = 0;
     for (int row = 0; row < batch.rowCount(); row++) {
-      for (int buildRow = starts[row]; buildRow < ends[row] && !isDecided(row, buildRow); ) {
+      long code = codes[row];
+      for (int buildRow = starts[row], end = ends[row];
+          buildRow < end && !isDecided(row, buildRow); ) {
         probeRows[count] = row;
-        buildRows[count++] = buildRow++;
+        buildRows[count] = buildRow;
+        long word = page == null ? words.getFirstWord(buildRow) : page[(buildRow + 1) * wordCount];
+        count += (int) ((((word & codeMask) ^ code) - 1) >>> (Long.SIZE - 1));
+        buildRow++;
         if (count == capacity) {
           context.checkpoint();
-          emitCandidates(batch, codes, count);
+          emitCandidates(batch, count);
           count = 0;
           if (!downstream.needsInput()) {
             return;
@@ -188,11 +197,11 @@ final class TableProber {
         }
       }
     }
-    emitCandidates(batch, codes, count);
+    emitCandidates(batch, count);
   }
 
-  private void emitCandidates(Batch batch, long[] codes, int candidateCount) {
-    int count = finder.retainEqualCodes(codes, probeRows, buildRows, candidateCount);
+  private void emitCandidates(Batch batch, int candidateCount) {
+    int count = candidateCount;
     if (comparator != null) {
       count = comparator.retainMatches(batch, probeRows, buildRows, count);
     }
