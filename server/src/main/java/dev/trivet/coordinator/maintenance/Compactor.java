@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -56,7 +57,10 @@ final class Compactor {
     merger = new LoadMerger(catalog, transactions, membership, transport, clock);
   }
 
-  /** Compacts each table once. The snapshot's lease keeps the sources on disk. */
+  /**
+   * Compacts each table once. The snapshot's lease keeps the sources on disk, so the large tier
+   * stops after one table, and goes on in the round that its commit causes.
+   */
   void compactTables(CatalogSnapshot snapshot, Set<Long> format1LoadIds) {
     observations
         .keySet()
@@ -66,8 +70,10 @@ final class Compactor {
     for (Table table : snapshot.getTables()) {
       long startNanos = clock.getNanoTime();
       try {
-        if (!retryNanosByTable.containsKey(table.id())) {
-          compactTable(snapshot, table, format1LoadIds);
+        if (!retryNanosByTable.containsKey(table.id())
+            && compactTable(snapshot, table, format1LoadIds)
+            && tier == CompactionTier.LARGE) {
+          break;
         }
       } catch (TrivetException e) {
         if (tier == CompactionTier.LARGE) {
@@ -84,8 +90,11 @@ final class Compactor {
     }
   }
 
-  /** For rows and for deletions, runs at most one merge and rewrites at most one outdated load. */
-  private void compactTable(CatalogSnapshot snapshot, Table table, Set<Long> format1LoadIds) {
+  /**
+   * For rows and for deletions, runs at most one merge and rewrites at most one outdated load.
+   * Returns whether it did any.
+   */
+  private boolean compactTable(CatalogSnapshot snapshot, Table table, Set<Long> format1LoadIds) {
     boolean isQuiet = isQuiet(table);
     int bucketCount = snapshot.getPlacement().getBucketCount();
     Predicate<StoredLoad> isOutdated =
@@ -94,19 +103,22 @@ final class Compactor {
                 || snapshot.getState().getReplicaMap(load).getBucketCount() < bucketCount
                 || load.deletions().rowCount()
                     > (isQuiet && load.isTiny() ? 0 : MAX_DELETED_FRACTION * load.rowCount());
-    compactLoads(
-        table.loads(),
-        tier.chooseSources(table.loads(), isQuiet),
-        isOutdated,
-        sources -> merger.mergeRows(table, sources));
-    compactLoads(
-        table.deletionLoads(),
-        chooseDeletionSources(table, isQuiet),
-        isOutdated,
-        sources -> merger.mergeDeletions(table, sources));
+    boolean mergedRows =
+        compactLoads(
+            table.loads(),
+            tier.chooseSources(table.loads(), isQuiet),
+            isOutdated,
+            sources -> merger.mergeRows(table, sources));
+    boolean mergedDeletions =
+        compactLoads(
+            table.deletionLoads(),
+            chooseDeletionSources(table, isQuiet),
+            isOutdated,
+            sources -> merger.mergeDeletions(table, sources));
+    return mergedRows || mergedDeletions;
   }
 
-  private void compactLoads(
+  private boolean compactLoads(
       List<StoredLoad> loads,
       List<StoredLoad> sources,
       Predicate<StoredLoad> isOutdated,
@@ -114,11 +126,13 @@ final class Compactor {
     if (!sources.isEmpty()) {
       merge.accept(sources.stream().map(StoredLoad::loadId).toList());
     }
-    loads.stream()
-        .filter(load -> CompactionTier.findTier(load) == tier && !sources.contains(load))
-        .filter(isOutdated)
-        .max(Comparator.comparingLong(StoredLoad::rowCount))
-        .ifPresent(load -> merge.accept(List.of(load.loadId())));
+    Optional<StoredLoad> outdated =
+        loads.stream()
+            .filter(load -> CompactionTier.findTier(load) == tier && !sources.contains(load))
+            .filter(isOutdated)
+            .max(Comparator.comparingLong(StoredLoad::rowCount));
+    outdated.ifPresent(load -> merge.accept(List.of(load.loadId())));
+    return !sources.isEmpty() || outdated.isPresent();
   }
 
   /**
