@@ -29,7 +29,18 @@ including the new code's first, cold run.
 | `regexp_replace` of `([a-f]+)([0-9]+)`, global | 1,234 to 1,756 | 882 to 1,191 |
 
 Literal patterns became slower: the NFA skips to a possible first character, not to a whole prefix. A
-prefix search or a lazy DFA has not been tried.
+prefix search would have helped only literals, so a lazy DFA now decides whether ASCII text has a match, without
+decoding it. Its states include the class of the previous character, which covers every assertion. Other text, and
+a pattern that needs over 128 states, go to the NFA. Nanoseconds for 16 characters, as the best batch of one run on a
+busy machine:
+
+| Expression | RE2/J | NFA | DFA first |
+|---|---|---|---|
+| `~ 'ABC'` | 155 | 121 | 34 |
+| `~ '^AB'` | 84 | 83 | 34 |
+| `~ '[0-9]{3}A.*F$'` | 785 | 720 | 35 |
+| `regexp_replace` of `ABC`, which is rare | 107 | 173 | 92 |
+| `regexp_substr` of `[0-9]+`, which always matches | 257 | 264 | 275 |
 
 ## What failed
 

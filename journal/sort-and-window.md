@@ -46,5 +46,5 @@ Such a window gathered all rows on one lane.
 one constant partition: 1.33, 1.20 and 1.39 s against 2.73, 4.10 and 2.36 s. It costs more CPU time, 6.2 to
 6.7 s against 3.7 to 5.6, since the input is stored and read twice, so it starts at 200,000 estimated rows.
 
-A key whose rows crowd into one range gains nothing. `dense_rank`, offsets such as `lag`, sliding frames and
-keys without a known range still use one lane.
+A key whose rows crowd into one range gains nothing. [skewed-operators.md](skewed-operators.md) extends the rewrite to
+partitions, other functions and keys without a known range.
