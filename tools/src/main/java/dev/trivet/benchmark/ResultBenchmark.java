@@ -1,5 +1,6 @@
 package dev.trivet.benchmark;
 
+import java.lang.management.ManagementFactory;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.loader.SqlUrl;
 import java.io.PrintWriter;
@@ -22,7 +23,7 @@ public record ResultBenchmark(Dataset dataset, QueryBenchmark.Options options, P
 
   /** {@code checksum} is the sum of the rows' hashes, so it does not depend on their order. */
   private record Run(
-      long rowCount, long checksum, boolean isSorted, double firstRowSeconds, double seconds) {}
+      long rowCount, long checksum, boolean isSorted, double firstRowSeconds, double seconds, double clientCpuSeconds) {}
 
   /** Returns whether every result had DuckDB's rows, and every sorted one the right order. */
   public boolean streamResults(String url) throws SQLException {
@@ -35,7 +36,7 @@ public record ResultBenchmark(Dataset dataset, QueryBenchmark.Options options, P
       Jdbc.applySettings(connection, options.settings());
       // pgjdbc fetches in parts only within a transaction.
       connection.setAutoCommit(false);
-      output.println("result          rows first_row_s  total_s rows_per_s answer");
+      output.println("result          rows first_row_s  total_s client_cpu_s rows_per_s answer");
       for (int index = -options.warmupCount(); index < options.runCount(); index++) {
         for (String order : List.of("", ORDER)) {
           Run run = streamRows(connection, QUERY + order);
@@ -47,12 +48,11 @@ public record ResultBenchmark(Dataset dataset, QueryBenchmark.Options options, P
           areAllRight &= isRight;
           if (index >= 0 || !isRight) {
             output.printf(
-                "%-8s %11d %11.2f %8.2f %10.0f %s%n",
+                "%-8s %11d %11.2f %8.2f %12.2f %10.0f %s%n",
                 order.isEmpty() ? "unsorted" : "sorted",
                 run.rowCount,
                 run.firstRowSeconds,
-                run.seconds,
-                (double) run.rowCount / run.seconds,
+                run.seconds, run.clientCpuSeconds, (double) run.rowCount / run.seconds,
                 isRight ? "right" : "WRONG");
           }
         }
@@ -63,6 +63,7 @@ public record ResultBenchmark(Dataset dataset, QueryBenchmark.Options options, P
 
   private static Run streamRows(Connection connection, String sql) throws SQLException {
     long startNanos = System.nanoTime();
+ long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     try (Statement statement = connection.createStatement()) {
       statement.setFetchSize(FETCH_ROW_COUNT);
       ResultSet rows = statement.executeQuery(sql);
@@ -85,7 +86,7 @@ public record ResultBenchmark(Dataset dataset, QueryBenchmark.Options options, P
         isSorted &= order <= 0;
       }
       return new Run(
-          rowCount, checksum, isSorted, firstRowSeconds, (System.nanoTime() - startNanos) / 1e9);
+          rowCount, checksum, isSorted, firstRowSeconds, (System.nanoTime() - startNanos) / 1e9, (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos) / 1e9);
     }
   }
 }
