@@ -34,6 +34,16 @@ class SkewPlanTest {
   }
 
   @Test
+  void movesOnlyTheTotalsOfLongPartitions() {
+    OptimizedPlan plan =
+        KEYED.plan(
+            "SELECT count(*) FROM (SELECT unit_price, max(unit_price) OVER (PARTITION BY product_id) AS peak FROM sales) s WHERE unit_price = peak");
+    assertThat(plan.plan().fragments()).hasSize(1);
+    assertThat(findNodes(plan, Exchange.class))
+        .noneMatch(exchange -> Plans.findNodes(exchange, Aggregate.class).isEmpty());
+  }
+
+  @Test
   void filtersRanksBeforeTheExchange() {
     OptimizedPlan plan =
         KEYED.plan(

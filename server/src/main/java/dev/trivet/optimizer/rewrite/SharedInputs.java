@@ -43,7 +43,10 @@ public final class SharedInputs {
     node.children().forEach(child -> countUses(child, useCounts));
   }
 
-  private static boolean isCheapAndDeterministic(PlanNode node) {
+  /**
+   * Returns whether computing {@code node} again is exact, and costs less than storing its rows.
+   */
+  public static boolean isCheapAndDeterministic(PlanNode node) {
     boolean isCheap =
         switch (node) {
           case Shared _ -> true;

@@ -1,6 +1,7 @@
 package dev.trivet.optimizer.skew;
 
 import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.SharedInputs;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
@@ -14,7 +15,16 @@ import dev.trivet.plan.WindowCall;
 import java.util.List;
 
 /** A further use of the rows of {@code original}, with new columns. */
-record SharedCopy(Shared original, Shared node) {
+record SharedCopy(PlanNode original, PlanNode node) {
+  /**
+   * Returns two uses of {@code input}, which each scan a table themselves if that is all it does.
+   */
+  static SharedCopy createPair(PlanNode input, ColumnAllocator allocator) {
+    return SharedInputs.isCheapAndDeterministic(input)
+        ? new SharedCopy(input, PlanNodes.copyPlan(input, allocator))
+        : create(PlanNodes.createShared(input, allocator), allocator);
+  }
+
   static SharedCopy create(Shared original, ColumnAllocator allocator) {
     List<Column> columns = original.outputs();
     List<Column> copies =

@@ -145,13 +145,15 @@ public final class SkewRewriter {
     if (!window.calls().stream().allMatch(call -> isTotal(call, window))) {
       return RangeSplit.splitWindow(window, detector, allocator);
     }
-    Shared rows = PlanNodes.createShared(window.input(), allocator);
-    SharedCopy copy = SharedCopy.create(rows, allocator);
+    SharedCopy copy = SharedCopy.createPair(window.input(), allocator);
     List<Column> keys = copy.renameColumns(window.partitionKeys());
     List<AggregateCall> calls =
         window.calls().stream().map(call -> copy.createTotal(call, call.output())).toList();
     return Terms.joinTotals(
-        rows, window.partitionKeys(), new Aggregate(copy.node(), keys, calls, false), keys);
+        copy.original(),
+        window.partitionKeys(),
+        new Aggregate(copy.node(), keys, calls, false),
+        keys);
   }
 
   /** Without ORDER BY all rows are peers, so a RANGE frame holds them all. */

@@ -28,7 +28,7 @@ class SkewRewriterTest extends SqlClientTestBase {
             "row_number() OVER w AS a, sum(id) OVER (w ROWS UNBOUNDED PRECEDING) AS b, count(*) OVER w AS c",
             "ORDER BY key DESC, id"),
         "sort_range");
-    assertSameRows(createQuery(TOTALS, ""), "Read segment");
+    assertSameRows(createQuery(TOTALS, ""), "Partial aggregate");
     assertSameRows(createQuery(TOTALS, "PARTITION BY hot"), "hot_hot");
     assertSameRows(
         createQuery(
