@@ -40,6 +40,9 @@ public final class ExpressionCompiler {
   private static final Set<String> CALENDAR_FUNCTIONS =
       Set.of("extract", "date_part", "date_trunc");
 
+  private static final Set<String> TRANSCENDENTALS =
+      Set.of("ln", "log", "log10", "exp", "sqrt", "^", "power", "pow");
+
   /** An evaluator, its {@link Operand} and their empty buffers. */
   private static final int EVALUATOR_BYTES = 512;
 
@@ -90,6 +93,11 @@ public final class ExpressionCompiler {
             columns.getFirst().type(),
             new ExpressionCompiler(columns, false).compileNode(expression));
       }
+      if (columns.size() == 1 && isExactTranscendental(expression)) {
+        return new NumericCacheEvaluator(
+            compileNode(columns.getFirst()),
+            new ExpressionCompiler(columns, false).compileNode(expression));
+      }
       if (columns.size() == 1
           && columns.getFirst().type().equals(DataType.DATE)
           && isCalendarFunction(expression)) {
@@ -113,6 +121,13 @@ public final class ExpressionCompiler {
       case InList in ->
           new InListEvaluator(compileNode(in.argument()), in.argument().type(), in.values());
     };
+  }
+
+  private static boolean isExactTranscendental(Expression expression) {
+    return expression instanceof Call call
+        && TRANSCENDENTALS.contains(call.function())
+        && call.type().equals(DataType.NUMERIC)
+        && !ExpressionProperties.isVolatile(call);
   }
 
   /** Matches a calendar function of a column or its cast, whose other arguments are not NULL. */

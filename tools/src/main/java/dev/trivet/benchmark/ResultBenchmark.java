@@ -1,9 +1,9 @@
 package dev.trivet.benchmark;
 
-import java.lang.management.ManagementFactory;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.loader.SqlUrl;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -23,7 +23,12 @@ public record ResultBenchmark(Dataset dataset, QueryBenchmark.Options options, P
 
   /** {@code checksum} is the sum of the rows' hashes, so it does not depend on their order. */
   private record Run(
-      long rowCount, long checksum, boolean isSorted, double firstRowSeconds, double seconds, double clientCpuSeconds) {}
+      long rowCount,
+      long checksum,
+      boolean isSorted,
+      double firstRowSeconds,
+      double seconds,
+      double clientCpuSeconds) {}
 
   /** Returns whether every result had DuckDB's rows, and every sorted one the right order. */
   public boolean streamResults(String url) throws SQLException {
@@ -52,7 +57,9 @@ public record ResultBenchmark(Dataset dataset, QueryBenchmark.Options options, P
                 order.isEmpty() ? "unsorted" : "sorted",
                 run.rowCount,
                 run.firstRowSeconds,
-                run.seconds, run.clientCpuSeconds, (double) run.rowCount / run.seconds,
+                run.seconds,
+                run.clientCpuSeconds,
+                (double) run.rowCount / run.seconds,
                 isRight ? "right" : "WRONG");
           }
         }
@@ -63,7 +70,7 @@ public record ResultBenchmark(Dataset dataset, QueryBenchmark.Options options, P
 
   private static Run streamRows(Connection connection, String sql) throws SQLException {
     long startNanos = System.nanoTime();
- long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     try (Statement statement = connection.createStatement()) {
       statement.setFetchSize(FETCH_ROW_COUNT);
       ResultSet rows = statement.executeQuery(sql);
@@ -86,7 +93,12 @@ public record ResultBenchmark(Dataset dataset, QueryBenchmark.Options options, P
         isSorted &= order <= 0;
       }
       return new Run(
-          rowCount, checksum, isSorted, firstRowSeconds, (System.nanoTime() - startNanos) / 1e9, (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos) / 1e9);
+          rowCount,
+          checksum,
+          isSorted,
+          firstRowSeconds,
+          (System.nanoTime() - startNanos) / 1e9,
+          (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos) / 1e9);
     }
   }
 }

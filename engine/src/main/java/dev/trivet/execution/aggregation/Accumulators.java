@@ -34,8 +34,7 @@ public final class Accumulators {
   private static Accumulator createSum(CallInput input, DataType type, DataType resultType) {
     return switch (type.kind()) {
       case REAL, DOUBLE -> new FloatSumAccumulator(input, resultType);
-      case NUMERIC ->
-          new ReducingAccumulator<>(input, resultType, new Reducers.NumericSum(resultType));
+      case NUMERIC -> new NumericSumAccumulator(input, resultType);
       case INTERVAL -> new ReducingAccumulator<>(input, resultType, new Reducers.IntervalSum());
       default -> new ExactSumAccumulator(input, type, resultType);
     };
