@@ -11,9 +11,13 @@ import java.util.function.LongSupplier;
  */
 final class DiskMeter {
   private static final double MIN_SAMPLE_SECONDS = 0.1;
+  private static final double MIN_CACHED_SAMPLE_SECONDS = 0.5;
 
-  /** The kernel reads ahead in bursts, which a shorter sample would not average out. */
-  private static final double MIN_CACHEABLE_SAMPLE_SECONDS = 0.5;
+  /** The kernel reads megabytes ahead, which a shorter sample would not average out. */
+  private static final double MIN_FETCHED_SAMPLE_SECONDS = 2;
+
+  /** That also moves waits between transfers, so a fitted seek must stay near the calibrated one. */
+  private static final double MAX_FETCHED_SEEK_FACTOR = 3;
 
   /** A sample shows the device's rates only if the page cache served almost none of it. */
   private static final double MIN_FETCHED_FRACTION = 0.9;
@@ -32,6 +36,8 @@ final class DiskMeter {
   private long startFetchedBytes;
   private TransferSample sample = new TransferSample();
   private boolean isSampleCacheable;
+  private double minSampleSeconds = MIN_SAMPLE_SECONDS;
+  private double calibratedSeekSeconds;
   private Usage usage = Usage.NONE;
   private volatile DiskRates rates = DiskRates.UNMEASURED;
 
@@ -63,6 +69,7 @@ final class DiskMeter {
     pageCacheSpeedup.reset(1);
     sample = new TransferSample();
     threadId = 0;
+    calibratedSeekSeconds = newRates.seekSeconds();
     rates = newRates;
   }
 
@@ -88,30 +95,43 @@ final class DiskMeter {
     sample.addTransfer(transfer, isSeek);
     if (sample.getSeconds() > 0
         && Math.max(sample.getSeconds(), sample.estimateSeconds(rates))
-            >= (isCacheable ? MIN_CACHEABLE_SAMPLE_SECONDS : MIN_SAMPLE_SECONDS)) {
-      finishSample();
-      startSample(isCacheable);
+            >= minSampleSeconds) {
+      evaluateSample();
     }
   }
 
   private void startSample(boolean isCacheable) {
     sample = new TransferSample();
     isSampleCacheable = isCacheable;
+    minSampleSeconds = isCacheable ? MIN_CACHED_SAMPLE_SECONDS : MIN_SAMPLE_SECONDS;
     threadId = Thread.currentThread().threadId();
     startFetchedBytes = isCacheable ? fetchedBytesCounter.getAsLong() : 0;
   }
 
-  private void finishSample() {
-    if (isSampleCacheable
-        && fetchedBytesCounter.getAsLong() - startFetchedBytes
-            < MIN_FETCHED_FRACTION * sample.getBytes()) {
+  private void evaluateSample() {
+    long fetchedBytes = isSampleCacheable ? fetchedBytesCounter.getAsLong() - startFetchedBytes : 0;
+    if (!isSampleCacheable) {
+      addRates(sample.fitRates(rates));
+    } else if (fetchedBytes < MIN_FETCHED_FRACTION * sample.getBytes()) {
       pageCacheSpeedup.addSample(Math.max(1, sample.estimateSeconds(rates) / sample.getSeconds()));
+    } else if (minSampleSeconds < MIN_FETCHED_SAMPLE_SECONDS) {
+      minSampleSeconds = MIN_FETCHED_SAMPLE_SECONDS;
       return;
+    } else {
+      double fittedSeekSeconds =
+          Math.clamp(
+              sample.fitRates(rates).seekSeconds(),
+              calibratedSeekSeconds,
+              calibratedSeekSeconds * MAX_FETCHED_SEEK_FACTOR);
+      addRates(sample.deriveRates((double) fetchedBytes, fittedSeekSeconds, rates));
     }
-    DiskRates fitted = sample.fitRates(rates);
+    startSample(isSampleCacheable);
+  }
+
+  private void addRates(DiskRates fitted) {
     bytesPerSecond.addSample(fitted.bytesPerSecond());
     seekSeconds.addSample(fitted.seekSeconds());
-    pageCacheSpeedup.addSample(1);
+    pageCacheSpeedup.reset(1);
     rates = new DiskRates(bytesPerSecond.getValue(), seekSeconds.getValue());
   }
 }

@@ -56,11 +56,16 @@ final class TransferSample {
             (squaredBytes * secondsAfterSeeks - bytesAfterSeeks * byteSeconds) / determinant,
             0,
             seconds / seekCount);
+    return deriveRates(bytes, seekSeconds, previous);
+  }
+
+  /** Returns the rates if the time beside the seeks has moved {@code deviceBytes}. */
+  DiskRates deriveRates(double deviceBytes, double seekSeconds, DiskRates previous) {
     double transferSeconds = seconds - seekCount * seekSeconds;
     return new DiskRates(
         transferSeconds < MIN_TRANSFER_SHARE * seconds
             ? previous.bytesPerSecond()
-            : bytes / transferSeconds,
+            : deviceBytes / transferSeconds,
         seekSeconds);
   }
 }

@@ -16,15 +16,18 @@ class DiskMeterTest {
 
   @Test
   void separatesTheSeekTimeFromTheRate() {
+    meter.setRates(new DiskRates(100e6, 0.004));
     addTransfers(ROTATING, 3, true);
     assertRates(ROTATING);
   }
 
   @Test
-  void followsASlowdownOfRequestsThatAllSeek() {
+  void followsAThrottledDisksSlowdownAlthoughAllRequestsSeek() {
     meter.setRates(ROTATING);
     DiskRates slow = new DiskRates(50e6, 0.032);
-    addTransfers(slow, 1, true);
+    for (int i = 0; i < 10; i++) {
+      meter.addTransfer(new Usage(TRANSFER_BYTES, slow.estimateSeconds(TRANSFER_BYTES, 1)), true, false);
+    }
     assertRates(slow);
   }
 
@@ -38,8 +41,22 @@ class DiskMeterTest {
     assertThat(meter.getPageCacheSpeedup()).isEqualTo(1);
   }
 
+  @Test
+  void theKernelsReadAheadNeitherChangesTheRateNorHidesTheSeeks() {
+    meter.setRates(ROTATING);
+    int transfersPerFetch = 32;
+    for (int i = 0; i < 10_000; i++) {
+      // The kernel fetches a third more than is used, and never at the transfer that seeks.
+      long bytes = i % transfersPerFetch == 1 ? 4L * transfersPerFetch * TRANSFER_BYTES / 3 : 0;
+      fetchedBytes += bytes;
+      double seconds = ROTATING.estimateSeconds((double) bytes, Long.signum(bytes));
+      meter.addTransfer(new Usage(TRANSFER_BYTES, seconds), i % transfersPerFetch == 0, true);
+    }
+    assertRates(ROTATING);
+  }
+
   private void addTransfers(DiskRates rates, int transfersPerSeek, boolean reachesDevice) {
-    for (int i = 1; i <= 2000; i++) {
+    for (int i = 1; i <= 10_000; i++) {
       boolean isSeek = i % transfersPerSeek == 0;
       double seconds = rates.estimateSeconds(TRANSFER_BYTES, isSeek ? 1 : 0);
       fetchedBytes += reachesDevice ? TRANSFER_BYTES : 0;
