@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The requests of one disk, and the platform thread that serves them one transfer at a time.
  *
- * <p>{@link RequestQueue} picks the account whose turn it is. A turn lasts while that account's
- * requests continue at the disk's head, up to {@link DiskRates#SEEKS_PER_RUN} seek times. So
+ * <p>{@link RequestQueue} picks the account whose turn it is. A turn lasts while
+ * requests of its priority continue at the disk's head, up to {@link DiskRates#SEEKS_PER_RUN} seek times. So
  * interleaved queries lose little to seeks, and an urgent request waits for one turn at most.
  */
 final class DiskQueue {
@@ -76,7 +76,7 @@ final class DiskQueue {
     if (turnAccount != null) {
       DiskRequest next =
           turnSeconds < DiskRates.SEEKS_PER_RUN * meter.getRates().seekSeconds()
-              ? requests.pollFirstIf(turnAccount, this::continuesAtHead)
+              ? requests.pollFirstIf(this::continuesTurn)
               : null;
       if (next != null) {
         return next;
@@ -89,6 +89,13 @@ final class DiskQueue {
     turnCostBytes = 0;
     isServing = next != null;
     return next;
+  }
+
+  /** Each request of a peer's scan has an account of its own, but all have one priority. */
+  private boolean continuesTurn(DiskRequest request) {
+    return turnAccount != null
+        && request.account.getPriority().equals(turnAccount.getPriority())
+        && continuesAtHead(request);
   }
 
   /** A read also continues across a gap that is cheaper to read than to seek over. */

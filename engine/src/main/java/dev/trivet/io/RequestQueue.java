@@ -1,5 +1,6 @@
 package dev.trivet.io;
 
+import java.util.SequencedMap;
 import dev.trivet.io.Priority.ServiceClass;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestQueue<T> {
   /** In the order of their last service. */
-  private final Map<IoAccount, ArrayDeque<T>> queues = new LinkedHashMap<>();
+  private final SequencedMap<IoAccount, ArrayDeque<T>> queues = new LinkedHashMap<>();
 
   /** The start time of each flow that is ahead of {@link #virtualTime}. */
   private final Map<Object, Double> startTimes = new HashMap<>();
@@ -42,13 +43,18 @@ final class RequestQueue<T> {
         account, (_, queue) -> queue.removeIf(condition) && queue.isEmpty() ? null : queue);
   }
 
-  /** Removes the first request of {@code account} out of turn, if it meets {@code condition}. */
-  @Nullable T pollFirstIf(IoAccount account, Predicate<T> condition) {
-    ArrayDeque<T> queue = queues.get(account);
-    if (queue == null || !condition.test(queue.element())) {
-      return null;
+  /** Removes, out of turn, a request that is its account's first and meets {@code condition}. */
+  @Nullable T pollFirstIf(Predicate<T> condition) {
+    for (Map.Entry<IoAccount, ArrayDeque<T>> entry : queues.reversed().entrySet()) {
+      if (condition.test(entry.getValue().element())) {
+        return removeFirst(entry.getKey(), entry.getValue());
+      }
     }
-    // Its successors have waited longer, so the account moves behind them.
+    return null;
+  }
+
+  /** Also moves {@code account} behind the others, which have now waited longer. */
+  private T removeFirst(IoAccount account, ArrayDeque<T> queue) {
     queues.remove(account);
     if (queue.size() > 1) {
       queues.put(account, queue);
@@ -61,18 +67,14 @@ final class RequestQueue<T> {
     for (IoAccount account : queues.keySet()) {
       next = next == null || isServedBefore(account, next) ? account : next;
     }
-    ArrayDeque<T> queue = queues.remove(next);
+    ArrayDeque<T> queue = queues.get(next);
     if (next == null || queue == null) {
       startTimes.clear();
       return null;
     }
     virtualTime = getStartTime(next);
     startTimes.values().removeIf(startTime -> startTime <= virtualTime);
-    T request = queue.remove();
-    if (!queue.isEmpty()) {
-      queues.put(next, queue);
-    }
-    return request;
+    return removeFirst(next, queue);
   }
 
   /** Charges the flow of {@code account} for the request that {@link #pollNext} returned last. */

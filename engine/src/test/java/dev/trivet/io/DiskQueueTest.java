@@ -130,6 +130,20 @@ class DiskQueueTest {
     assertThat(FILE_BYTES / seconds).isBetween(0.92 * RATE, 0.97 * RATE);
   }
 
+  @Test
+  void adjacentRequestsOfOnePriorityFormARunInAnyOrder() {
+    int length = 2 * SEEK_BYTES;
+    double startSeconds = disk.getUsage().busySeconds();
+    serveRequests(
+        () -> {
+          for (int index : new int[] {0, 3, 2, 5, 1, 4}) {
+            requests.add(file.readAsync((long) index * length, length, new IoAccount()));
+          }
+        });
+    assertThat(disk.getUsage().busySeconds() - startSeconds)
+        .isCloseTo((6.0 * length + SEEK_BYTES) / RATE, withinPercentage(1));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anUrgentReadPassesALongOne(boolean isThrottled) {
