@@ -16,7 +16,9 @@ final class DiskMeter {
   /** The kernel reads megabytes ahead, which a shorter sample would not average out. */
   private static final double MIN_FETCHED_SAMPLE_SECONDS = 2;
 
-  /** That also moves waits between transfers, so a fitted seek must stay near the calibrated one. */
+  /**
+   * That also moves waits between transfers, so a fitted seek must stay near the calibrated one.
+   */
   private static final double MAX_FETCHED_SEEK_FACTOR = 3;
 
   /** A sample shows the device's rates only if the page cache served almost none of it. */
@@ -94,8 +96,7 @@ final class DiskMeter {
     }
     sample.addTransfer(transfer, isSeek);
     if (sample.getSeconds() > 0
-        && Math.max(sample.getSeconds(), sample.estimateSeconds(rates))
-            >= minSampleSeconds) {
+        && Math.max(sample.getSeconds(), sample.estimateSeconds(rates)) >= minSampleSeconds) {
       evaluateSample();
     }
   }

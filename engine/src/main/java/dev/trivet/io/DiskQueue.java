@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The requests of one disk, and the platform thread that serves them one transfer at a time.
  *
- * <p>{@link RequestQueue} picks the account whose turn it is. A turn lasts while
- * requests of its priority continue at the disk's head, up to {@link DiskRates#SEEKS_PER_RUN} seek times. So
+ * <p>{@link RequestQueue} picks the account whose turn it is. A turn lasts while requests of its
+ * priority continue at the disk's head, up to {@link DiskRates#SEEKS_PER_RUN} seek times. So
  * interleaved queries lose little to seeks, and an urgent request waits for one turn at most.
  */
 final class DiskQueue {

@@ -1,11 +1,11 @@
 package dev.trivet.io;
 
-import java.util.SequencedMap;
 import dev.trivet.io.Priority.ServiceClass;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -29,7 +29,6 @@ final class ReadAhead {
 
   private final Set<BufferRead> reads = new LinkedHashSet<>();
   private long heldBytes;
-  private int columnCount;
   private boolean isConsumed;
   private boolean hasDiskLag;
 
@@ -56,7 +55,7 @@ final class ReadAhead {
           slices.add(slice);
         }
       }
-      columnCount = Math.max(columnCount, slices.size() - previousCount);
+      divideBudget(slices.subList(previousCount, slices.size()));
     }
     SliceLinker.linkSuccessors(slices, maxGapBytes);
     pendingSlices.addAll(slices);
@@ -74,17 +73,19 @@ final class ReadAhead {
     isConsumed = true;
     for (SliceRead slice : rowGroup.slices) {
       if (slice.isPending) {
-        startRun(slice, getRunBytes(getLimitBytes()), files);
+        startRun(slice, getRunBytes(slice), files);
       }
     }
   }
 
   /** Starts the next runs while they fit the budget. */
   void startRuns(StripedFileReader files) {
-    long limitBytes = getLimitBytes();
-    long runBytes = getRunBytes(resources.buffers().getLimitBytes(heldBytes, true));
-    while (hasPendingSlices()
-        && heldBytes + Math.max(runBytes, pendingSlices.element().length) <= limitBytes) {
+    long limitBytes = resources.buffers().getLimitBytes(heldBytes, isConsumed);
+    while (hasPendingSlices()) {
+      long runBytes = getRunBytes(pendingSlices.element());
+      if (heldBytes + runBytes > limitBytes) {
+        return;
+      }
       startRun(pendingSlices.element(), runBytes, files);
     }
   }
@@ -114,13 +115,26 @@ final class ReadAhead {
     pendingSlices.clear();
   }
 
-  private long getLimitBytes() {
-    return resources.buffers().getLimitBytes(heldBytes, isConsumed);
+  /**
+   * Gives the budget to one run of each column and one more. The seeks per row are fewest if each
+   * run's length follows the square root of its column's width.
+   */
+  private static void divideBudget(List<SliceRead> columns) {
+    double sum = 0;
+    double maximum = 1;
+    for (SliceRead slice : columns) {
+      sum += Math.sqrt(slice.length);
+      maximum = Math.max(maximum, Math.sqrt(slice.length));
+    }
+    for (SliceRead slice : columns) {
+      slice.budgetFraction = Math.sqrt(slice.length) / (sum + maximum);
+    }
   }
 
-  /** The budget must hold one run of each column and one more. */
-  private long getRunBytes(long limitBytes) {
-    return Math.min(efficientRunBytes, limitBytes / (columnCount + 1));
+  private long getRunBytes(SliceRead first) {
+    long limitBytes = resources.buffers().getLimitBytes(heldBytes, true);
+    return Math.max(
+        first.length, Math.min(efficientRunBytes, (long) (first.budgetFraction * limitBytes)));
   }
 
   private void startRun(SliceRead first, long maxRunBytes, StripedFileReader files) {

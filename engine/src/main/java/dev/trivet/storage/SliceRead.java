@@ -15,6 +15,9 @@ final class SliceRead {
   /** The scan's slice that a disk reaches next without a seek. */
   @Nullable SliceRead successor;
 
+  /** The fraction of the scan's budget for a run that starts here. */
+  double budgetFraction;
+
   /** Whether the slice is needed, not cached and not yet requested. */
   boolean isPending;
 

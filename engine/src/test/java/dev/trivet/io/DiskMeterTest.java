@@ -26,7 +26,8 @@ class DiskMeterTest {
     meter.setRates(ROTATING);
     DiskRates slow = new DiskRates(50e6, 0.032);
     for (int i = 0; i < 10; i++) {
-      meter.addTransfer(new Usage(TRANSFER_BYTES, slow.estimateSeconds(TRANSFER_BYTES, 1)), true, false);
+      meter.addTransfer(
+          new Usage(TRANSFER_BYTES, slow.estimateSeconds(TRANSFER_BYTES, 1)), true, false);
     }
     assertRates(slow);
   }
