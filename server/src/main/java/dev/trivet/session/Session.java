@@ -25,6 +25,7 @@ public final class Session implements AutoCloseable {
   private final SessionState state;
   private final int secretKey;
   private final Cancellation cancellation;
+  private volatile boolean beganWithAccess;
   private final StatementExecutor executor;
 
   Session(SessionState state, int secretKey) {
@@ -171,10 +172,6 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  Login getLogin() {
-    return state.login();
-  }
-
   boolean isBusy() {
     return state.transaction().isOpen();
   }
@@ -183,11 +180,26 @@ public final class Session implements AutoCloseable {
     cancellation.cancel(Cancellation.Reason.USER_REQUEST);
   }
 
+  /**
+   * Cancels a statement that began before a revocation. A later one is refused at once unless it
+   * ends the transaction, and canceling a COMMIT could leave its outcome unknown.
+   */
+  void cancelIfRevoked() {
+    if (beganWithAccess && !hasAccess()) {
+      cancelStatement();
+    }
+  }
+
+  private boolean hasAccess() {
+    return state.login().findRevocation(state.getServices().catalog().getLocalState()).isEmpty();
+  }
+
   private void runCancellable(Runnable action) {
     runCancellable(Duration.ZERO, action);
   }
 
   private void runCancellable(Duration usedTime, Runnable action) {
+    beganWithAccess = hasAccess();
     try {
       cancellation.runStatement(state.settings().getStatementTimeout(), usedTime, action);
     } catch (TrivetException error) {

@@ -1,7 +1,6 @@
 package dev.trivet.session;
 
 import dev.trivet.catalog.CatalogSnapshot;
-import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -136,10 +135,7 @@ public final class SessionManager implements AutoCloseable {
   }
 
   private void cancelRevokedStatements() {
-    CatalogState state = services.catalog().getLocalState();
-    sessions.values().stream()
-        .filter(session -> session.getLogin().findRevocation(state).isPresent())
-        .forEach(Session::cancelStatement);
+    sessions.values().forEach(Session::cancelIfRevoked);
   }
 
   private synchronized Session registerSession(Login login, Settings settings, Client client) {

@@ -85,6 +85,17 @@ class RevokedAccessTest extends SqlClientTestBase {
     user.assertError(addPrefix(sql), sqlState);
   }
 
+  /** The loop outlasts two of the coordinator's checks for revoked sessions. */
+  @Test
+  void revocationNeverCancelsTheEndOfATransaction() throws SQLException {
+    client.execute(addPrefix(REPLACE_USER));
+    long endNanos = System.nanoTime() + 1_100_000_000L;
+    while (System.nanoTime() < endNanos) {
+      user.execute("COMMIT;".repeat(2000));
+    }
+    user.assertError("SELECT 1", "42704");
+  }
+
   @Test
   void passwordChangeDoesNotUndoADemotion() throws SQLException {
     client.execute(addPrefix("ALTER USER @user SUPERUSER"));
