@@ -37,6 +37,7 @@ final class Attempt {
   private final Queue<Signal> signals = new ConcurrentLinkedQueue<>();
   private final List<BufferBudget.Lease> leases = new ArrayList<>();
   private final Signal completionSignal = createSignal();
+  private final AtomicInteger openWideSenderCount = new AtomicInteger();
   private final AtomicInteger linkQueueLength = new AtomicInteger();
   private final AtomicReference<@Nullable TrivetException> failure = new AtomicReference<>();
 
@@ -91,6 +92,11 @@ final class Attempt {
 
   List<BatchReader> openReaders(RowLayout rowLayout, Inbox inbox) {
     return BlockReader.openReaders(rowLayout, options.batchRowCount(), inbox, getLaneCount());
+  }
+
+  /** Returns the number of local senders to most tasks that are open and not finished. */
+  AtomicInteger getOpenWideSenderCount() {
+    return openWideSenderCount;
   }
 
   int getLaneCount() {

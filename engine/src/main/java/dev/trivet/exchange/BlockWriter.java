@@ -190,7 +190,7 @@ final class BlockWriter {
   private void staggerLimits() {
     for (int i = 0; i < cursors.length; i++) {
       int target = (getFirstTarget() + i) % cursors.length;
-      long freeBytes = limits[target] - cursors[target];
+      long freeBytes = (long) limits[target] - cursors[target];
       limits[target] = cursors[target] + (int) (freeBytes * (i + 1) / cursors.length);
     }
   }

@@ -19,7 +19,11 @@ final class PartitionedExchange implements Exchange {
     private final BufferBudget.Lease lease = attempt.createLease(attempt.getBudgets().blocks());
     private final DirectRoute.LaneOutput directOutput;
     private final Relay.@Nullable LaneInput gridInput;
+    private long emittedCount;
     private int blockBytes = BlockWriter.MIN_BLOCK_BYTES;
+
+    /** Whether all full blocks take the direct route. */
+    private boolean isDirect;
 
     LaneOutput(int task, int lane) {
       directOutput = directRoute.getLaneOutput(task, lane);
@@ -28,9 +32,9 @@ final class PartitionedExchange implements Exchange {
 
     @Override
     public int acquireBlockBytes(int requestedBytes) {
-      int allowedBytes =
-          (int) (lease.requestBytes((long) requestedBytes * targetCount) / targetCount);
-      return isSmall(allowedBytes) ? allowedBytes : directOutput.acquireBlockBytes(allowedBytes);
+      long leaseBytes = Math.min((long) requestedBytes * targetCount, getStartLimitBytes());
+      int allowedBytes = (int) (lease.requestBytes(leaseBytes) / targetCount);
+      return isSmall(allowedBytes) ? useGrid(allowedBytes) : useDirectRoute(allowedBytes);
     }
 
     @Override
@@ -43,8 +47,13 @@ final class PartitionedExchange implements Exchange {
     @Override
     public void emitBlock(int target, byte[] block, boolean isLast) {
       byte[] encoded = attempt.isLocalTask(target) ? block : attempt.encodeBlock(block, layout);
+      emittedCount++;
+      if (isLast) {
+        setDirect(false, LAST_BLOCKS_BUDGET_FRACTION);
+      }
       // Only the direct route limits the number of oversized rows.
       if (gridInput != null
+          && !isDirect
           && isSmall(encoded.length)
           && encoded.length <= Math.max(blockBytes, MAX_GRID_ROW_BYTES)) {
         gridInput.addBlock(encoded);
@@ -55,10 +64,46 @@ final class PartitionedExchange implements Exchange {
 
     void finish() {
       lease.close();
+      countWideSenders(-1);
       directOutput.finish();
       if (gridInput != null) {
         gridInput.finish();
       }
+    }
+
+    /**
+     * Leaves room for the exchanges that this one feeds, until they have had rows to ask for it. To
+     * shrink later, it would first have to pass all its buffers through them.
+     */
+    private long getStartLimitBytes() {
+      if (emittedCount > START_ROUND_COUNT * targetCount) {
+        return Long.MAX_VALUE;
+      }
+      int senderCount =
+          Math.clamp(
+              attempt.getOpenWideSenderCount().get(),
+              1,
+              MAX_START_SHARER_COUNT * attempt.getLocalTasks().length * attempt.getLaneCount());
+      return (long) (attempt.getBudgets().blocks().getTotalBytes() * BufferBudget.SHARED_FRACTION)
+          / senderCount;
+    }
+
+    private int useGrid(int allowedBytes) {
+      setDirect(false, 1);
+      return allowedBytes;
+    }
+
+    /** The grid must yield its lease, or the windows stay short and keep the blocks on the grid. */
+    private int useDirectRoute(int allowedBytes) {
+      setDirect(true, 0);
+      return directOutput.acquireBlockBytes(allowedBytes);
+    }
+
+    private void setDirect(boolean direct, double gridBudgetFraction) {
+      if (gridRelay != null && direct != isDirect) {
+        gridRelay.limitLease(gridBudgetFraction);
+      }
+      isDirect = direct;
     }
 
     private boolean isSmall(int byteCount) {
@@ -66,6 +111,9 @@ final class PartitionedExchange implements Exchange {
     }
   }
 
+  private static final long START_ROUND_COUNT = 3;
+  private static final int MAX_START_SHARER_COUNT = 3;
+  private static final double LAST_BLOCKS_BUDGET_FRACTION = 0.125;
   private static final int MAX_GRID_ROW_BYTES = 2048;
 
   private final Attempt attempt;
@@ -103,6 +151,7 @@ final class PartitionedExchange implements Exchange {
 
   @Override
   public List<BatchSink> openSenders(int task) {
+    countWideSenders(attempt.getLaneCount());
     return attempt.createLanes(lane -> openSender(task, lane));
   }
 
@@ -129,6 +178,12 @@ final class PartitionedExchange implements Exchange {
   @Override
   public boolean isComplete() {
     return directRoute.isComplete() && (gridRelay == null || gridRelay.isComplete());
+  }
+
+  private void countWideSenders(int delta) {
+    if (2 * targetCount > attempt.getLayout().getTaskCount()) {
+      attempt.getOpenWideSenderCount().addAndGet(delta);
+    }
   }
 
   private BatchSink openSender(int task, int lane) {

@@ -93,7 +93,7 @@ final class Relay implements Channel {
   private final Messenger messenger;
   private final Distributor distributor;
   private final BufferBudget.Lease lease;
-  private final int maxMessageBytes;
+  private final long budgetBytes;
   private final int unreadMessageCount;
 
   /** The most full messages that all lanes, edges and local receivers hold together. */
@@ -108,9 +108,11 @@ final class Relay implements Channel {
 
   private volatile int messageBytes = BlockWriter.MIN_BLOCK_BYTES;
   private volatile boolean complete;
+  private int maxMessageBytes;
   private int openInputCount;
   private long unreadBytes;
   private boolean accepting;
+  private boolean isShrinking;
 
   /** Creates a relay whose edges may each have {@code window} messages in flight. */
   Relay(
@@ -144,7 +146,8 @@ final class Relay implements Channel {
     openInputCount = laneCount + workerInputs.size();
     BufferBudget budget = attempt.getBudgets().windows();
     lease = attempt.createLease(budget);
-    maxMessageBytes = getMaxMessageBytes(budget.getTotalBytes());
+    budgetBytes = budget.getTotalBytes();
+    maxMessageBytes = getMaxMessageBytes(budgetBytes);
     unreadMessageCount = getUnreadMessageCount(outputs.size(), window);
     leasedMessageCount = getLeasedMessageCount(outputs.size(), window, laneCount);
   }
@@ -173,12 +176,32 @@ final class Relay implements Channel {
             Math.max(
                 BlockWriter.MIN_BLOCK_BYTES,
                 lease.requestBytes(requestedBytes * leasedMessageCount) / leasedMessageCount);
+    trimLease();
+    return messageBytes;
+  }
+
+  /**
+   * Limits the lease to {@code fraction} of the budget, and returns the excess without new input.
+   */
+  synchronized void limitLease(double fraction) {
+    maxMessageBytes =
+        Math.clamp(
+            (long) (budgetBytes * fraction) / leasedMessageCount,
+            BlockWriter.MIN_BLOCK_BYTES,
+            getMaxMessageBytes(budgetBytes));
+    if (messageBytes > maxMessageBytes) {
+      outputs.values().forEach(RelayEdge::flushBuffer);
+      var _ = acquireMessageBytes();
+    }
+  }
+
+  private void trimLease() {
     long heldBytes = unreadBytes;
     for (RelayEdge output : outputs.values()) {
       heldBytes += output.getHeldBytes();
     }
-    var _ = lease.trimBytes(Math.max(heldBytes, (long) messageBytes * leasedMessageCount));
-    return messageBytes;
+    long neededBytes = (long) messageBytes * leasedMessageCount;
+    isShrinking = lease.trimBytes(Math.max(heldBytes, neededBytes)) > neededBytes;
   }
 
   /** For the distributor: appends whole blocks to the edge that leads to {@code worker}. */
@@ -265,6 +288,9 @@ final class Relay implements Channel {
           return input.arrivals.isEmpty();
         });
     accepting = false;
+    if (isShrinking) {
+      trimLease();
+    }
     checkCompletion();
   }
 

@@ -61,6 +61,13 @@ final class RelayEdge {
     sendMessages();
   }
 
+  void flushBuffer() {
+    if (buffer.size() > 0) {
+      sealBuffer();
+      sendMessages();
+    }
+  }
+
   void addCredit(int bytes) {
     inFlightCount--;
     heldBytes -= bytes;

@@ -9,12 +9,17 @@ import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
+import dev.trivet.columnar.LongVector;
 import dev.trivet.io.Sizing;
 import dev.trivet.plan.Routing;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,7 +52,7 @@ class ExchangeBudgetTest {
       assertThat(cluster.getTransport(0).getLink().getReceiveBucket().getUsage().bytes())
           .isLessThan(BUDGET_BYTES * 2 / 3 + reserveBytes);
       assertThat(cluster.getLeasedBytes()).isBetween(BUDGET_BYTES / 2L, (long) BUDGET_BYTES);
-      int laneCount = IntStream.range(0, WORKER_COUNT).map(ExchangeCluster::getLaneCount).sum();
+      int laneCount = IntStream.range(0, WORKER_COUNT).map(cluster::getLaneCount).sum();
       for (List<FragmentExchanges> workers : attempts.reversed()) {
         assertThat(countRows(workers.getFirst().openReceivers(1, 0).getFirst()))
             .isEqualTo(laneCount * BYTES_PER_LANE / rowBytes);
@@ -71,6 +76,40 @@ class ExchangeBudgetTest {
             new Sizing(memoryBytes, laneCount), workerCount, workerCount, 4096);
     assertThat(route.messageBytes()).isGreaterThan(minMessageBytes);
     assertThat(route.hopCount()).isEqualTo(expectedHopCount);
+  }
+
+  @Test
+  void aSecondExchangeGetsItsShareAndLeavesTheGrid() {
+    int workerCount = 16;
+    int rowCount = 100_000;
+    try (ExchangeCluster cluster = new ExchangeCluster(workerCount, 1, workerCount * 50_000)) {
+      cluster.setMaxLaneCount(1);
+      cluster.setMinDirectBlockBytes(4096);
+      Routing routing =
+          new Routing.Hash(List.of(), Routing.Owners.SCAN_TASKS, 0, false, List.of(), false);
+      List<Field> fields =
+          Collections.nCopies(2, new Field(DataType.BIGINT, Domain.ANY.withNullable(false)));
+      cluster.runChain(
+          List.of(
+              new ExchangeSpec(1, fields, routing, new int[] {0}),
+              new ExchangeSpec(2, fields, routing, new int[] {1})),
+          task -> generateRandomPairs(task, rowCount));
+      long oneHopBytes = 2L * Long.BYTES * rowCount * (workerCount - 1) / workerCount;
+      assertThat(cluster.getTransport(1).getLink().getSendBucket().getUsage().bytes())
+          .isLessThan(2 * oneHopBytes * 11 / 10);
+    }
+  }
+
+  private static List<Batch> generateRandomPairs(int seed, int rowCount) {
+    Random random = new Random(seed);
+    return Stream.generate(
+            () ->
+                new Batch(
+                    1000,
+                    new LongVector(random.longs(1000).toArray(), null),
+                    new LongVector(random.longs(1000).toArray(), null)))
+        .limit(rowCount / 1000)
+        .toList();
   }
 
   private List<FragmentExchanges> startAttempt(ExchangeCluster cluster, int rowBytes) {

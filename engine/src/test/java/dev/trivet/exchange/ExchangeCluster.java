@@ -11,6 +11,7 @@ import dev.trivet.plan.Routing;
 import dev.trivet.plan.TaskLayout;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,7 @@ final class ExchangeCluster implements AutoCloseable {
   private final TaskLayout layout;
   private final int tasksPerWorker;
   private long attemptId;
+  private int maxLaneCount = 3;
   private boolean compressesBlocks;
   private int minDirectBlockBytes = 500;
 
@@ -54,8 +56,12 @@ final class ExchangeCluster implements AutoCloseable {
   }
 
   /** Workers differ, so that every test covers one lane and several. */
-  static int getLaneCount(int worker) {
-    return worker % 3 == 2 ? 3 : 1;
+  int getLaneCount(int worker) {
+    return worker % 3 == 2 ? maxLaneCount : 1;
+  }
+
+  void setMaxLaneCount(int laneCount) {
+    maxLaneCount = laneCount;
   }
 
   void enableCompression() {
@@ -131,8 +137,11 @@ final class ExchangeCluster implements AutoCloseable {
     int laneCount = getLaneCount(task / tasksPerWorker);
     Queue<Batch> batches = new ConcurrentLinkedQueue<>(input);
     List<BatchReader> sources = Collections.nCopies(laneCount, batches::poll);
+    // As in the executor, a stage's senders are open before its input starts.
+    Iterator<List<BatchSink>> allSenders =
+        specs.stream().map(spec -> exchanges.openSenders(spec.id(), task)).toList().iterator();
     for (ExchangeSpec spec : specs) {
-      List<BatchSink> senders = exchanges.openSenders(spec.id(), task);
+      List<BatchSink> senders = allSenders.next();
       for (int lane = 0; lane < laneCount; lane++) {
         BatchReader source = sources.get(lane);
         BatchSink sender = senders.get(lane);
