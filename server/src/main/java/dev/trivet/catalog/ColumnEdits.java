@@ -37,7 +37,7 @@ final class ColumnEdits {
     List<ColumnLayout> columns = new ArrayList<>(layout.columns());
     List<Integer> oldIndexes = listIndexes(table);
     columns.remove(columnIndex);
-    oldIndexes.remove(columnIndex);
+    oldIndexes.remove(/* index */ columnIndex);
     boolean isKey = layout.keyIndexes().contains(columnIndex);
     return selectColumns(
         table,

@@ -9,6 +9,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowChangeMaintenanceTest extends ClusterFixture {
   private static final String TOTALS = "SELECT count(*) || ' ' || sum(amount) FROM t";
@@ -75,8 +77,9 @@ class RowChangeMaintenanceTest extends ClusterFixture {
     assertThat(runStatement(TOTALS)).containsExactly("9990 1180");
   }
 
-  @Test
-  void constantUpdatesOfDifferentRowsNeitherFailNorStarveCompaction() {
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ"})
+  void constantUpdatesOfDifferentRowsNeitherFailNorStarveCompaction(String isolation) {
     startClusterWithRows(3000);
     Futures.awaitAll(
         IntStream.range(0, 3)
@@ -85,9 +88,9 @@ class RowChangeMaintenanceTest extends ClusterFixture {
                     Futures.supplyAsync(
                         () -> {
                           for (int index = 0; index < 30; index++) {
-                            runStatement(
-                                "UPDATE t SET amount = amount + 1 WHERE id %% 300 = %d"
-                                    .formatted(3 * (index % 20) + part));
+                            executeScript(
+                                "BEGIN ISOLATION LEVEL %s; UPDATE t SET amount = amount + 1 WHERE id %% 300 = %d; COMMIT"
+                                    .formatted(isolation, 3 * (index % 20) + part));
                           }
                           return part;
                         }))
@@ -95,6 +98,20 @@ class RowChangeMaintenanceTest extends ClusterFixture {
     assertThat(Integer.parseInt(runStatement("SELECT load_count FROM system.tables").getFirst()))
         .isLessThan(45);
     assertThat(runStatement(TOTALS)).containsExactly("3000 3900");
+  }
+
+  @Test
+  void repeatableReadThatHasQueriedNothingOutlivesACompaction() throws SQLException {
+    startClusterWithRows(1000);
+    try (Connection connection = cluster.connect()) {
+      Jdbc.execute(
+          connection,
+          "BEGIN ISOLATION LEVEL REPEATABLE READ; PREPARE p AS DELETE FROM t WHERE id <= 10");
+      getClient().splitBuckets();
+      waitForBalance();
+      Jdbc.execute(connection, "EXECUTE p; COMMIT");
+    }
+    assertThat(runStatement(TOTALS)).containsExactly("990 990");
   }
 
   private void startClusterWithRows(int rowCount) {
@@ -123,5 +140,13 @@ class RowChangeMaintenanceTest extends ClusterFixture {
 
   private List<String> runStatement(String sql) {
     return getClient().runStatement(sql, List.of());
+  }
+
+  private void executeScript(String sql) {
+    try (Connection connection = cluster.connect()) {
+      Jdbc.execute(connection, sql);
+    } catch (SQLException error) {
+      throw new AssertionError(sql, error);
+    }
   }
 }

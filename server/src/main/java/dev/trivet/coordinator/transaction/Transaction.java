@@ -51,6 +51,7 @@ public final class Transaction implements AutoCloseable {
   private final List<Load> loads = new ArrayList<>();
   private final List<RowChange> rowChanges = new ArrayList<>();
   private @Nullable CatalogSnapshot firstSnapshot;
+  private boolean hasQueried;
   private boolean ended;
 
   Transaction(Transactions transactions, boolean repeatableRead) {
@@ -88,6 +89,7 @@ public final class Transaction implements AutoCloseable {
 
   /** Records that the current statement queries {@code relationNames} of its {@code snapshot}. */
   public void recordReads(Collection<String> relationNames, CatalogSnapshot snapshot) {
+    hasQueried = true;
     getReadSet().recordReads(relationNames, snapshot.getState().views());
   }
 
@@ -209,13 +211,20 @@ public final class Transaction implements AutoCloseable {
   /** Starts a DELETE or an UPDATE, which must take its snapshot after this returns. */
   public RowChange beginRowChange(Table table, DeletionQueries queries) {
     getReadSet().requireDefinition(table.id());
+    boolean hasFixedSnapshot = repeatableRead && (hasQueried || !stagedChanges.isEmpty());
     // Otherwise a compaction either waits for this transaction, or would outdate its snapshot.
-    if (!repeatableRead
+    if (!hasFixedSnapshot
         && rowChanges.stream().noneMatch(change -> change.getTableId() == table.id())) {
       transactions.applyBackpressure(table.id());
       transactions.getBarrier(table).awaitCompactions();
     }
-    return new RowChange(this, table, queries);
+    RowChange change = new RowChange(this, table, queries);
+    if (!hasFixedSnapshot && firstSnapshot != null) {
+      // No result has come from it yet, so the transaction may as well begin now.
+      firstSnapshot.close();
+      firstSnapshot = null;
+    }
+    return change;
   }
 
   /** Begins a load like {@code load}, which is not finished, and then aborts that. */
