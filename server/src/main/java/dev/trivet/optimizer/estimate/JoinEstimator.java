@@ -31,9 +31,6 @@ public final class JoinEstimator {
   private static final Set<String> ORDER_COMPARISONS = Set.of("<", "<=", ">", ">=");
   private static final double MIN_ANTI_JOIN_FRACTION = 0.1;
 
-  /** Distinct counts are sketches; a key space is larger than another only beyond this ratio. */
-  private static final double KEY_SPACE_TOLERANCE = 1.1;
-
   private final JoinGraph graph;
   private final List<Estimate> inputs;
   private final JoinCorrections corrections;
@@ -310,39 +307,10 @@ public final class JoinEstimator {
   }
 
   private double computeCompositeKeyFactor(int first, int second) {
-    return computeCompositeKeyFactor(
+    return selectivity.computeCompositeKeyFactor(
         graph.findInnerKeys(1L << first, 1L << second),
         inputs.get(first).unfilteredRowCount(),
         inputs.get(second).unfilteredRowCount());
-  }
-
-  /**
-   * A composite key has no more values than the table that it references has rows. That table is
-   * the one with the larger key space or, if the two are equal, the smaller one.
-   */
-  private double computeCompositeKeyFactor(
-      List<Predicates.Equality> keys, double leftRowCount, double rightRowCount) {
-    if (keys.size() < 2) {
-      return 1;
-    }
-    double leftKeySpace = 1;
-    double rightKeySpace = 1;
-    double independentKeySpace = 1;
-    double largestKey = 1;
-    for (Predicates.Equality key : keys) {
-      double left = describe(key.left()).keySpaceSize();
-      double right = describe(key.right()).keySpaceSize();
-      leftKeySpace *= left;
-      rightKeySpace *= right;
-      independentKeySpace *= Math.max(left, right);
-      largestKey = Math.max(largestKey, Math.max(left, right));
-    }
-    double referencedRowCount = Math.min(leftRowCount, rightRowCount);
-    if (Math.max(leftKeySpace, rightKeySpace)
-        > KEY_SPACE_TOLERANCE * Math.min(leftKeySpace, rightKeySpace)) {
-      referencedRowCount = leftKeySpace > rightKeySpace ? leftRowCount : rightRowCount;
-    }
-    return Math.max(1, independentKeySpace / Math.max(referencedRowCount, largestKey));
   }
 
   /** Returns what joining an input multiplies the row count by, before keys and conditions. */
@@ -391,7 +359,8 @@ public final class JoinEstimator {
             .filter(other -> JoinGraph.contains(join.requiredMask(), 1L << other))
             .mapToDouble(other -> inputs.get(other).unfilteredRowCount())
             .reduce(1, (first, second) -> first * second);
-    double keyFactor = computeCompositeKeyFactor(keys, leftRowCount, input.unfilteredRowCount());
+    double keyFactor =
+        selectivity.computeCompositeKeyFactor(keys, leftRowCount, input.unfilteredRowCount());
     return new Matches(
         keyFactor * countPerRow, Math.min(1, keyFactor * Math.min(coveredFraction, countPerRow)));
   }

@@ -5,15 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
-import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
-import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
-import dev.trivet.columnar.TrivetException;
-import dev.trivet.columnar.Vector;
-import dev.trivet.expression.ExpressionCompiler;
-import dev.trivet.expression.ExpressionProperties;
-import dev.trivet.io.Futures;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -48,11 +41,6 @@ public final class ScanEstimator {
   private static final int MIN_MATCH_COUNT = 8;
 
   /**
-   * A sample has seen nearly all values of an expression once each has this many rows on average.
-   */
-  private static final int MIN_ROWS_PER_SAMPLED_VALUE = 4;
-
-  /**
    * Distinct counts are sketches, so a unique column's count can be a little below the row count.
    */
   public static final double MIN_UNIQUE_FRACTION = 0.93;
@@ -66,7 +54,7 @@ public final class ScanEstimator {
   private final Map<Column, ColumnEstimate> unfiltered = new HashMap<>();
   private final Map<Expression, Double> selectivities = new HashMap<>();
   private final Map<Set<Column>, Double> combinationCounts = new HashMap<>();
-  private final Map<Expression, Double> sampledCounts = new HashMap<>();
+  private final ScanSample evaluator;
 
   ScanEstimator(Scan scan, Table table, Batch tableSample) {
     this.scan = scan;
@@ -76,6 +64,7 @@ public final class ScanEstimator {
         tableSample.selectColumns(
             scan.columns().stream().mapToInt(ScanColumn::storageIndex).toArray());
     columns = scan.columns().stream().map(ScanColumn::column).toList();
+    evaluator = new ScanSample(sample, columns, isSampleComplete());
     conjuncts = Expressions.splitConjuncts(scan.filter());
     scan.columns().forEach(column -> unfiltered.put(column.column(), describeStoredColumn(column)));
   }
@@ -155,36 +144,6 @@ public final class ScanEstimator {
   }
 
   /**
-   * Returns the distinct values of an expression over this scan's columns, if the sample repeats
-   * them often enough to count them, and otherwise infinity.
-   */
-  double countSampledValues(Expression expression) {
-    Set<Column> read = Expressions.findColumns(expression);
-    if (read.isEmpty()
-        || !unfiltered.keySet().containsAll(read)
-        || sample.rowCount() == 0
-        || ExpressionProperties.isVolatile(expression)) {
-      return Double.POSITIVE_INFINITY;
-    }
-    return sampledCounts.computeIfAbsent(expression, this::evaluateAndCount);
-  }
-
-  private double evaluateAndCount(Expression expression) {
-    try {
-      Vector values = ExpressionCompiler.evaluateSample(expression, columns, sample);
-      double count =
-          countDistinctValues(new Batch(sample.rowCount(), values), 0, expression.type());
-      return isSampleComplete() || count * MIN_ROWS_PER_SAMPLED_VALUE <= sample.rowCount()
-          ? count
-          : Double.POSITIVE_INFINITY;
-    } catch (TrivetException _) {
-      Futures.checkInterrupted();
-      // The scan's filter or a CASE may keep the failing rows from the expression.
-      return Double.POSITIVE_INFINITY;
-    }
-  }
-
-  /**
    * Returns the combinations that {@code keys} could have in the table, given how they depend on
    * each other.
    */
@@ -203,14 +162,18 @@ public final class ScanEstimator {
 
   /** Returns the sample rows that pass the filter, with the scan's columns; all if it fails. */
   Batch getMatchingSampleRows() {
-    int[] matches = selectSampleRows(scan.filter());
+    int[] matches = evaluator.selectRows(scan.filter());
     return matches == null
         ? sample
         : new BatchGatherer(columns.size()).filter(sample, matches, matches.length);
   }
 
+  double countSampledValues(Expression expression) {
+    return evaluator.countValues(expression);
+  }
+
   Estimate estimate() {
-    int[] matches = selectSampleRows(scan.filter());
+    int[] matches = evaluator.selectRows(scan.filter());
     boolean isReliable =
         matches != null && (matches.length >= MIN_MATCH_COUNT || isSampleComplete());
     double selectivity = multiplySelectivities(conjuncts);
@@ -284,13 +247,15 @@ public final class ScanEstimator {
     double distinctCount = keySpaceSize * (1 - Math.pow(1 - keptFraction, rowsPerValue));
     ColumnEstimate.Range range = stored.range();
     if (!conjuncts.isEmpty() && matchingRows != null && isSampleComplete()) {
-      distinctCount = countDistinctValues(matchingRows, column.findIndex(columns), column.type());
+      distinctCount =
+          ScanSample.countDistinctValues(matchingRows, column.findIndex(columns), column.type());
     }
     if (!conjuncts.isEmpty() && range != null) {
       range =
-          findRange(column, range, matchingRows == null ? selectByRarestConjuncts() : matchingRows);
+          evaluator.findRange(
+              column, range, matchingRows == null ? selectByRarestConjuncts() : matchingRows);
     }
-    if (range != null && rowsPerValue >= MIN_ROWS_PER_SAMPLED_VALUE) {
+    if (range != null && rowsPerValue >= ScanSample.MIN_ROWS_PER_SAMPLED_VALUE) {
       // A filter on the day leaves few years.
       distinctCount = Math.min(distinctCount, range.getLength());
     }
@@ -325,7 +290,7 @@ public final class ScanEstimator {
   private Batch selectByRarestConjuncts() {
     int[] fewest = null;
     for (List<Expression> group : groupByColumns(conjuncts)) {
-      int[] matches = selectSampleRows(Expressions.combineConjuncts(group));
+      int[] matches = evaluator.selectRows(Expressions.combineConjuncts(group));
       if (matches != null
           && matches.length > 1
           && (fewest == null || matches.length < fewest.length)) {
@@ -337,34 +302,8 @@ public final class ScanEstimator {
         : new BatchGatherer(columns.size()).filter(sample, fewest, fewest.length);
   }
 
-  /**
-   * Returns the range of the sampled {@code rows}, widened by the mean gap between their values.
-   */
-  private ColumnEstimate.@Nullable Range findRange(
-      Column column, ColumnEstimate.Range stored, Batch rows) {
-    LongVector vector = (LongVector) rows.getColumn(column.findIndex(columns));
-    LongSummaryStatistics values =
-        IntStream.range(0, rows.rowCount())
-            .filter(row -> !vector.isNull(row))
-            .mapToLong(row -> vector.values()[row])
-            .summaryStatistics();
-    if (values.getCount() == 0) {
-      return null;
-    }
-    double minimum = (double) values.getMin();
-    double maximum = (double) values.getMax();
-    double gap = isSampleComplete() ? 0 : (maximum - minimum) / Math.max(1, rows.rowCount() - 1);
-    return new ColumnEstimate.Range(
-        Math.max(stored.minimum(), minimum - gap), Math.min(stored.maximum(), maximum + gap));
-  }
-
-  private static double countDistinctValues(Batch rows, int index, DataType type) {
-    long[] hashes = new KeyHasher(List.of(type), new int[] {index}).hash(rows);
-    return (double) Arrays.stream(hashes, 0, rows.rowCount()).distinct().count();
-  }
-
   private double estimateConjunct(Expression conjunct) {
-    int[] matches = selectSampleRows(conjunct);
+    int[] matches = evaluator.selectRows(conjunct);
     if (matches != null && matches.length > 0) {
       return (double) matches.length / sample.rowCount();
     }
@@ -373,22 +312,6 @@ public final class ScanEstimator {
             .estimate(conjunct);
     double limit = matches == null ? 1 : 0.5 / Math.max(1, sample.rowCount());
     return Math.max(Math.min(guess, limit), 0.5 / getTableRowCount());
-  }
-
-  /** Returns null if {@code predicate} fails on the sample, as a term that another guards can. */
-  private int @Nullable [] selectSampleRows(Expression predicate) {
-    int[] selection = IntStream.range(0, sample.rowCount()).toArray();
-    if (predicate.equals(Constant.TRUE) || selection.length == 0) {
-      return selection;
-    }
-    try {
-      return Arrays.copyOf(
-          selection,
-          ExpressionCompiler.compileFilter(predicate, columns).select(sample, selection));
-    } catch (TrivetException _) {
-      Futures.checkInterrupted();
-      return null;
-    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.trivet.optimizer.estimate;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.And;
@@ -33,6 +34,9 @@ final class Selectivity {
    * suggest.
    */
   static final double MIN_GUESSED_SELECTIVITY = 0.1;
+
+  /** Distinct counts are sketches; a key space is larger than another only beyond this ratio. */
+  private static final double KEY_SPACE_TOLERANCE = 1.1;
 
   private final Function<Column, ColumnEstimate> columns;
 
@@ -190,5 +194,34 @@ final class Selectivity {
         / Math.max(
             describe(call.arguments().getFirst()).keySpaceSize(),
             describe(call.arguments().getLast()).keySpaceSize());
+  }
+
+  /**
+   * A composite key has no more values than the table that it references has rows. That table is
+   * the one with the larger key space or, if the two are equal, the smaller one.
+   */
+  double computeCompositeKeyFactor(
+      List<Predicates.Equality> keys, double leftRowCount, double rightRowCount) {
+    if (keys.size() < 2) {
+      return 1;
+    }
+    double leftKeySpace = 1;
+    double rightKeySpace = 1;
+    double independentKeySpace = 1;
+    double largestKey = 1;
+    for (Predicates.Equality key : keys) {
+      double left = describe(key.left()).keySpaceSize();
+      double right = describe(key.right()).keySpaceSize();
+      leftKeySpace *= left;
+      rightKeySpace *= right;
+      independentKeySpace *= Math.max(left, right);
+      largestKey = Math.max(largestKey, Math.max(left, right));
+    }
+    double referencedRowCount = Math.min(leftRowCount, rightRowCount);
+    if (Math.max(leftKeySpace, rightKeySpace)
+        > KEY_SPACE_TOLERANCE * Math.min(leftKeySpace, rightKeySpace)) {
+      referencedRowCount = leftKeySpace > rightKeySpace ? leftRowCount : rightRowCount;
+    }
+    return Math.max(1, independentKeySpace / Math.max(referencedRowCount, largestKey));
   }
 }
