@@ -42,6 +42,9 @@ final class LogicalForms {
    */
   private static final double MIN_INLINED_ROW_FRACTION = 0.25;
 
+  /** Rewrites copy subplans and each form costs a search, so a larger plan runs as it is. */
+  private static final int MAX_REWRITTEN_NODE_COUNT = 1000;
+
   private final PlanNode boundRoot;
   private final List<Column> resultColumns;
   private final ColumnAllocator allocator;
@@ -194,7 +197,8 @@ final class LogicalForms {
      */
     Choice improveChoice(
         Choice best, PlanNode plan, Function<PlanNode, PlanSearch.Result> searcher) {
-      if (!settings.allows(optimization)) {
+      if (!settings.allows(optimization)
+          || Plans.findNodes(plan, PlanNode.class).size() > MAX_REWRITTEN_NODE_COUNT) {
         return best;
       }
       return forms

@@ -48,6 +48,7 @@ public final class Estimator {
   private final Map<Column, Expression> sourceColumns = new HashMap<>();
 
   private final List<Reduction> reductions = new ArrayList<>();
+  private final Map<Column, ScanEstimator> scansByColumn = new HashMap<>();
   private final Map<Long, Batch> samples = new HashMap<>();
   private final IdentityHashMap<PlanNode, Estimate> estimates = new IdentityHashMap<>();
   private final IdentityHashMap<Scan, ScanEstimator> scans = new IdentityHashMap<>();
@@ -114,7 +115,13 @@ public final class Estimator {
   public ScanEstimator getScanEstimator(Scan scan) {
     Table table = snapshot.getTable(scan.tableId());
     Batch sample = samples.computeIfAbsent(table.id(), _ -> table.statistics().decodeSample());
-    return scans.computeIfAbsent(scan, _ -> new ScanEstimator(scan, table, sample));
+    return scans.computeIfAbsent(
+        scan,
+        _ -> {
+          ScanEstimator estimator = new ScanEstimator(scan, table, sample);
+          scan.columns().forEach(column -> scansByColumn.putIfAbsent(column.column(), estimator));
+          return estimator;
+        });
   }
 
   /**
@@ -181,9 +188,9 @@ public final class Estimator {
 
   private double countSampledValues(Expression expression) {
     Expression stored = Expressions.substitute(expression, sourceColumns);
-    return scans.values().stream()
-        .mapToDouble(scan -> scan.countSampledValues(stored))
-        .reduce(Double.POSITIVE_INFINITY, Math::min);
+    ScanEstimator scan =
+        scansByColumn.get(Expressions.findColumns(stored).stream().findFirst().orElse(null));
+    return scan == null ? Double.POSITIVE_INFINITY : scan.countSampledValues(stored);
   }
 
   private Estimate addPackedBits(PlanNode node, Estimate estimate) {
