@@ -133,6 +133,24 @@ class SubqueryPlanTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"LEFT", "FULL"})
+  void keepsNullExtendedKeysLocalEvenIfEveryRowIsExpectedToMatch(String type) {
+    String key = type.equals("LEFT") ? "b.basket_id" : "s.basket_id";
+    OptimizedPlan plan =
+        SILTMARK
+            .withSetting("join_distribution", "repartition")
+            .withSetting("disabled_optimizations", "eager_aggregation")
+            .plan(
+                "SELECT reason FROM sales s "
+                    + type
+                    + " JOIN baskets b USING (basket_id) LEFT JOIN returns r ON r.basket_id = "
+                    + key);
+    assertThat(findNodes(plan, Exchange.class))
+        .anyMatch(
+            exchange -> exchange.routing() instanceof Routing.Hash hash && hash.nullKeysLocal());
+  }
+
   @Test
   void findsTheHotKeysOfAWindowsOutput() {
     OptimizedPlan plan =

@@ -19,7 +19,7 @@ final class StatementLimitTest {
         Connection connection = cluster.connect()) {
       SqlFile.execute(connection, "CREATE TABLE t AS SELECT k FROM generate_series(0, 1) k");
       String branches =
-          "WHEN (SELECT max(1 / b.k) FROM t b WHERE b.k = a.k) > 5 THEN 1 ".repeat(15);
+          "WHEN (SELECT max(1 / b.k) FROM t b WHERE b.k + 0 = a.k) > 5 THEN 1 ".repeat(15);
       assertThat(
               SqlFile.execute(
                       connection, "SELECT CASE " + branches + "END FROM t a WHERE abs(k) = 1")

@@ -168,7 +168,7 @@ public record ColumnEstimate(
     return new ColumnEstimate(
         distinctCount,
         Math.max(distinctCount, largest.keySpaceSize),
-        largest.nullFraction,
+        alternatives.stream().mapToDouble(ColumnEstimate::nullFraction).max().orElseThrow(),
         null,
         largest.averageLength,
         List.of(),

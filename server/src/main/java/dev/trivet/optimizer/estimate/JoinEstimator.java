@@ -3,6 +3,7 @@ package dev.trivet.optimizer.estimate;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Project;
@@ -30,6 +31,7 @@ public final class JoinEstimator {
   private static final double PESSIMISTIC_FACTOR = 8;
   private static final Set<String> ORDER_COMPARISONS = Set.of("<", "<=", ">", ">=");
   private static final double MIN_ANTI_JOIN_FRACTION = 0.1;
+  private static final double MAX_MATCHED_FRACTION = 0.999;
 
   private final JoinGraph graph;
   private final List<Estimate> inputs;
@@ -368,8 +370,21 @@ public final class JoinEstimator {
   private void markUnmatchedRows(Map<Column, ColumnEstimate> columns) {
     for (int index = 0; index < inputs.size(); index++) {
       JoinGraph.DependentJoin join = graph.inputs().get(index).dependentJoin();
+      if (join != null && join.type() == JoinType.FULL) {
+        inputs
+            .getFirst()
+            .columns()
+            .forEach(
+                (column, estimate) ->
+                    columns.put(
+                        column,
+                        estimate.withNullFraction(
+                            Math.max(1 - MAX_MATCHED_FRACTION, estimate.nullFraction()))));
+      }
       if (join != null) {
-        double matchedFraction = estimateMatches(index, join).matchedFraction();
+        // Only a key that is expected to have NULLs keeps them from meeting on one task.
+        double matchedFraction =
+            Math.min(MAX_MATCHED_FRACTION, estimateMatches(index, join).matchedFraction());
         inputs
             .get(index)
             .columns()

@@ -62,7 +62,8 @@ final class JoinExchanges {
       columns.add(operand.column());
       equalIds.add(operand.equalIds());
 
-      hasNulls |= operand.estimate().nullFraction() > 0;
+      hasNulls |=
+          operand.estimate().nullFraction() > 0 || !(operand.definition() instanceof Column);
       nullSafe |= key.nullSafe();
     }
     boolean nullKeysLocal = hasNulls && !nullSafe;

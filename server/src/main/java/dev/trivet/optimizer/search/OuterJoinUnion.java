@@ -3,6 +3,7 @@ package dev.trivet.optimizer.search;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.ColumnAllocator;
+import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Join;
@@ -31,13 +32,21 @@ public final class OuterJoinUnion {
       PlanNode root, Estimator estimator, ColumnAllocator allocator, boolean isForced) {
     for (Join join : Plans.findNodes(root, Join.class)) {
       if (join.type() == JoinType.LEFT
-          && (isForced || hasSmallLeftSide(join, estimator))
+          && ((isForced && !hasCrossJoin(join.left())) || hasSmallLeftSide(join, estimator))
           && PlanProperties.isRepeatable(join)) {
         PlanNode union = createUnion(join, estimator, allocator);
         return PlanNodes.transformBottomUp(root, node -> node.equals(join) ? union : node);
       }
     }
     return null;
+  }
+
+  /**
+   * The conditions of a cross join may lie above the outer join, and the union would cut them off.
+   */
+  private static boolean hasCrossJoin(PlanNode node) {
+    return Plans.findNodes(node, Join.class).stream()
+        .anyMatch(join -> join.residual().equals(Constant.TRUE));
   }
 
   private static boolean hasSmallLeftSide(Join join, Estimator estimator) {
