@@ -114,7 +114,8 @@ final class KeyFormat {
     DataType type = fields.get(key).type();
     int count = 0;
     for (int row = 1; row < rowCount; row++) {
-      count += Keys.compare(type, values, row - 1, values, row) == 0 ? 0 : 1;
+      boolean hasNull = values.isNull(row - 1) || values.isNull(row);
+      count += hasNull || Keys.compare(type, values, row - 1, values, row) == 0 ? 0 : 1;
     }
     return count;
   }
