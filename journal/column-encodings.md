@@ -72,6 +72,30 @@ Wrong guess, again: that the entropy decoder was the slow part. Uniform keys and
 17 bits or more, so every group of four failed its width test and fell back to the general bit reader.
 Siltmark's columns had never taken that path.
 
+## Decoding beside joins
+
+With everything cached, on two workers of 4 lanes at scale factor 30, scans took 34% of the CPU time of the
+12 queries, and the entropy decoder alone 19%. That was about three times its time in
+[DecodeKernels.java](DecodeKernels.java). Joins evict a column's 32 KB table between two pages, and the
+decoder's loads depend on each other, so it waited for each miss in turn. `-Dmisses=16000` reproduces that.
+
+| Change, by itself | Before | After |
+|---|---|---|
+| Load the table and the page into the cache first: `product_id` among misses, ns a row | 2.89 | 1.92 |
+| The same in eight queries: the decoder's profile samples; all samples | 2,132; 9,627 | 1,483; 8,981 |
+| Keep the four table entries in registers, in place of the states: `product_id` | 1.80 | 1.64 |
+| Bins and offsets only for the selected 5% of rows: `net_amount` | 2.94 | 2.28 |
+| The same at 30%, so the threshold is 25% | 2.94 | 2.98 |
+| Fill long runs: `sale_date` | 0.42 | 0.10 |
+| One load for each gamma code (reverted), and one label for each symbol: the header of `product_id` | 0.33 | 0.35 |
+
+Filters also test a column of runs once per run. That was not timed by itself.
+
+The decoder's roofline is its dependency chain: a table load, up to three shifts, a mask and an addition
+take about 11 cycles for four values, and it needs 14 (1.2 ns a value). Without its stores it was no faster.
+Nor were two interleaved pages (1.2 to 1.5 ns), whose eight states do not fit the registers, or 16 pages in
+a vector ([vector-api.md](vector-api.md)). More needs another format, such as two values for each symbol.
+
 ## Correlated columns
 
 `lot_id` is 40 times `product_id` plus a weekly base plus a number below 40. Alone it takes 16.9

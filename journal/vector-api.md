@@ -40,4 +40,9 @@ No kernel uses it.
 Wrong guess: that the workers' reduced inlining ([jvm-options.md](jvm-options.md)) would break the API's
 intrinsics. The first two kernels ran at 0.27 and 0.13 ns with those options.
 
-It is worth another trial on dedicated machines with long-lived workers, if filters come to lead a profile.
+## Long-lived workers
+
+Warm-up does not matter on workers with many lanes, so scans were profiled there again. Testing runtime
+filters and compacting their results took under 1% of the 12 queries' CPU time, and the entropy decoder 19%.
+A decoder with one page in each of 16 vector lanes took 1.52 ns a value, before transposing its output,
+against 1.17 ns for the plain loop: it needs two gathers for every 16 values. So scans still do not use the API.

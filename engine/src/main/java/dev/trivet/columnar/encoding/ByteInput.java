@@ -72,17 +72,9 @@ public final class ByteInput {
   }
 
   long readGamma() {
-    long bits = BitPacking.loadBits(data, position, bitOffset);
-    int width = Long.numberOfTrailingZeros(bits);
-    if (2 * width <= BitPacking.MAX_SINGLE_LOAD_WIDTH) {
-      // No branch on the width, which is unpredictable. Width 0 has no leading bit, and is 0.
-      long leadingBit = (1L << width) >>> 1;
-      skipBits(Math.max(1, 2 * width));
-      return leadingBit | ((bits >>> (width + 1)) & (((1L << width) - 1) >>> 1));
-    }
-    width = Long.numberOfTrailingZeros(BitPacking.readField(data, position, bitOffset, 64));
+    int width = Long.numberOfTrailingZeros(BitPacking.readField(data, position, bitOffset, 64));
     skipBits(width + 1);
-    return (1L << (width - 1)) | readBits(width - 1);
+    return width <= 1 ? width : (1L << (width - 1)) | readBits(width - 1);
   }
 
   void alignToByte() {
