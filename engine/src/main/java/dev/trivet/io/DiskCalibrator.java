@@ -71,6 +71,7 @@ final class DiskCalibrator {
   /** Writes random bytes, which no file system can compress, for the duration of one phase. */
   private void fillFile(DiskFile file) {
     long deadlineNanos = clock.getNanoTime() + PHASE_DURATION.toNanos();
+    long maxBytes = Math.min(MAX_FILE_BYTES, disk.getRoot().toFile().getUsableSpace() / 8);
     byte[] block = new byte[0];
     do {
       int length =
@@ -83,7 +84,7 @@ final class DiskCalibrator {
         random.nextBytes(block);
       }
       file.append(block, account);
-    } while (file.getSize() < MAX_FILE_BYTES && clock.getNanoTime() < deadlineNanos);
+    } while (file.getSize() < maxBytes && clock.getNanoTime() < deadlineNanos);
   }
 
   /** Queues all reads at once, and returns the seconds per read of those that finish in time. */
