@@ -57,3 +57,12 @@ at a time, and a seal refuses an index above 1 GB before it commits.
 In `CompactorTest`'s simulation, 1,000 loads with sections of 4 MB stay below 25 loads, and a row is
 rewritten fewer than four times; before, none merged. The limit of 256 MB is computed from the seek cost, not
 measured. Large merges have their own thread, because one can take minutes while inserts need small ones.
+
+## Migration
+
+A cluster that 7026cb3 loaded at scale factor 7.5 was rewritten in about 100 s while queries ran, and their
+answers were verified. It then matched a fresh load into 128 buckets: q06 3.96 s, q10 3.74 s. Buckets never
+merge, so an old cluster of few workers does not get the gain of 32 buckets.
+
+Wrong guess: that ending the large tier's lease after each table would bound the space. The directory still
+grew from 1.5 to 2.9 GB, because all other tables were rewritten during the lease of `sales`.
