@@ -1,5 +1,7 @@
 # The join table
 
+The design for one lane. [shared-join-table.md](shared-join-table.md) continues it.
+
 ## Problem
 
 A profile of q01 and q02 on four unthrottled workers put 35 to 40% of a worker's samples in the join,

@@ -37,3 +37,18 @@ takes 1.19 s.
 
 Rows that a free filter drops are still left out of the row estimates. The search puts a selective
 replicated join first in any case, so this changes the predicted CPU time and seldom the order.
+
+## Large filters
+
+Filters were dropped above 2.1M keys on any node, and a global one sent each key in full: 20 bytes for a
+text code. The limit now follows memory, and all lanes fill a filter of over a million keys.
+
+| How a global filter travels | Bits a key | Cost |
+|---|---|---|
+| The keys | 27 to 160 | |
+| Each task's part of a Bloom filter | 12 | Needs build rows partitioned by just these keys, or one more exchange; loses the exact bitmap |
+| **Sorted gaps of values, or of 36 hash bits** | under 18 | Every worker still inserts every key |
+
+The gaps were measured with 2M keys on 240 tasks; the second option was not built. A task's hashes lie in
+its own ranges, so their gaps are as small as those of all hashes together, without the sender knowing the
+partitioning. By calculation, 50M keys then take under 0.1 s of a real link.

@@ -51,7 +51,7 @@ record WorkerHeap(long memoryBytes, int laneCount) {
     return List.of(
         "-XX:+UseG1GC",
         "-XX:MaxGCPauseMillis=30",
-        // A region wastes up to one of a hash table's 1 MB pages.
+        // Large regions keep most buffers from being humongous objects, which take whole regions.
         formatSize(
             "-XX:G1HeapRegionSize=",
             Math.min(MAX_REGION_BYTES, Long.highestOneBit(heapBytes / MIN_REGION_COUNT))),
