@@ -90,3 +90,37 @@ would each compile thousands of methods that they hardly run.
 A worker's initial heap used to equal its maximum. Eight workers with `memory_bytes` of 6 GB then grew to
 9 GB each, since the old generation fills before it is collected. The initial heap is now at most four
 times the young generation, which changes nothing for small workers.
+
+## Heap and collector of large workers
+
+A heap of 1.5 times `memory_bytes` does not fit a 64 GB node with a pool of 48 GB, and the parallel collector
+stops all threads for as long as the live data takes. This replaces the initial heap of the last paragraph.
+
+Two unthrottled workers of four lanes and 6 GB on 8 cores, scale factor 7.5, random layout, cache on. Two extra
+queries fill the pool: an aggregate of 228M groups, which spills, and a self-join of 228M rows. Each row is one
+cluster start, with the mean seconds of two runs after a warm-up. Pauses include the time to reach the safepoint.
+
+| Collector | Aggregate | Join | q01 | q02 | q07 | q11 | Longest pause (ms): Siltmark; all | Resident over `memory_bytes` |
+|---|---|---|---|---|---|---|---|---|
+| Parallel, 1.5 times the pool | 32.4 | 12.3 | 0.87 | 1.86 | 1.32 | 2.67 | 500; 1,127 | 1.57 |
+| **G1, 1.17 times** | 28.0 | 7.7 | 0.71 | 1.53 | 1.25 | 1.63 | 30; 536 | 1.23 |
+| ZGC, the same heap | 21.9 | 9.3 | 0.80 | 1.61 | 1.23 | 1.63 | 5; 178 | 1.28 |
+| Shenandoah, the same heap | over 60 | 21.4 | 1.91 | 2.47 | 1.81 | 2.26 | 2; 569 | 1.24 |
+| G1, a later build whose aggregates have no array over 1M groups | 29.7 | 7.8 | 0.76 | 1.59 | 1.41 | 1.79 | 21; 468 | 1.23 |
+
+Shenandoah's join spilled and its queries used half the cores, so that start probably had other plans, and its
+times say little about the collector. ZGC has the shortest pauses, but exceeds 1.25 times the pool, was a fifth
+slower on the large join, and gets huge pages only where shared memory has them, which is not the default.
+
+The long pauses come from large arrays, not from marking. Allocating and copying an array of several hundred MB
+cannot be interrupted, and delayed safepoints by up to 620 ms; an earlier build once paused for 1,480 ms. Sorts
+still have such arrays. The parallel collector's first aggregate spent a third of its CPU time in the kernel,
+clearing new pages. The heap now never shrinks, so each page faults once. `-XX:+AlwaysPreTouch` is not the default,
+because it commits all memory of every worker of a development cluster.
+
+## Longer pauses of the event loop: rejected
+
+60 workers on 8 cores, with 3 MB of exchange buffers for the block size of 240, ran q02, q05, q07, q11 and q12. Of
+their CPU time since the start, lanes took 44%, event loops 23%, C2 13% and C1 11%. The event loop's profile is
+flat, and two thirds of it is Java code. Pausing it for up to 32 ms in place of 8 saved 6% of the queries' CPU
+time, but they took 14% longer. One trial each, and the second was partly profiled.

@@ -27,6 +27,11 @@ off, on a heavily loaded host. One run each.
 | Sender's clock; 10 ms of buffer for each socket | 2 | 9.6 to 19.3 | 18.9 | 9.4 to 9.6 | 28 to 34 | 0.11; 0.21 |
 | Receiver's clock | 4 | 19.5 to 19.7 | 16.4 to 18.3 | 9.1 to 9.5 | 31 to 32 | 0.10; 0.58 |
 | 10 ms for all sockets together (host at three times its cores) | 4 | 17.3 to 19.7 | 12.4 to 18.2 | 8.5 to 10.5 | 26 to 36 | 0.11; 0.40 |
+| The same, on 8 idle cores | 4 | 19.2 to 19.8 | 19.5 to 20.8 | 6.4 to 9.0, and one at 20.8 | 21 to 33 | 0.09; 0.63 |
+
+So calibration is accurate, but one query does not always track a changed cap: a worker that the plan gives little
+to send is never saturated. With four workers a short query passes a long one no faster than before. The cause is
+not known; retransmission timeouts after the shaper's drops, and the short query's small leases, are candidates.
 
 Two wrong rates were exact multiples. Half: two workers probe each other at once, and each one's replies waited
 behind its own probe data. The receiver now reports arrival times. Double: a worker's calls to itself passed through
