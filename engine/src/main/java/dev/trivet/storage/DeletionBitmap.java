@@ -5,18 +5,14 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.encoding.ChunkEncoder;
 import dev.trivet.io.Futures;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** The deleted rows of consecutive pages of one section: one bit for each row. */
 final class DeletionBitmap {
   static final int WORDS_PER_PAGE = ChunkEncoder.PAGE_ROW_COUNT / Long.SIZE;
-
-  private static final int[] READ_COLUMNS = {
-    Deletions.SECTION_KEY_COLUMN,
-    Deletions.LOAD_ID_COLUMN,
-    Deletions.WORD_INDEX_COLUMN,
-    Deletions.ROW_BITS_COLUMN
-  };
 
   /** Passes the rows of a NOT NULL column from {@code minimum} to {@code maximum}. */
   private record RangeFilter(int column, long minimum, long maximum) implements ScanFilter {
@@ -64,11 +60,17 @@ final class DeletionBitmap {
     long loadId = section.load().loadId();
     long key = section.getSectionKey(scan.table());
     TableVersion table = scan.table().selectDeletionLoads(section.load().deletions().loadIds());
+    List<CompletableFuture<Map<SharedDeletions.Target, Batch>>> sharedReads =
+        table.loads().stream()
+            .filter(SharedDeletions::isSmall)
+            .map(load -> resources.deletions().readWords(scan, resources, table, load, key))
+            .toList();
     ScanRequest request =
         new ScanRequest(
-            table,
+            table.withLoads(
+                table.loads().stream().filter(load -> !SharedDeletions.isSmall(load)).toList()),
             new int[] {Deletions.findBucket(key, table.bucketCount())},
-            READ_COLUMNS,
+            listReadColumns(),
             List.of(
                 new RangeFilter(Deletions.LOAD_ID_COLUMN, loadId, loadId),
                 new RangeFilter(Deletions.SECTION_KEY_COLUMN, key, key),
@@ -77,17 +79,27 @@ final class DeletionBitmap {
             Batch.DEFAULT_ROW_COUNT,
             scan.usesCache(),
             scan.account());
-    TableScan reader = TableScan.open(request, resources);
+    TableScan reader =
+        request.table().loads().isEmpty() ? null : TableScan.open(request, resources);
     return Futures.supplyAsync(
         () -> {
           try (reader) {
             DeletionBitmap bitmap = new DeletionBitmap(startWord, endWord);
-            for (Batch batch; (batch = reader.read()) != null; ) {
+            for (Batch batch; reader != null && (batch = reader.read()) != null; ) {
               bitmap.addWords(batch);
             }
+            var target = new SharedDeletions.Target(loadId, key);
+            Futures.awaitAll(sharedReads).stream()
+                .map(shared -> shared.get(target))
+                .filter(Objects::nonNull)
+                .forEach(bitmap::addWords);
             return bitmap;
           }
         });
+  }
+
+  static int[] listReadColumns() {
+    return IntStream.rangeClosed(Deletions.SECTION_KEY_COLUMN, Deletions.ROW_BITS_COLUMN).toArray();
   }
 
   /** Returns the deleted rows of the page that starts at {@code pageWord}. */

@@ -17,7 +17,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -37,7 +36,7 @@ final class LoadCompactor {
 
   private record LoadScan(StoredLoad load, int bucketCount, long bytes, TableScan reader) {}
 
-  private final Function<ScanRequest, TableScan> openScan;
+  private final ScanResources scanResources;
   private final Set<Long> runningLoadIds = ConcurrentHashMap.newKeySet();
   private final StagingArea staging;
   private final LoadSealer sealer;
@@ -45,12 +44,12 @@ final class LoadCompactor {
   private final IoAccount account;
 
   LoadCompactor(
-      Function<ScanRequest, TableScan> openScan,
+      ScanResources scanResources,
       StagingArea staging,
       LoadSealer sealer,
       Sizing sizing,
       IoAccount account) {
-    this.openScan = openScan;
+    this.scanResources = scanResources;
     this.staging = staging;
     this.sealer = sealer;
     this.sizing = sizing;
@@ -115,6 +114,7 @@ final class LoadCompactor {
   private final class Compaction {
     private final Clock clock = Clock.getSystemClock();
     private final long startNanos = clock.getNanoTime();
+    private final ScanResources resources = scanResources.withNewDeletions();
     private final Deque<LoadScan> scans = new ArrayDeque<>();
     private final CompactLoads request;
     private final BucketSet ownBuckets;
@@ -155,7 +155,7 @@ final class LoadCompactor {
           new ScanRequest(
               table, parents, columns, List.of(), columns, Batch.DEFAULT_ROW_COUNT, false, account);
       long bytes = load.getSectionBytes() * table.findStoredBuckets(load, parents).length;
-      scans.add(new LoadScan(load, table.bucketCount(), bytes, openScan.apply(scan)));
+      scans.add(new LoadScan(load, table.bucketCount(), bytes, TableScan.open(scan, resources)));
     }
 
     private void stageNextLoad() {

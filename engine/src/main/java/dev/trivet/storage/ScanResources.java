@@ -9,4 +9,10 @@ record ScanResources(
     List<Disk> disks,
     ReplicaReader replicas,
     BufferCache cache,
-    ScanBuffers buffers) {}
+    ScanBuffers buffers,
+    SharedDeletions deletions) {
+  /** Returns the resources of one scan or compaction, which retains its own {@code deletions}. */
+  ScanResources withNewDeletions() {
+    return new ScanResources(store, disks, replicas, cache, buffers, new SharedDeletions());
+  }
+}

@@ -58,7 +58,9 @@ public final class Storage implements AutoCloseable {
     store = new SectionStore(diskSet, memory);
     staging = new StagingArea(diskSet, memory, loadAccount);
     ReplicaReader replicas = new ReplicaReader(transport, store, historyFile);
-    scanResources = new ScanResources(store, disks, replicas, cache, new ScanBuffers(sizing));
+    scanResources =
+        new ScanResources(
+            store, disks, replicas, cache, new ScanBuffers(sizing), new SharedDeletions());
     WriteMemory writeMemory = new WriteMemory(sizing, awaitMemory);
     LoadSealer sealer =
         new LoadSealer(
@@ -67,8 +69,7 @@ public final class Storage implements AutoCloseable {
     transport.register(SealLoad.class, sealer::seal);
     transport.register(
         CompactLoads.class,
-        new LoadCompactor(this::openSingleScan, staging, sealer, sizing, maintenanceAccount)
-            ::compact);
+        new LoadCompactor(scanResources, staging, sealer, sizing, maintenanceAccount)::compact);
     SectionCopier copier =
         new SectionCopier(store, replicas, writeMemory, sizing, maintenanceAccount);
     FileRewriter rewriter = new FileRewriter(store, copier, transport.getNodeId());
@@ -95,7 +96,7 @@ public final class Storage implements AutoCloseable {
 
   /** Like the other {@code openScan}, for one lane. It emits each section in stored order. */
   public BatchReader openScan(ScanRequest request) {
-    return openSingleScan(request);
+    return TableScan.open(request, scanResources.withNewDeletions());
   }
 
   /**
@@ -116,7 +117,8 @@ public final class Storage implements AutoCloseable {
       CompletableFuture<Void> diskLag) {
     List<List<ScanFilter>> filterLists =
         Stream.generate(laneCount == 1 ? request::filters : laneFilters).limit(laneCount).toList();
-    MorselQueue morsels = new MorselQueue(request, laneCount, scanResources, counters, diskLag);
+    MorselQueue morsels =
+        new MorselQueue(request, laneCount, scanResources.withNewDeletions(), counters, diskLag);
     return filterLists.stream()
         .<BatchReader>map(filters -> new TableScan(request, filters, morsels, counters))
         .toList();
@@ -131,10 +133,6 @@ public final class Storage implements AutoCloseable {
   public void close() {
     backgroundThreads.forEach(Thread::interrupt);
     staging.listLoadIds().forEach(staging::closeLoad);
-  }
-
-  private TableScan openSingleScan(ScanRequest request) {
-    return TableScan.open(request, scanResources);
   }
 
   private Reply<Void> appendRows(Call<AppendRows> call) {

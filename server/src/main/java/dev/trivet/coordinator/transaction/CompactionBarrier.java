@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 public final class CompactionBarrier {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
   private static final long MIN_PAUSE_MILLIS = 2000;
-  private static final long PAUSE_MILLIS_PER_LOAD = 50;
+  private static final long PAUSE_MILLIS_PER_LOAD = 100;
   private static final long MAX_PAUSE_MILLIS = 30_000;
 
   private final Catalog catalog;
