@@ -43,3 +43,10 @@ Beside a scan of 8.1 s, q10 took 1.9 to 3.2 s in four runs, against 1.6 and 2.2 
 Page cache hits must not count as the device's rate, or the next uncached scan would use tiny requests. The
 thread's `read_bytes` counter tells them apart. They still matter to the planner, which would otherwise
 plan for slow disks that it never waits for, so it gets their speedup as a separate factor.
+
+## Small workers
+
+On 60 workers of `siltmark-240` on 8 cores, the 12 queries took 3.40 s (geometric mean) at `ce9a6a6`, and 3.74 s
+at `cd31286`, which added the queue and the runs. They read the same bytes, with 376 and 410 CPU-seconds. This
+single pair is inconclusive: only the first cluster's JVMs had been warmed up by the load. If the cost is real,
+the suspects are the disk threads' wakeups, one for each 32 ms part and each column's request.
