@@ -74,7 +74,7 @@ final class SpilledJoin {
       if (buildFile != null
           && estimateRowBytes(buildFile) > MIN_PIECE_BYTES
           && buildFile.getRowCount() < parent.rowCount * 3 / 4) {
-        joinRecursively(buildFile, probeFile, parent.depth + 1);
+        joinRecursively(probeFile, parent.depth + 1);
       } else {
         joinPieces(buildFile, probeFile);
         openNextBuildFile();
@@ -87,7 +87,7 @@ final class SpilledJoin {
     return Math.max(wordBytes, buildFile.getBytes());
   }
 
-  private void joinRecursively(SpillFile buildFile, @Nullable SpillFile probeFile, int depth) {
+  private void joinRecursively(@Nullable SpillFile probeFile, int depth) {
     HybridBuild build = new HybridBuild(spec, context, team, depth);
     List<SpillFile.Reader> buildReaders = nextBuildReaders;
     team.runOnAllLanes(lane -> readAll(buildReaders, lane, packed -> build.addRows(lane, packed)));

@@ -276,7 +276,7 @@ class LargeJoinTest {
         long buildRow = readLong(batch.getColumn(1), row);
         long key = buildRow < 0 ? NULL_KEY : keys.getKey(buildRow);
         boolean hasKey =
-            batch.getColumn(2) instanceof ByteStringVector strings && !strings.isNull(row)
+            (batch.getColumn(2) instanceof ByteStringVector strings && !strings.isNull(row))
                 ? Arrays.equals(strings.copyValue(row), formatKey(key))
                 : readLong(batch.getColumn(2), row) == key;
         sum += hasKey ? hashPair(readLong(batch.getColumn(0), row), buildRow) : 1;
