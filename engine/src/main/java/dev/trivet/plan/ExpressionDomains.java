@@ -114,8 +114,9 @@ final class ExpressionDomains {
 
   private Domain inferQuotient(Call call) {
     if (call.arguments().getLast() instanceof Constant constant
-        && constant.longValue() instanceof Long divisor
-        && divisor > 0) {
+        && constant.longValue() != null
+        && constant.longValue() > 0) {
+      long divisor = constant.longValue();
       Domain dividend = infer(call.arguments().getFirst());
       return Domain.ofRange(
           dividend.nullable(), dividend.minimum() / divisor, dividend.maximum() / divisor);

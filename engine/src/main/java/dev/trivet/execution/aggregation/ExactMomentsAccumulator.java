@@ -2,7 +2,6 @@ package dev.trivet.execution.aggregation;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.Vector;
 import java.math.BigDecimal;
 import java.util.Arrays;
 
@@ -10,24 +9,17 @@ import java.util.Arrays;
  * A variance of integers or long DECIMALs. Each group's latest moments are kept in longs, and move
  * into its {@link ExactMoments} before they could overflow.
  */
-final class ExactMomentsAccumulator extends ReducingAccumulator<ExactMoments> {
+final class ExactMomentsAccumulator extends PendingSumAccumulator<ExactMoments> {
   /** The count, the sum and the sum of squares. No value's magnitude exceeds its square. */
   private static final int FIELD_COUNT = 3;
 
   private static final long MAX_SQUARE_SUM = 1L << 62;
 
   private final int scale;
-  private long[] pending = new long[0];
 
   ExactMomentsAccumulator(CallInput input, String function, DataType type, DataType resultType) {
-    super(input, resultType, new ExactMoments.MomentReducer(function, type));
+    super(input, resultType, new ExactMoments.MomentReducer(function, type), FIELD_COUNT);
     scale = type.scale();
-  }
-
-  @Override
-  public void grow(int capacity) {
-    super.grow(capacity);
-    pending = Arrays.copyOf(pending, capacity * FIELD_COUNT);
   }
 
   @Override
@@ -56,28 +48,8 @@ final class ExactMomentsAccumulator extends ReducingAccumulator<ExactMoments> {
     pending[offset + 1] += value;
     pending[offset + 2] += value * value;
     if (pending[offset + 2] >= MAX_SQUARE_SUM) {
-      flush(group);
+      flushGroup(group);
     }
-  }
-
-  @Override
-  public void merge(int target, int source) {
-    flush(source);
-    super.merge(target, source);
-  }
-
-  @Override
-  public Vector emit(int start, int end) {
-    for (int group = start; group < end; group++) {
-      flush(group);
-    }
-    return super.emit(start, end);
-  }
-
-  @Override
-  public void reset(int start, int end) {
-    super.reset(start, end);
-    Arrays.fill(pending, start * FIELD_COUNT, end * FIELD_COUNT, 0);
   }
 
   /** Counts the object that each group becomes when it is emitted. */
@@ -87,7 +59,8 @@ final class ExactMomentsAccumulator extends ReducingAccumulator<ExactMoments> {
     return Math.max(super.getRetainedBytes(), pending.length / FIELD_COUNT * groupBytes);
   }
 
-  private void flush(int group) {
+  @Override
+  void flushGroup(int group) {
     int offset = group * FIELD_COUNT;
     if (pending[offset] > 0) {
       BigDecimal sum = BigDecimal.valueOf(pending[offset + 1], scale);

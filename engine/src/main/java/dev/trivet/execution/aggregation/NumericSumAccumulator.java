@@ -4,25 +4,15 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Decimals;
-import dev.trivet.columnar.Vector;
 import java.math.BigDecimal;
-import java.util.Arrays;
 
 /** The sum of NUMERIC values. Each group's latest terms are summed in a long while they fit. */
-final class NumericSumAccumulator extends ReducingAccumulator<BigDecimal> {
+final class NumericSumAccumulator extends PendingSumAccumulator<BigDecimal> {
   /** The unscaled sum, and its scale plus one or 0 if it has no term. */
   private static final int FIELD_COUNT = 2;
 
-  private long[] pending = new long[0];
-
   NumericSumAccumulator(CallInput input, DataType resultType) {
-    super(input, resultType, new Reducers.NumericSum(resultType));
-  }
-
-  @Override
-  public void grow(int capacity) {
-    super.grow(capacity);
-    pending = Arrays.copyOf(pending, capacity * FIELD_COUNT);
+    super(input, resultType, new Reducers.NumericSum(resultType), FIELD_COUNT);
   }
 
   @Override
@@ -40,30 +30,10 @@ final class NumericSumAccumulator extends ReducingAccumulator<BigDecimal> {
     int offset = group * FIELD_COUNT;
     long sum = pending[offset] + value;
     if (pending[offset + 1] != scaleCode || ((pending[offset] ^ sum) & (value ^ sum)) < 0) {
-      flush(group);
+      flushGroup(group);
       pending[offset + 1] = scaleCode;
     }
     pending[offset] += value;
-  }
-
-  @Override
-  public void merge(int target, int source) {
-    flush(source);
-    super.merge(target, source);
-  }
-
-  @Override
-  public Vector emit(int start, int end) {
-    for (int group = start; group < end; group++) {
-      flush(group);
-    }
-    return super.emit(start, end);
-  }
-
-  @Override
-  public void reset(int start, int end) {
-    super.reset(start, end);
-    Arrays.fill(pending, start * FIELD_COUNT, end * FIELD_COUNT, 0);
   }
 
   @Override
@@ -71,7 +41,8 @@ final class NumericSumAccumulator extends ReducingAccumulator<BigDecimal> {
     return super.getRetainedBytes() + (long) pending.length * Long.BYTES;
   }
 
-  private void flush(int group) {
+  @Override
+  void flushGroup(int group) {
     int offset = group * FIELD_COUNT;
     if (pending[offset + 1] != 0) {
       combine(group, BigDecimal.valueOf(pending[offset], (int) pending[offset + 1] - 1));

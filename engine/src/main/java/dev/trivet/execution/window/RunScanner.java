@@ -28,9 +28,31 @@ final class RunScanner {
    */
   long findRunStart(long index) {
     for (; runIndex < index && runStart < rowCount; runIndex++) {
-      runStart = order.keys().length == 0 ? rowCount : findRunEnd();
+      runStart =
+          order.keys().length == 0
+              ? rowCount
+              : cursor instanceof RowCursor.InMemory rows ? searchRunEnd(rows) : findRunEnd();
     }
     return runStart;
+  }
+
+  /** Doubles its step and then halves it, so that a long run takes few comparisons. */
+  private long searchRunEnd(RowCursor.InMemory rows) {
+    long last = runStart;
+    long step = 1;
+    for (; isInRun(rows, last + step); step *= 2) {
+      last += step;
+    }
+    for (step /= 2; step > 0; step /= 2) {
+      last += isInRun(rows, last + step) ? step : 0;
+    }
+    return last + 1;
+  }
+
+  private boolean isInRun(RowCursor.InMemory rows, long position) {
+    return position < rowCount
+        && order.compare(rows.getBatch(), rows.seek(runStart), rows.getBatch(), rows.seek(position))
+            == 0;
   }
 
   private long findRunEnd() {
