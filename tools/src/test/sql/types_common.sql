@@ -88,3 +88,7 @@ SELECT * FROM typed_elements ORDER BY x;
 --> 1.0|1.50
 SELECT nullif(16777217, ratio) FROM typed WHERE id = 1;
 --> 16777217
+
+-- The first two operands resolve to text before the third is seen.
+SELECT 'no' UNION ALL SELECT NULL UNION ALL SELECT false;
+--> ERROR 42804: UNION types text and boolean cannot be matched

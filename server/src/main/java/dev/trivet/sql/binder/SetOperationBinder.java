@@ -58,7 +58,7 @@ final class SetOperationBinder {
     List<DataType> sources = findColumnTypes(operation, prefix);
     List<DataType> targets = findColumnTypes(operation, Plans.concatenate(prefix, List.of(next)));
     return IntStream.range(0, sources.size())
-        .filter(index -> !sources.get(index).isString())
+        .filter(index -> !(sources.get(index).isString() && targets.get(index).isString()))
         .anyMatch(index -> sources.get(index).kind() != targets.get(index).kind());
   }
 
