@@ -173,6 +173,7 @@ public final class ExpressionCompiler {
           LongOperator.ADD, arguments.getFirst(), offset, TIMESTAMP, true);
     }
     CompiledExpression kernel = StringKernels.findKernel(call, arguments);
+    kernel = kernel == null ? DecimalWords.findKernel(call, arguments) : kernel;
     if (kernel != null) {
       return kernel;
     }

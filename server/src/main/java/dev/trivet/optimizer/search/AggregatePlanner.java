@@ -266,6 +266,7 @@ final class AggregatePlanner {
     double tableBytes = groups.getTableBytes() / tableCount;
     return CpuCosts.getLookupNanos(rows.rowCount(), aggregate.keys().size(), tableBytes)
         + CpuCosts.getExpressionNanos(rows.rowCount(), calls.size())
+        + rows.rowCount() * WideKeys.getLookupNanos(aggregate.keys())
         + CpuCosts.getBuildNanos(groups, tableBytes);
   }
 }

@@ -136,6 +136,10 @@ final class RelationPlanner {
         eagerAggregates.addAll(proposal.aggregates());
         plan(proposal.root(), colocatingKeys).getCandidates().forEach(frontier::add);
       }
+      PlanNode byWords = WideKeys.proposePlan(aggregate, context.allocator());
+      if (byWords != null) {
+        plan(byWords, colocatingKeys).getCandidates().forEach(frontier::add);
+      }
     }
     return frontier.trim();
   }
