@@ -53,3 +53,25 @@ A computed column was assumed to have as many values as its inputs, so a join on
 selective and could come first. An expression over one table's columns is now evaluated on that table's
 sample, and its distinct count is used if the sample repeats each value four times on average. An
 expression over several tables, or over an aggregate's output, still gets the upper bound.
+
+## Guesses that became one row
+
+| Case | Estimated | Actual | Change |
+|---|---|---|---|
+| f07: `row_number() = 1`, after one correction | 66,000 | 2.1 million | One row for each partition |
+| a19: a CTE joined with itself | 527,000 | 8.2 million | Both uses have the same keys left |
+| An invoice's account equals its booking's | 66 | 9.6 million | A filter that keeps a tenth: 954,000 |
+| `stores CROSS JOIN calendar LEFT JOIN sales` | 438 million | 19 million | A composite key may span several left inputs |
+| The time of TPC-DS q47, which groups by brand and category | 3.1 s | 0.8 s | Columns' correlation in the sample, and one exchange for the aggregate and both windows: 1.0 s |
+
+Wrong guesses:
+
+- **The Chao1 estimator for several grouping columns.** It took the skew of products for dependence, and gave 2,900 groups
+  for more than 14,000. Pairs of equal sample rows, against what independent columns would give, do not have that bias.
+- **Damping every equality that closes a cycle** was rejected on paper: the composite key from `sales` and `calendar` to
+  `store_prices` is a cycle too, and is as selective as it looks. Only lookups of one row by unique keys count.
+- **Clamping a set's estimate to one row before applying factors** turned a factor of 16 million into 16 million rows.
+- **A residual priced by the join's output** made a join on `line_number` alone look cheap. It is now priced by the pairs.
+
+Windows were priced as packed rows at 60 ns. They hold about 60 bytes a row and take about 300 ns, so a23 was predicted at
+0.73 s for 3.5 s. It is now predicted at 1.3 s, and takes 1.9 s with a faster window operator.

@@ -67,3 +67,27 @@ on a temporary build that polls every 4 ms, switches plans at every poll, sends 
 replicas and treats every sampled key as hot. They passed with 6,616 revisions, 331 of them keeping committed
 outputs, and 3,350 switches to replicas. In the recovery tests, the assertions on attempt counts failed, as they must,
 and one query ran out of retries, which showed that revisions were counted as node failures. That is fixed.
+
+## Corrections that multiplied
+
+Each correction was a factor on a set of tables, and a set got the product of all its subsets' factors. With correlated
+filters every new order showed the same error again, and one query reached 3 × 10^19 rows. A set now takes only its maximal
+corrected subsets, and of overlapping ones only the largest error in each direction. The share of an excess that goes to the
+last join's keys ends at the rows that were counted.
+
+## Overestimates
+
+A join by a unique key cannot exceed its other side, and that bound is applied after `row_count_factors`. So part of the gain
+below is that the injected fan-out is no longer believed; the factor still misleads joins that filter, and those without a
+unique key. Single runs of q01, q04 and q05:
+
+| | Workers | Changed plans | Median | Worst | q01, sales and products × 100 |
+|---|---|---|---|---|---|
+| Without the bound | 15 | 18 | 1.15 | 1.64 | 1.64 |
+| With it | 60 | 17 | 1.14 | 1.46 | 0.98 |
+
+## Boundaries before doubtful build sides
+
+Polls see nothing of a `HAVING` until its aggregate has ended, and a restart then repeats that aggregate. Such a build side
+now ends a fragment if it takes over a second and fits in memory. Streaming inputs get no boundary, for the reasons in the
+table of options. Only a plan test covers this; its gain was not measured.
