@@ -10,12 +10,14 @@ import dev.trivet.io.Request;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.FragmentStatistics;
+import dev.trivet.plan.ProbeRanges;
 import dev.trivet.plan.TaskLayout;
 import dev.trivet.storage.LoadTarget;
 import dev.trivet.storage.TableVersion;
 import dev.trivet.storage.WriteSummary;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
 
@@ -47,6 +49,7 @@ public final class QueryMessages {
           List<TableVersion> tables,
       Map<Integer, StoredOutput> inputs,
       List<String> mirrorNodeIds,
+      @Nullable CheckpointSpec checkpoints,
       int firstBlockRowCount,
       boolean isResult,
       List<Long> releasedAttemptIds,
@@ -55,8 +58,30 @@ public final class QueryMessages {
       ExecutionOptions options)
       implements Request<FragmentOutcome> {}
 
+  /**
+   * The checkpoints that an attempt reads and writes. Each is stored like an attempt's output.
+   *
+   * @param rangeIds the identifier under which each range is stored
+   * @param mirrorNodeIds for each task, where its rows are copied; empty to store none
+   * @param maxBytes a worker stores no more than this, however wrong the estimates were
+   */
+  public record CheckpointSpec(
+      ProbeRanges ranges,
+      List<Long> rangeIds,
+      List<String> mirrorNodeIds,
+      long maxBytes,
+      List<StoredOutput> committedRanges) {}
+
+  /** Tells the coordinator that a task's rows of a range are on its worker and on its mirror. */
+  public record ReportRange(long rangeId, int task, int blockCount) implements Request<Void> {}
+
   /** For each task, a node that holds its output of a committed attempt, and the output's size. */
-  public record StoredOutput(long attemptId, List<String> nodeIds, int[] blockCounts) {}
+  public record StoredOutput(long attemptId, List<String> nodeIds, int[] blockCounts) {
+    /** Also accepts a task that was added after a failure. */
+    public boolean hasRows(int task) {
+      return task < blockCounts.length && blockCounts[task] > 0;
+    }
+  }
 
   /** How a worker's part of an attempt ended. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
@@ -136,7 +161,8 @@ public final class QueryMessages {
   }
 
   /** Appends the payload to the mirror of a task's output. */
-  public record MirrorBlock(long queryId, long attemptId, int task, String coordinatorId)
+  public record MirrorBlock(
+      long queryId, long attemptId, int task, double residentFraction, String coordinatorId)
       implements Request<Void> {}
 
   /** Stops an attempt, drops its output, and replies once its memory is free. */

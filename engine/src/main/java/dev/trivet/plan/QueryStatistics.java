@@ -26,5 +26,15 @@ public record QueryStatistics(
       int attemptCount,
       double startSeconds,
       double elapsedSeconds,
+      RangeStatistics ranges,
       Map<String, FragmentStatistics> workers) {}
+
+  /**
+   * An attempt's {@link ProbeRanges}.
+   *
+   * @param resumedFraction the part of the buckets whose rows it read from checkpoints
+   */
+  public record RangeStatistics(int rangeCount, double resumedFraction) {
+    public static final RangeStatistics NONE = new RangeStatistics(0, 0);
+  }
 }

@@ -1,6 +1,7 @@
 package dev.trivet.plan;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A query's assignment of work to tasks. A task is an instance of the plan that runs on all lanes
@@ -14,6 +15,12 @@ import java.util.List;
 public record TaskLayout(List<String> taskNodeIds, int[] scanTasks, int[] hashTasks) {
   public int getTaskCount() {
     return taskNodeIds.size();
+  }
+
+  public int[] findScanBuckets(int task) {
+    return IntStream.range(0, scanTasks.length)
+        .filter(bucket -> scanTasks[bucket] == task)
+        .toArray();
   }
 
   /** Returns this layout with each bucket's repartitioned rows on the task that scans it. */

@@ -14,6 +14,7 @@ import dev.trivet.execution.BlockStore;
 import dev.trivet.execution.ExecutionContext;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.ThreadScope;
+import dev.trivet.execution.pipeline.Checkpoints;
 import dev.trivet.execution.pipeline.FragmentAnalysis;
 import dev.trivet.execution.pipeline.FragmentExecutor;
 import dev.trivet.execution.pipeline.FragmentInputs;
@@ -21,6 +22,7 @@ import dev.trivet.execution.pipeline.LaneSinks;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.node.PeerDiskFailure;
+import dev.trivet.node.QueryMessages.CheckpointSpec;
 import dev.trivet.node.QueryMessages.Completed;
 import dev.trivet.node.QueryMessages.MirrorBlock;
 import dev.trivet.node.QueryMessages.RunFragment;
@@ -36,6 +38,7 @@ import dev.trivet.storage.ScanFilter;
 import dev.trivet.storage.ScanRequest;
 import dev.trivet.storage.TableVersion;
 import java.lang.management.ManagementFactory;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +46,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a fragment on one worker: connects the executor to storage, exchanges and outputs. */
 final class FragmentAttempt implements FragmentInputs {
@@ -51,13 +55,14 @@ final class FragmentAttempt implements FragmentInputs {
   private static final OperatingSystemMXBean OPERATING_SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
-  private final FragmentService worker;
-  private final WorkerQuery query;
-  private final RunFragment request;
+  final FragmentService worker;
+  final WorkerQuery query;
+  final RunFragment request;
+  final IoAccount account;
+  final int laneCount;
+
   private final FragmentAnalysis analysis;
-  private final IoAccount account;
   private final int batchRowCount;
-  private final int laneCount;
   private final long startNanos;
   private final long startCpuNanos = OPERATING_SYSTEM.getProcessCpuTime();
   private final Map<Integer, Integer> blockCounts = new ConcurrentHashMap<>();
@@ -65,6 +70,7 @@ final class FragmentAttempt implements FragmentInputs {
   private final AtomicLong outputRowCount = new AtomicLong();
   private final AttemptMonitoring monitoring;
   private final FragmentExchanges exchanges;
+  private final @Nullable Checkpoints checkpoints;
 
   FragmentAttempt(FragmentService worker, WorkerQuery query, RunFragment request) {
     this.worker = worker;
@@ -74,8 +80,10 @@ final class FragmentAttempt implements FragmentInputs {
         FragmentSize.limitBatchRowCount(request.fragment(), request.options().batchRowCount());
     laneCount = worker.sizing.laneCount();
     startNanos = worker.clock.getNanoTime();
-    analysis = new FragmentAnalysis(request.fragment());
+    CheckpointSpec spec = request.checkpoints();
+    analysis = new FragmentAnalysis(request.fragment(), spec == null ? null : spec.ranges());
     account = query.createAccount(request.attemptId(), request.priority());
+    checkpoints = spec == null ? null : new AttemptCheckpoints(this, spec);
     monitoring =
         new AttemptMonitoring(
             analysis.getCounters(), analysis.getThreshold(), account, worker.disks);
@@ -157,9 +165,19 @@ final class FragmentAttempt implements FragmentInputs {
   @Override
   public List<BatchReader> openOutput(ReadOutput node, int task) {
     StoredOutput output = requireNonNull(request.inputs().get(node.fragmentId()));
-    List<DataType> types = Column.getTypes(node.outputs());
-    if (output.blockCounts()[task] > 0
-        && output.nodeIds().get(task).equals(worker.transport.getNodeId())) {
+    return openStoredOutput(output, task, Column.getTypes(node.outputs()));
+  }
+
+  @Override
+  public Checkpoints getCheckpoints() {
+    return requireNonNull(checkpoints);
+  }
+
+  List<BatchReader> openStoredOutput(StoredOutput output, int task, List<DataType> types) {
+    if (!output.hasRows(task)) {
+      return Collections.nCopies(laneCount, () -> null);
+    }
+    if (output.nodeIds().get(task).equals(worker.transport.getNodeId())) {
       BlockStore store = query.getOutput(output.attemptId(), task);
       return BlockDecoder.open(types, store, READ_AHEAD_BLOCK_COUNT, account)
           .splitReader(laneCount);
@@ -217,7 +235,7 @@ final class FragmentAttempt implements FragmentInputs {
       if (!request.mirrorNodeIds().isEmpty()) {
         Futures.await(mirrorCall);
         MirrorBlock call =
-            new MirrorBlock(request.queryId(), request.attemptId(), task, query.coordinatorId);
+            new MirrorBlock(request.queryId(), request.attemptId(), task, 0, query.coordinatorId);
         String mirrorId = request.mirrorNodeIds().get(task);
         mirrorCall =
             PeerDiskFailure.attributeErrors(

@@ -185,7 +185,9 @@ public final class FragmentService implements AutoCloseable {
   private Reply<Void> mirrorBlock(Call<MirrorBlock> call) {
     MirrorBlock request = call.request();
     WorkerQuery query = queries.open(request.queryId(), request.coordinatorId());
-    query.openOutput(request.attemptId(), request.task(), 0).append(call.payload(), call.account());
+    query
+        .openOutput(request.attemptId(), request.task(), request.residentFraction())
+        .append(call.payload(), call.account());
     return Reply.ofPayload(Reply.NO_PAYLOAD);
   }
 

@@ -136,6 +136,8 @@ public record PlannerSettings(
     HOT_KEYS,
     /** Reading the rest of a scan from the other replicas when a worker's disks fall behind. */
     REPLICA_READS,
+    /** Probing in ranges whose results are mirrored, so that a failure repeats only the others. */
+    CHECKPOINTS,
     /** Dropping the probe rows that cannot be among the first rows of a limited sort. */
     TOP_THRESHOLDS,
     /** Computing only those groups of a subquery that its join can match. */
@@ -180,6 +182,7 @@ public record PlannerSettings(
                 name,
                 value,
                 Optimization.REPLANNING,
+                Optimization.CHECKPOINTS,
                 Optimization.SEMI_JOIN_REDUCTION,
                 Optimization.PARTITION_SPLITTING,
                 Optimization.CTE_INLINING,

@@ -43,8 +43,10 @@ class ExplainTest {
             7,
             0,
             List.of(
-                new FragmentRun(0, 2, 0, 1, Map.of("a", worker)),
-                new FragmentRun(1, 1, 1.5, 1, Map.of("a", worker))));
+                new FragmentRun(
+                    0, 2, 0, 1, QueryStatistics.RangeStatistics.NONE, Map.of("a", worker)),
+                new FragmentRun(
+                    1, 1, 1.5, 1, QueryStatistics.RangeStatistics.NONE, Map.of("a", worker))));
     JsonNode json = JsonMapper.shared().readTree(Explain.toJson(PLAN, statistics));
     JsonNode node = json.get("nodes").get(0);
     assertThat(node.get("disk_bytes").asLong()).isEqualTo(200);

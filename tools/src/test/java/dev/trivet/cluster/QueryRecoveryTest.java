@@ -10,6 +10,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.Link;
 import dev.trivet.io.NetworkFault;
 import dev.trivet.node.NodeConfig.Throttles;
+import dev.trivet.node.QueryMessages.ReportRange;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.worker.Worker;
@@ -27,6 +28,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -75,6 +77,26 @@ class QueryRecoveryTest extends ClusterFixture {
     try (SqlClient client = startLoadedCluster()) {
       client.execute("SET trivet.strategy = " + strategy);
       assertThat(runWithFault(client, QUERY, fault, progress)).isEqualTo(computeExpectedRows());
+      cluster.healNetwork();
+      waitUntilReleased();
+    }
+  }
+
+  /** The fault strikes while later ranges have rows in every exchange. */
+  @ParameterizedTest
+  @EnumSource(names = {"RESTART", "PARTITION", "CUT_DATA_PATH"})
+  void queryWithCheckpointsReturnsExactRows(Fault fault) throws SQLException {
+    try (SqlClient client = startLoadedCluster()) {
+      client.execute(
+          "SET trivet.strategy = right_deep; SET trivet.forced_optimizations = checkpoints");
+      AtomicInteger reportCount = new AtomicInteger();
+      injectBefore(
+          "coordinator-0",
+          ReportRange.class,
+          _ -> reportCount.incrementAndGet() > cluster.getWorkerIds().size(),
+          () -> inject(fault));
+      assertThat(client.selectRows(QUERY)).isEqualTo(computeExpectedRows());
+      assertThat(reportCount).hasValueGreaterThan(cluster.getWorkerIds().size());
       cluster.healNetwork();
       waitUntilReleased();
     }

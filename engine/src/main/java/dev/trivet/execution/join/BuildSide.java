@@ -44,7 +44,7 @@ public final class BuildSide {
     releaseFiles();
   }
 
-  boolean hasSpilled() {
+  public boolean hasSpilled() {
     return residentCount < HybridBuild.PARTITION_COUNT;
   }
 

@@ -11,28 +11,31 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Runs the input of a {@link PerBucket} node for each of a task's buckets, on all lanes. */
+/** Runs the input of a {@link PerBucket} node for each bucket of a task or range, on all lanes. */
 final class BucketLoop implements Pipeline {
-  /** While one bucket computes, the next one's reads keep the disks busy. */
-  private static final int CONCURRENT_BUCKET_COUNT = 2;
 
   private final FragmentExecutor executor;
   private final PlanNode input;
-  private final Scope taskScope;
+  private final Scope outerScope;
+  private final RangeSequence ranges;
   private final List<CompletableFuture<BuildSide>> replicatedBuilds = new ArrayList<>();
   private final AtomicInteger nextIndex = new AtomicInteger();
+  private final AtomicInteger startedCount = new AtomicInteger();
 
-  BucketLoop(FragmentExecutor executor, PerBucket node, Scope taskScope) {
+  BucketLoop(FragmentExecutor executor, PerBucket node, Scope outerScope) {
     this.executor = executor;
     this.input = node.input();
-    this.taskScope = taskScope;
+    this.outerScope = outerScope;
+    ranges = outerScope.getRanges();
     startReplicatedBuilds(input);
   }
 
   @Override
   public void run(List<BatchSink> sinks) {
     List<BatchSink> shared = LaneSinks.wrapEach(sinks, LaneSinks::serializeCalls);
-    executor.runConcurrently(CONCURRENT_BUCKET_COUNT, _ -> runBuckets(shared));
+    ranges.awaitScanStart(outerScope.rangeIndex);
+    executor.runConcurrently(RangeSequence.CONCURRENT_BUCKET_COUNT, _ -> runBuckets(shared));
+    ranges.startNextScan(outerScope.rangeIndex);
     replicatedBuilds.forEach(build -> Futures.await(build).release());
     executor.runLanes(lane -> sinks.get(lane).finish());
   }
@@ -40,16 +43,23 @@ final class BucketLoop implements Pipeline {
   private void runBuckets(List<BatchSink> sinks) {
     int index;
     while (sinks.stream().anyMatch(BatchSink::needsInput)
-        && (index = nextIndex.getAndIncrement()) < taskScope.buckets.length) {
-      Scope scope = taskScope.enterBucket(taskScope.buckets[index]);
-      executor.prepare(input, scope).run(sinks);
-      scope.releaseFilterMemory();
+        && (index = nextIndex.getAndIncrement()) < outerScope.buckets.length) {
+      Scope scope = outerScope.enterBucket(outerScope.buckets[index]);
+      ranges.runBucket(() -> runBucket(scope, sinks));
     }
+  }
+
+  private void runBucket(Scope scope, List<BatchSink> sinks) {
+    if (startedCount.incrementAndGet() == outerScope.buckets.length) {
+      ranges.startNextScan(outerScope.rangeIndex);
+    }
+    executor.prepare(input, scope).run(sinks);
+    scope.releaseFilterMemory();
   }
 
   private void startReplicatedBuilds(PlanNode node) {
     if (node instanceof Join join && join.isReplicated()) {
-      replicatedBuilds.add(executor.joins.startReplicatedBuild(join, taskScope));
+      replicatedBuilds.add(executor.joins.startReplicatedBuild(join, outerScope));
       startReplicatedBuilds(join.left());
     } else {
       node.children().forEach(this::startReplicatedBuilds);

@@ -16,6 +16,9 @@ import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.PerBucket;
+import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.TopFilter;
+import dev.trivet.plan.ProbeRanges;
 import dev.trivet.plan.Routing;
 import dev.trivet.plan.RuntimeFilter;
 import dev.trivet.storage.ScanFilter;
@@ -30,7 +33,12 @@ import org.jspecify.annotations.Nullable;
 public final class FragmentAnalysis {
   private static final long ESTIMATED_FILTER_BYTES = 1 << 20;
 
+  /** Separates the exchange identifiers of successive ranges. */
+  private static final int RANGE_ID_STRIDE = 1 << 20;
+
   private final PlanNode root;
+  private final @Nullable ProbeRanges ranges;
+  private final @Nullable PlanNode rangeNode;
   private final ProgressCounters counters;
   private final @Nullable TopThreshold threshold;
   private final Domains domains = new Domains();
@@ -38,8 +46,10 @@ public final class FragmentAnalysis {
   private final Map<Integer, JoinSpec> joins = new HashMap<>();
   private final Map<Integer, Level> filterLevels = new HashMap<>();
 
-  public FragmentAnalysis(Fragment fragment) {
+  public FragmentAnalysis(Fragment fragment, @Nullable ProbeRanges ranges) {
     root = fragment.root();
+    this.ranges = ranges;
+    rangeNode = ranges == null ? null : ranges.findNode(root);
     threshold = fragment.findTopBounds().map(TopThreshold::new).orElse(null);
     counters = new ProgressCounters(root);
     visit(root, Level.TASK);
@@ -75,6 +85,20 @@ public final class FragmentAnalysis {
     return root;
   }
 
+  /** Returns the ranges whose rows together replace the output of {@code node}, or null. */
+  @SuppressWarnings("ReferenceEquality") // Equal subplans may occur in several places.
+  @Nullable ProbeRanges findRanges(PlanNode node) {
+    return rangeNode != null
+            && node == (repeatsRangeOperator() ? rangeNode.children().getFirst() : rangeNode)
+        ? ranges
+        : null;
+  }
+
+  /** Returns whether the last operator of each range is applied again to the rows of all. */
+  boolean repeatsRangeOperator() {
+    return rangeNode instanceof Sort || rangeNode instanceof TopFilter;
+  }
+
   List<Field> getFields(PlanNode node) {
     return domains.deriveFields(node);
   }
@@ -85,6 +109,10 @@ public final class FragmentAnalysis {
 
   Level getFilterLevel(int filterId) {
     return requireNonNull(filterLevels.get(filterId), "a runtime filter has no source");
+  }
+
+  static int getExchangeId(Exchange exchange, int rangeIndex) {
+    return exchange.id() + rangeIndex * RANGE_ID_STRIDE;
   }
 
   /** Returns the identifier of the exchange that carries a global filter's keys. */
@@ -103,18 +131,31 @@ public final class FragmentAnalysis {
     return filter.global() && !join.isReplicated();
   }
 
-  private void visit(PlanNode node, Level level) {
+  private void visit(PlanNode node, Level outerLevel) {
+    Level level = findRanges(node) == null ? outerLevel : Level.RANGE;
+    int rangeCount = level == Level.RANGE ? requireNonNull(ranges).rangeCount() : 1;
+    if (rangeCount == 0) {
+      return;
+    }
     Level childLevel = level;
     switch (node) {
-      case Join join -> addJoin(join, level);
+      case Join join -> {
+        Level buildLevel = level == Level.RANGE ? Level.TASK : level;
+        addJoin(join, buildLevel);
+        visit(join.left(), level);
+        visit(join.right(), buildLevel);
+        return;
+      }
       case PerBucket _ -> childLevel = Level.BUCKET;
       case Exchange exchange -> {
         List<Column> keys =
             exchange.routing() instanceof Routing.Hash hash ? hash.keys() : List.of();
         int[] keyIndexes = Column.findIndexes(keys, exchange.outputs());
-        exchanges.add(
-            new ExchangeSpec(exchange.id(), getFields(exchange), exchange.routing(), keyIndexes));
-        childLevel = Level.TASK;
+        for (int index = 0; index < rangeCount; index++) {
+          int id = getExchangeId(exchange, index);
+          exchanges.add(new ExchangeSpec(id, getFields(exchange), exchange.routing(), keyIndexes));
+        }
+        childLevel = level == Level.RANGE ? level : Level.TASK;
       }
       default -> {}
     }

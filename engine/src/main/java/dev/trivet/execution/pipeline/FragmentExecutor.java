@@ -23,6 +23,7 @@ import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
+import dev.trivet.plan.ProbeRanges;
 import dev.trivet.plan.RuntimeFilter;
 import dev.trivet.plan.TaskLayout;
 import dev.trivet.storage.ScanFilter;
@@ -87,7 +88,7 @@ public final class FragmentExecutor {
       threads.run(
           () -> {
             for (int task : localTasks) {
-              Scope scope = nodeScope.enterTask(task, findBuckets(task));
+              Scope scope = nodeScope.enterTask(task, layout.findScanBuckets(task));
               fork(() -> prepare(analysis.getRoot(), scope).run(taskOutputs.apply(task)));
             }
           });
@@ -151,11 +152,16 @@ public final class FragmentExecutor {
   }
 
   Pipeline prepare(PlanNode node, Scope scope) {
-    Pipeline pipeline = createPipeline(node, scope);
+    ProbeRanges ranges = scope.level == Scope.Level.TASK ? analysis.findRanges(node) : null;
+    Pipeline pipeline =
+        ranges == null ? createPipeline(node, scope) : new RangeLoop(this, ranges, scope);
+    if (ranges != null && analysis.repeatsRangeOperator()) {
+      return pipeline; // Each range counts and filters the rows of the node.
+    }
     return sinks ->
         pipeline.run(
             LaneSinks.wrapEach(
-                analysis.getCounters().countRows(node, sinks),
+                analysis.getCounters().countRows(node, scope.getRangeCount(), sinks),
                 sink -> applyThreshold(node, new BatchSplitter(context.getBatchRowCount(), sink))));
   }
 
@@ -175,9 +181,9 @@ public final class FragmentExecutor {
         : output;
   }
 
-  private Pipeline createPipeline(PlanNode node, Scope scope) {
+  Pipeline createPipeline(PlanNode node, Scope scope) {
     return switch (node) {
-      case Scan scan -> sinks -> transferRows(openScan(scan, scope), sinks);
+      case Scan scan -> sinks -> runScan(scan, scope, sinks);
       case ReadOutput read -> sinks -> transferRows(inputs.openOutput(read, scope.task), sinks);
       case Values values ->
           sinks ->
@@ -238,10 +244,10 @@ public final class FragmentExecutor {
 
   private Pipeline prepareExchange(Exchange exchange, Scope scope) {
     Pipeline input = prepare(exchange.input(), scope);
+    int id = FragmentAnalysis.getExchangeId(exchange, scope.rangeIndex);
     return sinks -> {
-      fork(() -> input.run(inputs.openSenders(exchange.id(), scope.task)));
-      drainReaders(
-          inputs.openReceivers(exchange.id(), scope.task), countRows(exchange.id(), sinks));
+      fork(() -> input.run(inputs.openSenders(id, scope.task)));
+      drainReaders(inputs.openReceivers(id, scope.task), countRows(exchange.id(), sinks));
     };
   }
 
@@ -252,6 +258,23 @@ public final class FragmentExecutor {
       children.forEach(child -> child.run(childSinks));
       runLanes(lane -> sinks.get(lane).finish());
     };
+  }
+
+  private void runScan(Scan scan, Scope scope, List<BatchSink> sinks) {
+    RangeSequence ranges = scope.getRanges();
+    ranges.awaitScanStart(scope.rangeIndex);
+    transferRows(
+        openScan(scan, scope),
+        LaneSinks.wrapEach(
+            sinks,
+            sink ->
+                new ForwardingSink(sink) {
+                  @Override
+                  public void finish() {
+                    ranges.startNextScan(scope.rangeIndex);
+                    downstream.finish();
+                  }
+                }));
   }
 
   private List<BatchReader> openScan(Scan scan, Scope scope) {
@@ -314,10 +337,5 @@ public final class FragmentExecutor {
       }
     }
     sink.finish();
-  }
-
-  private int[] findBuckets(int task) {
-    int[] scanTasks = layout.scanTasks();
-    return IntStream.range(0, scanTasks.length).filter(i -> scanTasks[i] == task).toArray();
   }
 }

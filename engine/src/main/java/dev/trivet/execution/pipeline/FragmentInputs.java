@@ -18,6 +18,8 @@ public interface FragmentInputs {
 
   List<BatchReader> openOutput(ReadOutput node, int task);
 
+  Checkpoints getCheckpoints();
+
   List<BatchSink> openSenders(int exchangeId, int task);
 
   List<BatchReader> openReceivers(int exchangeId, int task);

@@ -4,7 +4,6 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.execution.join.BuildSide;
 import dev.trivet.execution.join.JoinBuilder;
-import dev.trivet.execution.join.JoinSpec;
 import dev.trivet.execution.join.ProbeGroup;
 import dev.trivet.execution.pipeline.Scope.Level;
 import dev.trivet.io.Futures;
@@ -29,46 +28,86 @@ final class JoinPipelines {
     boolean isPerBucket = scope.level == Level.BUCKET;
     CompletableFuture<BuildSide> build;
     if (!join.isReplicated()) {
-      build = scope.getBuild(join.id());
-      Pipeline right = executor.prepare(join.right(), scope);
-      executor.fork(() -> right.run(createBuilders(join, scope, build, 1)));
+      build = startPartitionedBuild(join, scope);
     } else if (isPerBucket) {
       build = scope.find(Level.NODE).getBuild(join.id());
     } else {
       build = startReplicatedBuild(join, scope);
     }
+    RangeSequence ranges = scope.getRanges();
+    ranges.addBuild(build);
     Pipeline left = executor.prepare(join.left(), scope);
     return sinks -> {
-      CompletableFuture<ProbeGroup> group =
-          build.thenApply(
-              side -> {
-                // Each bucket's probe ends a use of its own; the task's use ends after all buckets.
-                side.retain(isPerBucket && join.isReplicated() ? 1 : 0);
-                JoinSpec spec = executor.analysis.getJoinSpec(join);
-                return new ProbeGroup(spec, side, executor.context, sinks.size());
-              });
+      List<BatchSink> counted = executor.countRows(join.id(), sinks);
       left.run(
-          LaneSinks.wrapEach(
-              executor.countRows(join.id(), sinks),
-              sink -> {
-                Supplier<BatchSink> prober = () -> Futures.await(group).openProber(sink);
-                // A bucket's scan reads ahead while the bucket's tables are built.
-                return isPerBucket ? new DeferredSink(prober) : prober.get();
-              }));
+          isPerBucket
+              ? openBucketProbers(join, build, counted)
+              : openProbers(join, Futures.await(build), ranges, counted));
     };
   }
 
-  /** Starts the task's part of a replicated build. The task must end one use of the result. */
-  CompletableFuture<BuildSide> startReplicatedBuild(Join join, Scope taskScope) {
+  /** Does not wait, so that a bucket's scan reads ahead while the bucket's tables are built. */
+  private List<BatchSink> openBucketProbers(
+      Join join, CompletableFuture<BuildSide> build, List<BatchSink> sinks) {
+    CompletableFuture<ProbeGroup> group =
+        build.thenApply(
+            side -> {
+              // Each bucket's probe ends a use of its own; the loop's use ends after all buckets.
+              side.retain(join.isReplicated() ? 1 : 0);
+              return createGroup(join, side);
+            });
+    return LaneSinks.wrapEach(
+        sinks, sink -> new DeferredSink(() -> Futures.await(group).openProber(sink)));
+  }
+
+  private List<BatchSink> openProbers(
+      Join join, BuildSide side, RangeSequence ranges, List<BatchSink> sinks) {
+    if (!ranges.sharesProbe(side)) {
+      return LaneSinks.wrapEach(sinks, createGroup(join, side)::openProber);
+    }
+    SharedProbe probe =
+        ranges.getSharedProbe(
+            join.id(),
+            () -> {
+              side.retain(1);
+              return new SharedProbe(createGroup(join, side), sinks.size(), ranges.rangeCount);
+            });
+    side.release();
+    return probe.openProbers(sinks);
+  }
+
+  private ProbeGroup createGroup(Join join, BuildSide side) {
+    return new ProbeGroup(
+        executor.analysis.getJoinSpec(join), side, executor.context, executor.getLaneCount());
+  }
+
+  /** Starts a build in the first range. Each range must end one use of the result. */
+  private CompletableFuture<BuildSide> startPartitionedBuild(Join join, Scope scope) {
+    Scope owner = scope.level == Level.RANGE ? scope.find(Level.TASK) : scope;
+    CompletableFuture<BuildSide> build = owner.getBuild(join.id());
+    if (scope.rangeIndex == 0) {
+      Pipeline right = executor.prepare(join.right(), owner);
+      executor.fork(() -> right.run(createBuilders(join, owner, build, scope.getRangeCount())));
+    }
+    return build;
+  }
+
+  /** Like {@link #startPartitionedBuild}, for the task's part of a replicated build. */
+  CompletableFuture<BuildSide> startReplicatedBuild(Join join, Scope scope) {
     Exchange broadcast = (Exchange) join.right();
-    CompletableFuture<BuildSide> build = taskScope.find(Level.NODE).getBuild(join.id());
+    CompletableFuture<BuildSide> build = scope.find(Level.NODE).getBuild(join.id());
+    if (scope.rangeIndex > 0) {
+      return build;
+    }
+    Scope taskScope = scope.find(Level.TASK);
     Pipeline input = executor.prepare(broadcast.input(), taskScope);
     executor.fork(() -> input.run(executor.inputs.openSenders(broadcast.id(), taskScope.task)));
     if (taskScope.isFirstTask()) {
       executor.fork(
           () -> {
             List<BatchSink> builders =
-                createBuilders(join, taskScope, build, executor.getLocalTaskCount());
+                createBuilders(
+                    join, taskScope, build, executor.getLocalTaskCount() * scope.getRangeCount());
             executor.drainReaders(
                 executor.inputs.openReceivers(broadcast.id(), taskScope.task),
                 executor.countRows(broadcast.id(), limitRows(join, builders)));

@@ -17,7 +17,8 @@ import java.util.function.Function;
 
 /** Counts a worker's part of a {@link FragmentProgress}. Any thread may read it. */
 public final class ProgressCounters {
-  private record NodeCounters(AtomicLong rowCount, AtomicLong finishCount) {}
+  private record NodeCounters(
+      AtomicLong rowCount, AtomicLong rangeFinishCount, AtomicLong finishCount) {}
 
   private final IdentityHashMap<PlanNode, NodeCounters> countersByNode = new IdentityHashMap<>();
   private final IdentityHashMap<Scan, ScanCounters> countersByScan = new IdentityHashMap<>();
@@ -30,7 +31,9 @@ public final class ProgressCounters {
             .map(
                 node ->
                     countersByNode.computeIfAbsent(
-                        node, _ -> new NodeCounters(new AtomicLong(), new AtomicLong())))
+                        node,
+                        _ ->
+                            new NodeCounters(new AtomicLong(), new AtomicLong(), new AtomicLong())))
             .toList();
     scans =
         Plans.findNodes(root, Scan.class).stream()
@@ -54,8 +57,11 @@ public final class ProgressCounters {
         readRowCounts);
   }
 
-  /** Returns {@code sinks}, with what they receive counted as the output of {@code node}. */
-  List<BatchSink> countRows(PlanNode node, List<BatchSink> sinks) {
+  /**
+   * Returns {@code sinks}, with what they receive counted as the output of {@code node}. A task has
+   * finished once its {@code rangeCount} ranges have.
+   */
+  List<BatchSink> countRows(PlanNode node, int rangeCount, List<BatchSink> sinks) {
     NodeCounters counters = requireNonNull(countersByNode.get(node));
     AtomicInteger openCount = new AtomicInteger(sinks.size());
     return LaneSinks.wrapEach(
@@ -71,7 +77,9 @@ public final class ProgressCounters {
               @Override
               public void finish() {
                 // A node that its consumer stopped has more rows than were counted.
-                if (downstream.needsInput() && openCount.decrementAndGet() == 0) {
+                if (downstream.needsInput()
+                    && openCount.decrementAndGet() == 0
+                    && counters.rangeFinishCount.incrementAndGet() % rangeCount == 0) {
                   counters.finishCount.incrementAndGet();
                 }
                 downstream.finish();

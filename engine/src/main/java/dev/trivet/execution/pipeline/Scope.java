@@ -11,20 +11,23 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
-/** What the pipelines of one node, one task or one bucket share. */
+/** What the pipelines of one node, one task, one range or one bucket share. */
 final class Scope {
   /** The scopes, outermost first. */
   enum Level {
     NODE,
     TASK,
+    RANGE,
     BUCKET
   }
 
   final Level level;
   final int task;
   final int[] buckets;
+  final int rangeIndex;
 
   private final @Nullable Scope parent;
+  private final @Nullable RangeSequence ranges;
   private final Map<Integer, CompletableFuture<Optional<KeyFilter>>> filters =
       new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<BuildSide>> builds = new ConcurrentHashMap<>();
@@ -32,22 +35,43 @@ final class Scope {
 
   /** Creates a node's scope. {@code firstTask} receives broadcasts for all of the node's tasks. */
   Scope(int firstTask) {
-    this(null, Level.NODE, firstTask, new int[0]);
+    this(null, Level.NODE, firstTask, new int[0], null, 0);
   }
 
-  private Scope(@Nullable Scope parent, Level level, int task, int[] buckets) {
+  private Scope(
+      @Nullable Scope parent,
+      Level level,
+      int task,
+      int[] buckets,
+      @Nullable RangeSequence ranges,
+      int rangeIndex) {
     this.parent = parent;
     this.level = level;
     this.task = task;
     this.buckets = buckets;
+    this.ranges = ranges;
+    this.rangeIndex = rangeIndex;
   }
 
   Scope enterTask(int newTask, int[] taskBuckets) {
-    return new Scope(this, Level.TASK, newTask, taskBuckets);
+    return new Scope(this, Level.TASK, newTask, taskBuckets, null, 0);
+  }
+
+  Scope enterRange(RangeSequence sequence, int index, int[] rangeBuckets) {
+    return new Scope(this, Level.RANGE, task, rangeBuckets, sequence, index);
   }
 
   Scope enterBucket(int bucket) {
-    return new Scope(this, Level.BUCKET, task, new int[] {bucket});
+    return new Scope(this, Level.BUCKET, task, new int[] {bucket}, null, 0);
+  }
+
+  /** Returns the sequence that this range is in. Any other scope is the only range of a new one. */
+  RangeSequence getRanges() {
+    return ranges == null ? new RangeSequence(1) : ranges;
+  }
+
+  int getRangeCount() {
+    return ranges == null ? 1 : ranges.rangeCount;
   }
 
   /** Returns this scope or the enclosing one at {@code targetLevel}. */

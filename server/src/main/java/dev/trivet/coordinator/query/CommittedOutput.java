@@ -4,6 +4,7 @@ import dev.trivet.node.QueryMessages.StoredOutput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -14,6 +15,12 @@ import java.util.function.Predicate;
 record CommittedOutput(StoredOutput stored, List<String> mirrorNodeIds) {
   boolean isMirrored() {
     return !mirrorNodeIds.isEmpty();
+  }
+
+  /** Forgets the copies on {@code lostIds}. Returns nothing unless {@code usableIds} hold all. */
+  Optional<CommittedOutput> dropLostCopies(Set<String> lostIds, Set<String> usableIds) {
+    return restrict(nodeId -> !lostIds.contains(nodeId))
+        .filter(output -> output.restrict(usableIds::contains).isPresent());
   }
 
   /** Returns the output as the nodes that are {@code intact} hold it, if they hold all of it. */

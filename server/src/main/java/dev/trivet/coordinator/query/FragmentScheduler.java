@@ -53,10 +53,10 @@ final class FragmentScheduler {
     return inputs;
   }
 
-  /** Returns for each task the next worker in the layout, or nothing if no copy is to be made. */
-  List<String> chooseMirrors(Fragment fragment) {
+  /** Returns for each task the next worker in the layout, or nothing if it has only one. */
+  List<String> chooseMirrors() {
     List<String> nodeIds = layout.taskNodeIds().stream().distinct().toList();
-    if (!fragment.mirrored() || nodeIds.size() == 1) {
+    if (nodeIds.size() == 1) {
       return List.of();
     }
     Map<String, String> successors = new HashMap<>();
@@ -96,8 +96,7 @@ final class FragmentScheduler {
       outputs.remove(entry.getKey());
       entry
           .getValue()
-          .restrict(nodeId -> !lostIds.contains(nodeId))
-          .filter(output -> output.restrict(isUsable).isPresent())
+          .dropLostCopies(lostIds, usableIds)
           .ifPresentOrElse(
               output -> outputs.put(entry.getKey(), output),
               () -> attemptIds.add(entry.getValue().stored().attemptId()));
@@ -106,17 +105,33 @@ final class FragmentScheduler {
   }
 
   /**
-   * Moves tasks off the workers that are not usable. Returns false, and moves none, if no committed
-   * output would be lost by planning again.
+   * Moves tasks off the workers that are not usable. Returns false if none is usable. A task whose
+   * rows are in a committed output moves whole, since those rows are not stored by bucket.
+   *
+   * @param replicas for each bucket, the workers that store it
    */
-  boolean tryResume() {
+  boolean tryMoveTasks(List<List<String>> replicas) {
     List<String> nodeIds = layout.taskNodeIds().stream().distinct().toList();
-    if (outputs.isEmpty() || nodeIds.stream().noneMatch(isUsable)) {
+    if (nodeIds.stream().noneMatch(isUsable)) {
       return false;
     }
-    List<String> taskNodeIds =
-        layout.taskNodeIds().stream().map(id -> findSuccessor(id, nodeIds)).toList();
+    List<String> previousIds = layout.taskNodeIds();
+    List<String> taskNodeIds = previousIds.stream().map(id -> findSuccessor(id, nodeIds)).toList();
     layout = new TaskLayout(taskNodeIds, layout.scanTasks(), layout.hashTasks());
+    for (int task = 0; task < previousIds.size(); task++) {
+      String successorId = taskNodeIds.get(task);
+      if (!isUsable.test(previousIds.get(task)) && !hasCommittedRows(task)) {
+        layout =
+            TaskSplitter.splitTask(
+                layout,
+                task,
+                bucket ->
+                    replicas.get(bucket).stream()
+                        .filter(isUsable.and(nodeIds::contains))
+                        .findFirst()
+                        .orElse(successorId));
+      }
+    }
     return true;
   }
 
@@ -133,6 +148,10 @@ final class FragmentScheduler {
 
   List<Long> getCommittedAttemptIds() {
     return outputs.values().stream().map(output -> output.stored().attemptId()).toList();
+  }
+
+  private boolean hasCommittedRows(int task) {
+    return outputs.values().stream().anyMatch(output -> output.stored().hasRows(task));
   }
 
   /** Returns the node itself if it is usable, and else the next that is: usually its mirror. */

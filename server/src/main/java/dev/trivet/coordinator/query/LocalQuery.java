@@ -9,6 +9,7 @@ import dev.trivet.execution.ExecutionContext;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.SpillFile;
 import dev.trivet.execution.ThreadScope;
+import dev.trivet.execution.pipeline.Checkpoints;
 import dev.trivet.execution.pipeline.FragmentAnalysis;
 import dev.trivet.execution.pipeline.FragmentExecutor;
 import dev.trivet.execution.pipeline.FragmentInputs;
@@ -79,6 +80,11 @@ final class LocalQuery implements FragmentInputs {
     throw new IllegalStateException("a local plan receives from exchange " + exchangeId);
   }
 
+  @Override
+  public Checkpoints getCheckpoints() {
+    throw new IllegalStateException("a local plan has no checkpoints");
+  }
+
   private void runFragments(QueryPlan plan, ResultSpool spool) {
     MemoryPool grant = runner.memoryPool.createGrant(request.options().getGrantBytes());
     int batchRowCount = request.options().batchRowCount();
@@ -95,7 +101,7 @@ final class LocalQuery implements FragmentInputs {
                 : outputs.computeIfAbsent(
                     fragment.id(),
                     _ -> context.createSpillFile(Column.getTypes(fragment.root().outputs())));
-        FragmentAnalysis analysis = new FragmentAnalysis(fragment);
+        FragmentAnalysis analysis = new FragmentAnalysis(fragment, null);
         String nodeId = runner.transport.getNodeId();
         new FragmentExecutor(analysis, plan.layout(), nodeId, 1, context, this, new ThreadScope())
             .run(_ -> List.of(sink), () -> {});

@@ -4,6 +4,7 @@ import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Priority;
 import dev.trivet.node.QueryMessages.AbortAttempt;
+import dev.trivet.node.QueryMessages.CheckpointSpec;
 import dev.trivet.node.QueryMessages.DemoteQuery;
 import dev.trivet.node.QueryMessages.EndQuery;
 import dev.trivet.node.QueryMessages.RunFragment;
@@ -19,14 +20,18 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.QueryStatistics.FragmentRun;
+import dev.trivet.plan.QueryStatistics.RangeStatistics;
+import dev.trivet.plan.TaskLayout;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,6 +54,8 @@ final class PlanExecution {
   private final List<Long> releasedAttemptIds = new ArrayList<>();
   private final Map<Integer, Integer> attemptCounts = new HashMap<>();
   private final Map<Integer, FragmentRun> runs = new TreeMap<>();
+  private final SortedMap<Integer, FragmentCheckpoints> checkpoints = new TreeMap<>();
+  private final List<Long> startedRangeIds = new ArrayList<>();
   private OptimizedPlan optimized;
   private FragmentScheduler scheduler;
   private @Nullable AttemptRunner lastAttempt;
@@ -101,11 +108,18 @@ final class PlanExecution {
 
   /**
    * Moves the plan to {@code usableIds}, after the outputs on {@code lostIds} are gone. Returns
-   * false if no committed output remains.
+   * false if no committed output or range remains.
    */
   boolean tryResume(Set<String> lostIds, Set<String> usableIds) {
     releasedAttemptIds.addAll(scheduler.dropLostOutputs(lostIds, usableIds));
-    return scheduler.tryResume();
+    checkpoints
+        .values()
+        .forEach(ranges -> releasedAttemptIds.addAll(ranges.dropLostRanges(lostIds, usableIds)));
+    boolean hasCommittedWork =
+        !scheduler.getCommittedFragmentIds().isEmpty()
+            || checkpoints.values().stream().anyMatch(FragmentCheckpoints::hasCommittedRanges);
+    return hasCommittedWork
+        && scheduler.tryMoveTasks(request.snapshot().getScanPlacement().replicas());
   }
 
   OptimizedPlan replanLargeBroadcast(int joinId) {
@@ -122,6 +136,7 @@ final class PlanExecution {
     scheduler.continueWith(plan.plan());
     int lastKeptId = Collections.max(scheduler.getCommittedFragmentIds());
     runs.keySet().removeIf(fragmentId -> fragmentId > lastKeptId);
+    dropCheckpointsFrom(lastKeptId + 1);
     return true;
   }
 
@@ -131,6 +146,7 @@ final class PlanExecution {
     request.progress().setPlan(plan);
     scheduler = new FragmentScheduler(plan.plan());
     runs.clear();
+    dropCheckpointsFrom(0);
   }
 
   /** Waits briefly for the workers to free their memory; a frozen one never answers. */
@@ -154,15 +170,41 @@ final class PlanExecution {
   /** Has the workers stop the query, without waiting for them. */
   void endQuery() {
     runner.transport.callAll(contactedWorkerIds, new EndQuery(queryId));
+    startedRangeIds.forEach(runner.runningRanges::remove);
+  }
+
+  private void dropCheckpointsFrom(int firstFragmentId) {
+    Map<Integer, FragmentCheckpoints> dropped = checkpoints.tailMap(firstFragmentId);
+    dropped.values().forEach(ranges -> releasedAttemptIds.addAll(ranges.getRangeIds()));
+    dropped.clear();
+  }
+
+  private @Nullable CheckpointSpec beginCheckpoints(Fragment fragment, List<WorkerStatus> workers) {
+    TaskLayout layout = scheduler.getLayout();
+    FragmentCheckpoints ranges =
+        checkpoints.computeIfAbsent(
+            fragment.id(),
+            _ ->
+                new CheckpointPlanner(optimized, layout, runner.describeResources(request, workers))
+                    .planCheckpoints(fragment)
+                    .orElse(null));
+    if (ranges == null) {
+      return null;
+    }
+    CheckpointSpec spec = ranges.beginAttempt(layout, scheduler.chooseMirrors(), runner::createId);
+    startedRangeIds.addAll(spec.rangeIds());
+    ranges.getRunningRanges().forEach(range -> runner.runningRanges.put(range.rangeId, range));
+    return spec;
   }
 
   private RunOutcome runFragment(Fragment fragment, Resources resources, ResultSpool spool) {
     releasedAttemptIds.addAll(scheduler.releaseUnusedOutputs());
     double startSeconds = runner.clock.getSecondsSince(startNanos);
-    RunFragment call = createCall(fragment, resources.tables());
+    RunFragment call = createCall(fragment, resources);
     AttemptRunner attempt = new AttemptRunner(runner, call);
     lastAttempt = attempt;
     contactedWorkerIds.addAll(attempt.getWorkerIds());
+    RangeStatistics ranges = describeRanges(call);
     int attemptCount = attemptCounts.merge(fragment.id(), 1, Integer::sum);
     // Listed first, so that the next fragment or the restart drops it unless it commits.
     releasedAttemptIds.add(call.attemptId());
@@ -173,7 +215,11 @@ final class PlanExecution {
                 call,
                 request.settings(),
                 resources.workers(),
-                (progress, seconds) -> reviseDuringAttempt(fragment, progress, seconds)));
+                // The counters of a resumed attempt lack the committed ranges.
+                (progress, seconds) ->
+                    ranges.resumedFraction() > 0
+                        ? null
+                        : reviseDuringAttempt(fragment, progress, seconds)));
     if (!(outcome instanceof RunOutcome.Succeeded)) {
       return outcome;
     }
@@ -188,26 +234,42 @@ final class PlanExecution {
     runs.put(
         fragment.id(),
         new FragmentRun(
-            fragment.id(), attemptCount, startSeconds, elapsedSeconds, attempt.getStatistics()));
+            fragment.id(),
+            attemptCount,
+            startSeconds,
+            elapsedSeconds,
+            ranges,
+            attempt.getStatistics()));
     return outcome;
   }
 
-  private RunFragment createCall(Fragment fragment, TableVersions tables) {
+  private RunFragment createCall(Fragment fragment, Resources resources) {
     boolean isLast = isLast(fragment);
     return new RunFragment(
         queryId,
         runner.createId(),
         fragment,
         scheduler.getLayout(),
-        tables.find(fragment.root()),
+        resources.tables().find(fragment.root()),
         scheduler.getInputs(fragment),
-        isLast ? List.of() : scheduler.chooseMirrors(fragment),
+        fragment.mirrored() && !isLast ? scheduler.chooseMirrors() : List.of(),
+        beginCheckpoints(fragment, resources.workers()),
         isLast ? getFirstBlockRowCount(optimized.plan()) : 0,
         isLast,
         List.copyOf(releasedAttemptIds),
         priority,
         compressesExchanges(),
         request.options());
+  }
+
+  private static RangeStatistics describeRanges(RunFragment call) {
+    CheckpointSpec spec = call.checkpoints();
+    if (spec == null) {
+      return RangeStatistics.NONE;
+    }
+    double committedCount = BitSet.valueOf(spec.ranges().committedBuckets()).cardinality();
+    return new RangeStatistics(
+        spec.ranges().rangeCount(), committedCount / call.layout().scanTasks().length);
   }
 
   private boolean isLast(Fragment fragment) {

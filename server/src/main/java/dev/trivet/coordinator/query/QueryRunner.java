@@ -16,6 +16,7 @@ import dev.trivet.io.Disk;
 import dev.trivet.io.Transport;
 import dev.trivet.node.QueryMessages.CheckQuery;
 import dev.trivet.node.QueryMessages.ReportLostPeer;
+import dev.trivet.node.QueryMessages.ReportRange;
 import dev.trivet.optimizer.ClusterResources;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.optimizer.Optimizer;
@@ -49,6 +50,7 @@ public final class QueryRunner {
   private final CpuSpeedTracker cpuSpeed = new CpuSpeedTracker();
 
   final Map<Long, AttemptRunner> runningAttempts = new ConcurrentHashMap<>();
+  final Map<Long, RangeReports> runningRanges = new ConcurrentHashMap<>();
   private final SecureRandom random = new SecureRandom();
   private final Set<Long> runningQueryIds = ConcurrentHashMap.newKeySet();
 
@@ -76,6 +78,11 @@ public final class QueryRunner {
         report ->
             Optional.ofNullable(runningAttempts.get(report.attemptId()))
                 .ifPresent(attempt -> attempt.acceptLoss(report)));
+    transport.registerAction(
+        ReportRange.class,
+        report ->
+            Optional.ofNullable(runningRanges.get(report.rangeId()))
+                .ifPresent(range -> range.acceptReport(report)));
   }
 
   /** Returns the plan that {@link #run} would use now. */
@@ -115,13 +122,15 @@ public final class QueryRunner {
   }
 
   OptimizedPlan optimize(QueryRequest request, List<WorkerStatus> workers) {
+    return optimize(request, describeResources(request, workers));
+  }
+
+  ClusterResources describeResources(QueryRequest request, List<WorkerStatus> workers) {
     long grantBytes = request.options().getGrantBytes();
-    return optimize(
-        request,
-        new ClusterResources(
-            workers.stream().map(w -> describe(w, grantBytes)).toList(),
-            cpuSpeed.getTimeFactor(),
-            workers.stream().mapToDouble(w -> w.rates().getSeekBytes()).average().orElse(0)));
+    return new ClusterResources(
+        workers.stream().map(w -> describe(w, grantBytes)).toList(),
+        cpuSpeed.getTimeFactor(),
+        workers.stream().mapToDouble(w -> w.rates().getSeekBytes()).average().orElse(0));
   }
 
   static List<WorkerStatus> checkAnyWorker(List<WorkerStatus> workers) {

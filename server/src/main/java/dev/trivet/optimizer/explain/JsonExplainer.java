@@ -69,6 +69,8 @@ final class JsonExplainer {
     FragmentRun run = measurements.findRun(segment.fragmentId());
     if (run != null) {
       json.put("attempt_count", run.attemptCount())
+          .put("range_count", run.ranges().rangeCount())
+          .put("resumed_fraction", run.ranges().resumedFraction())
           .put("fragment_start_seconds", run.startSeconds())
           .put("fragment_seconds", run.elapsedSeconds());
     }

@@ -185,5 +185,15 @@ final class TextExplainer {
                 Formats.formatBytes(Measurements.sum(run, FragmentStatistics::spilledBytes)),
                 Formats.formatBytes(Measurements.sum(run, FragmentStatistics::networkSentBytes)),
                 Formats.formatSeconds(Measurements.sum(run, FragmentStatistics::cpuSeconds))));
+    if (!run.ranges().equals(QueryStatistics.RangeStatistics.NONE)) {
+      double fraction = run.ranges().resumedFraction();
+      lines.add(
+          "  Checkpoints: "
+              + (fraction == 0
+                  ? ""
+                  : "resumed at %.0f%% of the buckets, ".formatted(100 * fraction))
+              + "probed in "
+              + Formats.formatCounted(run.ranges().rangeCount(), "range"));
+    }
   }
 }

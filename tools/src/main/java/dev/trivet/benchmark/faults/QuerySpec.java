@@ -69,6 +69,8 @@ record QuerySpec(
     }
     Map<String, String> settings = new TreeMap<>();
     SETTING_VALUES.forEach((name, values) -> settings.put(name, Choices.choose(values, random)));
+    // Not drawn, so that each seed keeps its requests.
+    settings.put("trivet.forced_optimizations", settings.hashCode() % 3 == 0 ? "" : "checkpoints");
     int timeoutMillis = random.nextInt(6) == 0 ? 1 << random.nextInt(11) : FULL_TIMEOUT_MILLIS;
     return new QuerySpec(branches, random.nextInt(5) > 0, timeoutMillis, settings);
   }

@@ -29,7 +29,7 @@ import java.util.function.Predicate;
 public final class RecoveryBenchmark {
   private static final int ARRIVALS_PER_TRIAL = 4;
   private static final int STRUCK_ARRIVAL_INDEX = 2;
-  private static final List<FaultKind> WORKER_FAULTS =
+  static final List<FaultKind> WORKER_FAULTS =
       List.of(FaultKind.KILL_WORKER, FaultKind.FREEZE_WORKER, FaultKind.PARTITION_WORKER);
 
   /** The traffic and the number of trials of each kind. */
@@ -106,6 +106,19 @@ public final class RecoveryBenchmark {
     List<Outcome> outcomes = new ArrayList<>();
     trials.forEach(trial -> outcomes.addAll(trial.baseline));
     trials.forEach(trial -> outcomes.addAll(trial.result.outcomes()));
+    boolean areExact = verifyAnswers(outcomes, newSales, output);
+    WORKER_FAULTS.forEach(kind -> printExtraWaits(kind.toString(), kind::equals));
+    printExtraWaits("any worker fault", WORKER_FAULTS::contains);
+    printExtraWaits("the leader's kill", FaultKind.KILL_COORDINATOR::equals);
+    printSeconds(
+        "from the leader's kill to a new query's answer",
+        trials.stream().flatMap(trial -> trial.result.outageSeconds().stream().boxed()).toList());
+    return areExact;
+  }
+
+  /** Prints the wrong answers and the number of exact ones. Returns whether all are exact. */
+  public static boolean verifyAnswers(List<Outcome> outcomes, NewSales newSales, PrintWriter output)
+      throws IOException, SQLException {
     int failureCount = 0;
     int loadCount = outcomes.stream().mapToInt(Outcome::maxLoadCount).max().orElse(0);
     try (SnapshotReference reference = new SnapshotReference(newSales, loadCount)) {
@@ -118,12 +131,6 @@ public final class RecoveryBenchmark {
       }
     }
     output.printf("%d of %d answers are exact%n", outcomes.size() - failureCount, outcomes.size());
-    WORKER_FAULTS.forEach(kind -> printExtraWaits(kind.toString(), kind::equals));
-    printExtraWaits("any worker fault", WORKER_FAULTS::contains);
-    printExtraWaits("the leader's kill", FaultKind.KILL_COORDINATOR::equals);
-    printSeconds(
-        "from the leader's kill to a new query's answer",
-        trials.stream().flatMap(trial -> trial.result.outageSeconds().stream().boxed()).toList());
     return failureCount == 0;
   }
 

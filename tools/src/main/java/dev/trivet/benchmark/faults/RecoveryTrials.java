@@ -81,19 +81,12 @@ final class RecoveryTrials {
           Futures.supplyAsync(() -> client.sendArrivals(arrivals, options.timeFactor()));
       clock.sleep(Duration.ofNanos((long) (faultSeconds * 1e9)));
       long faultNanos = System.nanoTime();
-      FaultInjector.Remedy remedy =
-          switch (kind) {
-            case FREEZE_WORKER -> faults.freezeNode(nodeId);
-            case PARTITION_WORKER -> faults.partitionNode(nodeId);
-            default -> faults.killNodes(List.of(nodeId));
-          };
+      FaultInjector.Remedy remedy = faults.injectFault(kind, nodeId);
       try {
         OptionalDouble outageSeconds =
             strikesLeader ? OptionalDouble.of(measureOutage(faultNanos)) : OptionalDouble.empty();
         List<Outcome> outcomes = Futures.await(results).outcomes();
-        // Otherwise the cluster could look ready only because it has yet to notice the fault.
-        Duration minDuration = faults.target().getFailureTimeout().multipliedBy(2);
-        clock.sleep(minDuration.minusNanos(System.nanoTime() - faultNanos));
+        faults.awaitFailureTimeout(faultNanos);
         return new Result(faultNanos, outcomes, outageSeconds);
       } finally {
         remedy.heal();

@@ -1,0 +1,77 @@
+package dev.trivet.execution.pipeline;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.ProbeRanges;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Emits a task's rows of all {@link ProbeRanges}: those of the committed ones from their
+ * checkpoints, and those of the others while it stores them. No range waits for another to end.
+ */
+final class RangeLoop implements Pipeline {
+  private final FragmentExecutor executor;
+  private final int task;
+  private final RangeSequence sequence;
+  private final List<Pipeline> pipelines = new ArrayList<>();
+
+  RangeLoop(FragmentExecutor executor, ProbeRanges ranges, Scope taskScope) {
+    this.executor = executor;
+    task = taskScope.task;
+    sequence = new RangeSequence(ranges.rangeCount());
+    PlanNode node = ranges.findNode(executor.analysis.getRoot());
+    for (int index = 0; index < ranges.rangeCount(); index++) {
+      int[] buckets = ranges.selectBuckets(taskScope.buckets, index);
+      pipelines.add(executor.createPipeline(node, taskScope.enterRange(sequence, index, buckets)));
+    }
+  }
+
+  @Override
+  public void run(List<BatchSink> sinks) {
+    List<BatchSink> shared = LaneSinks.wrapEach(sinks, LaneSinks::serializeCalls);
+    executor.runConcurrently(
+        pipelines.size() + 1,
+        index -> {
+          if (index < pipelines.size()) {
+            runRange(index, shared);
+          } else {
+            executor
+                .inputs
+                .getCheckpoints()
+                .openCommittedRanges(task)
+                .forEach(readers -> executor.drainReaders(readers, shared));
+          }
+        });
+    executor.runLanes(lane -> sinks.get(lane).finish());
+  }
+
+  private void runRange(int index, List<BatchSink> sinks) {
+    List<BatchSink> copies = executor.inputs.getCheckpoints().openRange(task, index);
+    Iterator<BatchSink> remainingCopies = copies.iterator();
+    pipelines
+        .get(index)
+        .run(LaneSinks.wrapEach(sinks, sink -> copyRows(remainingCopies.next(), sink)));
+    if (!sequence.mixesRanges()) {
+      copies.forEach(BatchSink::finish);
+    }
+  }
+
+  /** The copy gets all rows, even if {@code sink} needs no more. */
+  private static BatchSink copyRows(BatchSink copy, BatchSink sink) {
+    return new BatchSink() {
+      @Override
+      public void accept(Batch batch) {
+        copy.accept(batch);
+        if (sink.needsInput()) {
+          sink.accept(batch);
+        }
+      }
+
+      @Override
+      public void finish() {}
+    };
+  }
+}

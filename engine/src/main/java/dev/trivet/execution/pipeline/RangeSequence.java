@@ -1,0 +1,69 @@
+package dev.trivet.execution.pipeline;
+
+import dev.trivet.execution.join.BuildSide;
+import dev.trivet.io.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** What the ranges of one task share. All run at once, but their scans start in order. */
+final class RangeSequence {
+  /** While one bucket computes, the next one's reads keep the disks busy. */
+  static final int CONCURRENT_BUCKET_COUNT = 2;
+
+  final int rangeCount;
+
+  private final List<CompletableFuture<Void>> scanStarts;
+  private final Semaphore bucketPermits = new Semaphore(CONCURRENT_BUCKET_COUNT);
+  private final List<CompletableFuture<BuildSide>> builds = new ArrayList<>();
+  private final Map<Integer, SharedProbe> sharedProbes = new ConcurrentHashMap<>();
+
+  RangeSequence(int rangeCount) {
+    this.rangeCount = rangeCount;
+    scanStarts = Stream.generate(CompletableFuture<Void>::new).limit(rangeCount + 1L).toList();
+    scanStarts.getFirst().complete(null);
+  }
+
+  void awaitScanStart(int rangeIndex) {
+    Futures.await(scanStarts.get(rangeIndex));
+  }
+
+  void startNextScan(int rangeIndex) {
+    scanStarts.get(rangeIndex + 1).complete(null);
+  }
+
+  /** Runs {@code action} once fewer than {@link #CONCURRENT_BUCKET_COUNT} others run. */
+  void runBucket(Runnable action) {
+    try {
+      bucketPermits.acquire();
+    } catch (InterruptedException e) {
+      throw Futures.restoreInterrupt(e);
+    }
+    action.run();
+    bucketPermits.release();
+  }
+
+  /** Registers a hash table that each range probes once. Call it before any range runs. */
+  void addBuild(CompletableFuture<BuildSide> build) {
+    builds.add(build);
+  }
+
+  /** A probe for each range would read the spilled partitions again, and without free memory. */
+  boolean sharesProbe(BuildSide build) {
+    return rangeCount > 1 && build.hasSpilled();
+  }
+
+  SharedProbe getSharedProbe(int joinId, Supplier<SharedProbe> factory) {
+    return sharedProbes.computeIfAbsent(joinId, _ -> factory.get());
+  }
+
+  /** Waits for the hash tables, and returns whether rows can move to another range in one. */
+  boolean mixesRanges() {
+    return builds.stream().anyMatch(build -> sharesProbe(Futures.await(build)));
+  }
+}
