@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.io.Futures;
 import dev.trivet.io.Link;
+import dev.trivet.io.NetworkFault;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.storage.StorageMessages.ListInventory;
 import java.sql.SQLException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +65,19 @@ class ParallelInsertTest extends ClusterFixture {
       assertThat(client.selectRows(TOTALS + "copy"))
           .isEqualTo(client.selectRows(TOTALS + "source"));
       InProcessCluster.waitUntil("no rows are staged", () -> !hasStagedRows("worker-0"));
+    }
+  }
+
+  /** Each end then lacks the other's rows, and some buckets have only these two replicas. */
+  @Test
+  void writersThatCannotReachEachOtherWriteAgain() throws SQLException {
+    try (SqlClient client = startLoadedCluster()) {
+      NetworkFault cut = new NetworkFault(Set.of("worker-0"), Set.of("worker-0"), true, 0);
+      cluster.setNetworkFault("worker-1", cut);
+      client.execute("CREATE TABLE copy AS SELECT code, id FROM source");
+      cluster.healNetwork();
+      assertThat(client.selectRows(TOTALS + "copy"))
+          .isEqualTo(client.selectRows(TOTALS + "source"));
     }
   }
 

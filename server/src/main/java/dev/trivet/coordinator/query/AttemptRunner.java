@@ -151,7 +151,32 @@ final class AttemptRunner {
                         : attribute(nodeId, error);
                   }));
     }
-    return Futures.awaitAll(calls).stream().reduce(LoadedRows::merge).orElseThrow();
+    List<LoadedRows> parts = Futures.awaitAll(calls);
+    checkWriterConnections(output.nodeIds(), parts);
+    return parts.stream().reduce(LoadedRows::merge).orElseThrow();
+  }
+
+  /**
+   * Throws if a writer failed to reach another that could write to itself. A load would give up
+   * that replica, but either end may be at fault, and they may be all replicas of a bucket.
+   */
+  private static void checkWriterConnections(List<String> writerIds, List<LoadedRows> parts) {
+    for (int task = 0; task < parts.size(); task++) {
+      Map<String, String> errors = parts.get(task).summary().failedNodes();
+      List<String> peerIds =
+          errors.keySet().stream()
+              .filter(writerIds::contains)
+              .filter(
+                  id -> !parts.get(writerIds.indexOf(id)).summary().failedNodes().containsKey(id))
+              .toList();
+      if (!peerIds.isEmpty()) {
+        throw new NodeFailure(
+            writerIds.get(task),
+            peerIds,
+            SqlState.SERIALIZATION_FAILURE,
+            requireNonNull(errors.get(peerIds.getFirst())));
+      }
+    }
   }
 
   private void acceptReply(String nodeId, FragmentOutcome reply, @Nullable Throwable error) {
