@@ -32,12 +32,13 @@ final class BucketLoop implements Pipeline {
 
   @Override
   public void run(List<BatchSink> sinks) {
-    List<BatchSink> shared = LaneSinks.wrapEach(sinks, LaneSinks::serializeCalls);
+    List<BatchSink> delayed = ranges.delayOutput(outerScope.rangeIndex, sinks);
+    List<BatchSink> shared = LaneSinks.wrapEach(delayed, LaneSinks::serializeCalls);
     ranges.awaitScanStart(outerScope.rangeIndex);
     executor.runConcurrently(RangeSequence.CONCURRENT_BUCKET_COUNT, _ -> runBuckets(shared));
     ranges.startNextScan(outerScope.rangeIndex);
     replicatedBuilds.forEach(build -> Futures.await(build).release());
-    executor.runLanes(lane -> sinks.get(lane).finish());
+    executor.runLanes(lane -> delayed.get(lane).finish());
   }
 
   private void runBuckets(List<BatchSink> sinks) {

@@ -266,7 +266,7 @@ public final class FragmentExecutor {
     transferRows(
         openScan(scan, scope),
         LaneSinks.wrapEach(
-            sinks,
+            ranges.delayOutput(scope.rangeIndex, sinks),
             sink ->
                 new ForwardingSink(sink) {
                   @Override

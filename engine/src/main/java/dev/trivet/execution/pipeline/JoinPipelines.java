@@ -13,8 +13,6 @@ import dev.trivet.plan.Routing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Starts a join's build on its own threads, and puts its probe into the left input's pipeline. */
 final class JoinPipelines {
@@ -145,37 +143,5 @@ final class JoinPipelines {
               result.complete(side);
             });
     return new RuntimeFilterSinks(executor, join, scope).wrap(builders);
-  }
-
-  /** Creates its sink, which may block, when the first batch or the end arrives. */
-  private static final class DeferredSink implements BatchSink {
-    private final Supplier<BatchSink> factory;
-    private @Nullable BatchSink sink;
-
-    DeferredSink(Supplier<BatchSink> factory) {
-      this.factory = factory;
-    }
-
-    @Override
-    public void accept(Batch batch) {
-      getSink().accept(batch);
-    }
-
-    @Override
-    public void finish() {
-      getSink().finish();
-    }
-
-    @Override
-    public boolean needsInput() {
-      return sink == null || sink.needsInput();
-    }
-
-    private BatchSink getSink() {
-      if (sink == null) {
-        sink = factory.get();
-      }
-      return sink;
-    }
   }
 }

@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * Emits a task's rows of all {@link ProbeRanges}: those of the committed ones from their
- * checkpoints, and those of the others while it stores them. No range waits for another to end.
+ * checkpoints, and those of the others while it stores them.
  */
 final class RangeLoop implements Pipeline {
   private final FragmentExecutor executor;
@@ -54,6 +54,7 @@ final class RangeLoop implements Pipeline {
     pipelines
         .get(index)
         .run(LaneSinks.wrapEach(sinks, sink -> copyRows(remainingCopies.next(), sink)));
+    sequence.endRange(index);
     if (!sequence.mixesRanges()) {
       copies.forEach(BatchSink::finish);
     }

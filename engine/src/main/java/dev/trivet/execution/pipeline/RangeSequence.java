@@ -1,5 +1,6 @@
 package dev.trivet.execution.pipeline;
 
+import dev.trivet.columnar.BatchSink;
 import dev.trivet.execution.join.BuildSide;
 import dev.trivet.io.Futures;
 import java.util.ArrayList;
@@ -11,7 +12,11 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** What the ranges of one task share. All run at once, but their scans start in order. */
+/**
+ * Orders the ranges of one task. A range reads ahead once the previous one has begun its last
+ * reads, and emits rows once that has ended. Overlapping ranges would divide the exchanges'
+ * buffers.
+ */
 final class RangeSequence {
   /** While one bucket computes, the next one's reads keep the disks busy. */
   static final int CONCURRENT_BUCKET_COUNT = 2;
@@ -19,14 +24,15 @@ final class RangeSequence {
   final int rangeCount;
 
   private final List<CompletableFuture<Void>> scanStarts;
+  private final List<CompletableFuture<Void>> outputStarts;
   private final Semaphore bucketPermits = new Semaphore(CONCURRENT_BUCKET_COUNT);
   private final List<CompletableFuture<BuildSide>> builds = new ArrayList<>();
   private final Map<Integer, SharedProbe> sharedProbes = new ConcurrentHashMap<>();
 
   RangeSequence(int rangeCount) {
     this.rangeCount = rangeCount;
-    scanStarts = Stream.generate(CompletableFuture<Void>::new).limit(rangeCount + 1L).toList();
-    scanStarts.getFirst().complete(null);
+    scanStarts = createStarts(rangeCount);
+    outputStarts = createStarts(rangeCount);
   }
 
   void awaitScanStart(int rangeIndex) {
@@ -35,6 +41,24 @@ final class RangeSequence {
 
   void startNextScan(int rangeIndex) {
     scanStarts.get(rangeIndex + 1).complete(null);
+  }
+
+  /** Returns {@code sinks}, which block until the range before {@code rangeIndex} has ended. */
+  List<BatchSink> delayOutput(int rangeIndex, List<BatchSink> sinks) {
+    return rangeIndex == 0
+        ? sinks
+        : LaneSinks.wrapEach(
+            sinks,
+            sink ->
+                new DeferredSink(
+                    () -> {
+                      Futures.await(outputStarts.get(rangeIndex));
+                      return sink;
+                    }));
+  }
+
+  void endRange(int rangeIndex) {
+    outputStarts.get(rangeIndex + 1).complete(null);
   }
 
   /** Runs {@code action} once fewer than {@link #CONCURRENT_BUCKET_COUNT} others run. */
@@ -65,5 +89,11 @@ final class RangeSequence {
   /** Waits for the hash tables, and returns whether rows can move to another range in one. */
   boolean mixesRanges() {
     return builds.stream().anyMatch(build -> sharesProbe(Futures.await(build)));
+  }
+
+  private static List<CompletableFuture<Void>> createStarts(int rangeCount) {
+    var starts = Stream.generate(CompletableFuture<Void>::new).limit(rangeCount + 1L).toList();
+    starts.getFirst().complete(null);
+    return starts;
   }
 }

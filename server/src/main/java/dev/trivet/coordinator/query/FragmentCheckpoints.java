@@ -56,17 +56,18 @@ final class FragmentCheckpoints {
     exportsFilters = countTargets(fragment.root(), filterIds) > countTargets(site, filterIds);
   }
 
-  /** Divides the uncommitted buckets into new ranges, of at most the planned size. */
+  /** Divides the uncommitted buckets into new ranges, of about the planned size. */
   CheckpointSpec beginAttempt(
       TaskLayout layout, List<String> mirrorNodeIds, LongSupplier idSource) {
     BitSet committed = new BitSet();
     committedRanges.forEach(range -> committed.or(range.buckets));
     int bucketCount = layout.scanTasks().length;
+    int remainingCount = bucketCount - committed.cardinality();
     int rangeCount =
-        Math.ceilDiv(plannedRangeCount * (bucketCount - committed.cardinality()), bucketCount);
-    ProbeRanges ranges =
-        new ProbeRanges(
-            nodeIndex, Math.max(rangeCount, exportsFilters ? 1 : 0), committed.toLongArray());
+        Math.max(
+            Math.round((float) plannedRangeCount * remainingCount / bucketCount),
+            remainingCount > 0 || exportsFilters ? 1 : 0);
+    ProbeRanges ranges = new ProbeRanges(nodeIndex, rangeCount, committed.toLongArray());
     List<int[]> taskBuckets =
         IntStream.range(0, layout.getTaskCount()).mapToObj(layout::findScanBuckets).toList();
     runningRanges.clear();
