@@ -61,11 +61,13 @@ public final class QueryMessages {
   /**
    * The checkpoints that an attempt reads and writes. Each is stored like an attempt's output.
    *
+   * @param planId the same for all attempts of one fragment of one plan
    * @param rangeIds the identifier under which each range is stored
    * @param mirrorNodeIds for each task, where its rows are copied; empty to store none
    * @param maxBytes a worker stores no more than this, however wrong the estimates were
    */
   public record CheckpointSpec(
+      long planId,
       ProbeRanges ranges,
       List<Long> rangeIds,
       List<String> mirrorNodeIds,
@@ -96,7 +98,8 @@ public final class QueryMessages {
   public record Completed(
       FragmentStatistics statistics,
       Map<Integer, Integer> blockCounts,
-      Map<Integer, byte[]> firstBlocks)
+      Map<Integer, byte[]> firstBlocks,
+      int reusedTableCount)
       implements FragmentOutcome {}
 
   /** The replicated build side of a join has more rows than its broadcast allows. */

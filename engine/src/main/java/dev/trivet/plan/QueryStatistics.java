@@ -33,8 +33,9 @@ public record QueryStatistics(
    * An attempt's {@link ProbeRanges}.
    *
    * @param resumedFraction the part of the buckets whose rows it read from checkpoints
+   * @param reusedTableCount the hash tables that its tasks kept from the previous attempt
    */
-  public record RangeStatistics(int rangeCount, double resumedFraction) {
-    public static final RangeStatistics NONE = new RangeStatistics(0, 0);
+  public record RangeStatistics(int rangeCount, double resumedFraction, int reusedTableCount) {
+    public static final RangeStatistics NONE = new RangeStatistics(0, 0, 0);
   }
 }

@@ -6,6 +6,8 @@ import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
 import dev.trivet.execution.BlockEncoder;
 import dev.trivet.execution.BlockStore;
+import dev.trivet.execution.MemoryReservation;
+import dev.trivet.execution.join.BuildSide;
 import dev.trivet.execution.pipeline.Checkpoints;
 import dev.trivet.execution.pipeline.LaneSinks;
 import dev.trivet.node.QueryMessages.CheckpointSpec;
@@ -13,9 +15,13 @@ import dev.trivet.node.QueryMessages.MirrorBlock;
 import dev.trivet.node.QueryMessages.ReportRange;
 import dev.trivet.plan.Column;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an attempt's ranges in the memory of this worker and of a mirror. The attempt never waits
@@ -26,11 +32,19 @@ final class AttemptCheckpoints implements Checkpoints {
   private final CheckpointSpec spec;
   private final List<DataType> types;
   private final AtomicLong storedBytes = new AtomicLong();
+  private final AtomicInteger reusedTableCount = new AtomicInteger();
+  private final Map<RetainedTables.Key, BuildSide> previousTables = new ConcurrentHashMap<>();
+  private final Map<RetainedTables.Key, BuildSide> offeredTables = new ConcurrentHashMap<>();
 
-  AttemptCheckpoints(FragmentAttempt attempt, CheckpointSpec spec) {
+  AttemptCheckpoints(
+      FragmentAttempt attempt,
+      CheckpointSpec spec,
+      Map<RetainedTables.Key, BuildSide> retainedTables) {
     this.attempt = attempt;
     this.spec = spec;
     types = Column.getTypes(spec.ranges().findNode(attempt.request.fragment().root()).outputs());
+    previousTables.putAll(retainedTables);
+    previousTables.keySet().removeIf(key -> !key.equals(createKey(key.joinId(), key.task())));
   }
 
   @Override
@@ -45,6 +59,31 @@ final class AttemptCheckpoints implements Checkpoints {
     return spec.committedRanges().stream()
         .map(range -> attempt.openStoredOutput(range, task, types))
         .toList();
+  }
+
+  @Override
+  public void offerTable(int joinId, int task, BuildSide table) {
+    offeredTables.put(createKey(joinId, task), table);
+  }
+
+  @Override
+  public @Nullable BuildSide takeTable(int joinId, int task, MemoryReservation memory) {
+    BuildSide table = previousTables.remove(createKey(joinId, task));
+    BuildSide reused = table == null ? null : table.tryReuse(memory);
+    reusedTableCount.addAndGet(reused == null ? 0 : 1);
+    return reused;
+  }
+
+  int getReusedTableCount() {
+    return reusedTableCount.get();
+  }
+
+  void retainTables() {
+    attempt.query.retainedTables.retainTables(attempt.request.attemptId(), offeredTables);
+  }
+
+  private RetainedTables.Key createKey(int joinId, int task) {
+    return RetainedTables.Key.of(spec.planId(), joinId, task, attempt.request.layout());
   }
 
   private final class RangeWriter {

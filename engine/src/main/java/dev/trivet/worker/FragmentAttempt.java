@@ -70,7 +70,7 @@ final class FragmentAttempt implements FragmentInputs {
   private final AtomicLong outputRowCount = new AtomicLong();
   private final AttemptMonitoring monitoring;
   private final FragmentExchanges exchanges;
-  private final @Nullable Checkpoints checkpoints;
+  private final @Nullable AttemptCheckpoints checkpoints;
 
   FragmentAttempt(FragmentService worker, WorkerQuery query, RunFragment request) {
     this.worker = worker;
@@ -83,7 +83,8 @@ final class FragmentAttempt implements FragmentInputs {
     CheckpointSpec spec = request.checkpoints();
     analysis = new FragmentAnalysis(request.fragment(), spec == null ? null : spec.ranges());
     account = query.createAccount(request.attemptId(), request.priority());
-    checkpoints = spec == null ? null : new AttemptCheckpoints(this, spec);
+    var retainedTables = query.retainedTables.takeTables(request.attemptId());
+    checkpoints = spec == null ? null : new AttemptCheckpoints(this, spec, retainedTables);
     monitoring =
         new AttemptMonitoring(
             analysis.getCounters(), analysis.getThreshold(), account, worker.disks);
@@ -132,7 +133,16 @@ final class FragmentAttempt implements FragmentInputs {
               outputRowCount.get(),
               executor.getRowCounts(),
               executor.getFinishSeconds());
-      return new Completed(statistics, blockCounts, firstBlocks);
+      return new Completed(
+          statistics,
+          blockCounts,
+          firstBlocks,
+          checkpoints == null ? 0 : checkpoints.getReusedTableCount());
+    } catch (RuntimeException e) {
+      if (checkpoints != null) {
+        checkpoints.retainTables();
+      }
+      throw e;
     } finally {
       worker.transport.removeAccount(account);
     }

@@ -36,6 +36,7 @@ final class WorkerQuery {
   }
 
   final String coordinatorId;
+  final RetainedTables retainedTables;
 
   private final TemporarySpace space;
   private final MemoryPool memoryPool;
@@ -48,6 +49,7 @@ final class WorkerQuery {
     this.coordinatorId = coordinatorId;
     this.space = space;
     this.memoryPool = memoryPool;
+    retainedTables = new RetainedTables(memoryPool);
   }
 
   /** Returns an account for an attempt's work, which follows the priority of the query. */
@@ -130,6 +132,7 @@ final class WorkerQuery {
   /** Aborts all attempts. The future completes once their threads have ended. */
   synchronized CompletableFuture<Void> end() {
     isEnded = true;
+    retainedTables.close();
     return CompletableFuture.allOf(
         attempts.keySet().stream().map(this::abortAttempt).toArray(CompletableFuture[]::new));
   }

@@ -130,7 +130,7 @@ class CheckpointRecoveryTest {
           "SET trivet.forced_optimizations = checkpoints; SET trivet.query_memory_bytes = 100000");
       installInterceptors();
       assertThat(client.selectRows(sql)).containsExactly("60000|1799970000");
-      assertThat(getLastRun().ranges().rangeCount()).isEqualTo(4);
+      assertThat(getLastRun(cluster).ranges().rangeCount()).isEqualTo(4);
       assertThat(reportThreads).isEmpty();
     }
   }
@@ -168,7 +168,7 @@ class CheckpointRecoveryTest {
     } else {
       assertThat(rows.stream().sorted().toList()).isEqualTo(expected.stream().sorted().toList());
     }
-    return getLastRun().ranges().resumedFraction();
+    return getLastRun(cluster).ranges().resumedFraction();
   }
 
   private List<String> runWithFailures(String settings, String sql, Failure... plannedFailures)
@@ -182,7 +182,7 @@ class CheckpointRecoveryTest {
       failures = List.of(plannedFailures);
       installInterceptors();
       List<String> rows = client.selectRows(sql);
-      assertThat(getLastRun().attemptCount()).isGreaterThan(failures.size());
+      assertThat(getLastRun(cluster).attemptCount()).isGreaterThan(failures.size());
       return rows;
     } finally {
       failures = List.of();
@@ -266,7 +266,7 @@ class CheckpointRecoveryTest {
     cluster.waitUntilReady();
   }
 
-  private static FragmentRun getLastRun() {
+  static FragmentRun getLastRun(InProcessCluster cluster) {
     return cluster
         .getCoordinator(COORDINATOR)
         .getSessions()

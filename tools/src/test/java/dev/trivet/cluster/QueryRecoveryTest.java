@@ -13,6 +13,7 @@ import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.node.QueryMessages.ReportRange;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.plan.QueryStatistics.RangeStatistics;
 import dev.trivet.worker.Worker;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -99,6 +101,35 @@ class QueryRecoveryTest extends ClusterFixture {
       assertThat(reportCount).hasValueGreaterThan(cluster.getWorkerIds().size());
       cluster.healNetwork();
       waitUntilReleased();
+    }
+  }
+
+  /** The lost task's part of the co-located table is built again, from the other replicas. */
+  @ParameterizedTest
+  @ValueSource(strings = {"auto", "repartition"})
+  void survivorsKeepTheirHashTables(String distribution) throws SQLException {
+    try (SqlClient client = startLoadedCluster()) {
+      String sql =
+          "SELECT count(*), sum(g.a_id), max(f.code || g.a_id) FROM wide f JOIN facts g ON g.id = f.fact_id";
+      setLinksThrottled(false);
+      client.execute(
+          "CREATE TABLE wide AS SELECT i AS id, i * 7 % 60000 AS fact_id, md5(i::TEXT) AS code FROM generate_series(1, 120000) i");
+      List<String> expected = client.selectRows(sql);
+      setLinksThrottled(true);
+      client.execute(
+          "SET trivet.forced_optimizations = checkpoints; SET trivet.disabled_optimizations = 'replication, replanning';"
+              + "SET trivet.join_distribution = "
+              + distribution);
+      AtomicInteger reportCount = new AtomicInteger();
+      injectBefore(
+          "coordinator-0",
+          ReportRange.class,
+          _ -> reportCount.incrementAndGet() == 2 * cluster.getWorkerIds().size(),
+          () -> inject(Fault.KILL));
+      assertThat(client.selectRows(sql)).isEqualTo(expected);
+      RangeStatistics ranges = CheckpointRecoveryTest.getLastRun(cluster).ranges();
+      assertThat(ranges.resumedFraction()).isPositive();
+      assertThat(ranges.reusedTableCount()).isEqualTo(3);
     }
   }
 
@@ -294,10 +325,14 @@ class QueryRecoveryTest extends ClusterFixture {
         SET trivet.join_distribution = repartition
         """
             .formatted(FACT_COUNT));
+    setLinksThrottled(true);
+    return client;
+  }
+
+  private void setLinksThrottled(boolean isThrottled) {
     cluster
         .getWorkerIds()
-        .forEach(id -> cluster.getNode(id).getTransport().getLink().setThrottled(true));
-    return client;
+        .forEach(id -> cluster.getNode(id).getTransport().getLink().setThrottled(isThrottled));
   }
 
   private static List<String> computeExpectedRows() {

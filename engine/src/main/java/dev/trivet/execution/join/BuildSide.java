@@ -44,6 +44,17 @@ public final class BuildSide {
     releaseFiles();
   }
 
+  /**
+   * Returns the table of an ended attempt with one user, in {@code newMemory}. Returns null if it
+   * has spilled, was released, or does not fit.
+   */
+  public @Nullable BuildSide tryReuse(MemoryReservation newMemory) {
+    JoinTable current = table;
+    return current == null || hasSpilled() || !newMemory.tryResize(memory.getBytes())
+        ? null
+        : new BuildSide(current, newMemory, spilled, residentCount, depth, rowCount);
+  }
+
   public boolean hasSpilled() {
     return residentCount < HybridBuild.PARTITION_COUNT;
   }

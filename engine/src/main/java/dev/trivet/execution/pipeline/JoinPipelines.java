@@ -85,9 +85,32 @@ final class JoinPipelines {
     CompletableFuture<BuildSide> build = owner.getBuild(join.id());
     if (scope.rangeIndex == 0) {
       Pipeline right = executor.prepare(join.right(), owner);
-      executor.fork(() -> right.run(createBuilders(join, owner, build, scope.getRangeCount())));
+      // With a reused table, local scans stop at once, but exchanges still send to the new tasks.
+      boolean isReused = tryReuseTable(join, scope, build);
+      executor.fork(
+          () ->
+              right.run(
+                  isReused
+                      ? LaneSinks.createFullSinks(executor.getLaneCount())
+                      : createBuilders(join, owner, build, scope.getRangeCount())));
     }
     return build;
+  }
+
+  /** Completes {@code build} with the previous attempt's table. A runtime filter needs the rows. */
+  private boolean tryReuseTable(Join join, Scope scope, CompletableFuture<BuildSide> build) {
+    if (scope.level != Level.RANGE || !join.runtimeFilters().isEmpty()) {
+      return false;
+    }
+    Checkpoints checkpoints = executor.inputs.getCheckpoints();
+    var _ = build.thenAccept(side -> checkpoints.offerTable(join.id(), scope.task, side));
+    BuildSide table =
+        checkpoints.takeTable(join.id(), scope.task, executor.context.createReservation());
+    if (table != null) {
+      table.retain(scope.getRangeCount() - 1);
+      build.complete(table);
+    }
+    return table != null;
   }
 
   /** Like {@link #startPartitionedBuild}, for the task's part of a replicated build. */

@@ -3,6 +3,7 @@ package dev.trivet.execution.pipeline;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
@@ -35,6 +36,24 @@ public final class LaneSinks {
                 }
               }
             });
+  }
+
+  /** Returns sinks that need no input. */
+  static List<BatchSink> createFullSinks(int laneCount) {
+    return Collections.nCopies(
+        laneCount,
+        new BatchSink() {
+          @Override
+          public void accept(Batch batch) {}
+
+          @Override
+          public void finish() {}
+
+          @Override
+          public boolean needsInput() {
+            return false;
+          }
+        });
   }
 
   /** Returns a sink that any threads may use at once. The caller finishes {@code sink}. */

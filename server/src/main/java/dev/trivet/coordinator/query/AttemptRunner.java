@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
+import dev.trivet.node.QueryMessages.CheckpointSpec;
 import dev.trivet.node.QueryMessages.Completed;
 import dev.trivet.node.QueryMessages.Failed;
 import dev.trivet.node.QueryMessages.FragmentOutcome;
@@ -18,8 +19,10 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.QueryPlan;
+import dev.trivet.plan.QueryStatistics.RangeStatistics;
 import dev.trivet.storage.LoadTarget;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -54,6 +57,21 @@ final class AttemptRunner {
 
   Map<String, FragmentStatistics> getStatistics() {
     return statistics;
+  }
+
+  RangeStatistics getRangeStatistics() {
+    CheckpointSpec spec = request.checkpoints();
+    if (spec == null) {
+      return RangeStatistics.NONE;
+    }
+    double committedCount = BitSet.valueOf(spec.ranges().committedBuckets()).cardinality();
+    return new RangeStatistics(
+        spec.ranges().rangeCount(),
+        committedCount / request.layout().scanTasks().length,
+        replies.values().stream()
+            .mapToInt(
+                reply -> reply instanceof Completed completed ? completed.reusedTableCount() : 0)
+            .sum());
   }
 
   /** Returns whether the attempt was sent to a worker that has not reported its end. */

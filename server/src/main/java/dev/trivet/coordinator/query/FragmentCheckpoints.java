@@ -38,6 +38,7 @@ final class FragmentCheckpoints {
   private final List<RangeReports> runningRanges = new ArrayList<>();
   private final List<CommittedRange> committedRanges = new ArrayList<>();
   private Predicate<String> isUsable = _ -> true;
+  private long planId;
 
   @SuppressWarnings("ReferenceEquality") // Equal subplans may occur in several places.
   FragmentCheckpoints(Fragment fragment, PlanNode site, int plannedRangeCount, long maxBytes) {
@@ -79,7 +80,9 @@ final class FragmentCheckpoints {
       runningRanges.add(
           new RangeReports(idSource.getAsLong(), buckets, layout.taskNodeIds(), mirrorNodeIds));
     }
+    planId = planId == 0 ? idSource.getAsLong() : planId;
     return new CheckpointSpec(
+        planId,
         ranges,
         runningRanges.stream().map(range -> range.rangeId).toList(),
         mirrorNodeIds,

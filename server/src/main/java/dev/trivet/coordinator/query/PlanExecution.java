@@ -20,11 +20,9 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.QueryStatistics.FragmentRun;
-import dev.trivet.plan.QueryStatistics.RangeStatistics;
 import dev.trivet.plan.TaskLayout;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -204,7 +202,7 @@ final class PlanExecution {
     AttemptRunner attempt = new AttemptRunner(runner, call);
     lastAttempt = attempt;
     contactedWorkerIds.addAll(attempt.getWorkerIds());
-    RangeStatistics ranges = describeRanges(call);
+    boolean isResumed = attempt.getRangeStatistics().resumedFraction() > 0;
     int attemptCount = attemptCounts.merge(fragment.id(), 1, Integer::sum);
     // Listed first, so that the next fragment or the restart drops it unless it commits.
     releasedAttemptIds.add(call.attemptId());
@@ -217,9 +215,7 @@ final class PlanExecution {
                 resources.workers(),
                 // The counters of a resumed attempt lack the committed ranges.
                 (progress, seconds) ->
-                    ranges.resumedFraction() > 0
-                        ? null
-                        : reviseDuringAttempt(fragment, progress, seconds)));
+                    isResumed ? null : reviseDuringAttempt(fragment, progress, seconds)));
     if (!(outcome instanceof RunOutcome.Succeeded)) {
       return outcome;
     }
@@ -238,7 +234,7 @@ final class PlanExecution {
             attemptCount,
             startSeconds,
             elapsedSeconds,
-            ranges,
+            attempt.getRangeStatistics(),
             attempt.getStatistics()));
     return outcome;
   }
@@ -260,16 +256,6 @@ final class PlanExecution {
         priority,
         compressesExchanges(),
         request.options());
-  }
-
-  private static RangeStatistics describeRanges(RunFragment call) {
-    CheckpointSpec spec = call.checkpoints();
-    if (spec == null) {
-      return RangeStatistics.NONE;
-    }
-    double committedCount = BitSet.valueOf(spec.ranges().committedBuckets()).cardinality();
-    return new RangeStatistics(
-        spec.ranges().rangeCount(), committedCount / call.layout().scanTasks().length);
   }
 
   private boolean isLast(Fragment fragment) {

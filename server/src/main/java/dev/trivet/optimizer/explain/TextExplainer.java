@@ -191,7 +191,10 @@ final class TextExplainer {
           "  Checkpoints: "
               + (fraction == 0
                   ? ""
-                  : "resumed at %.0f%% of the buckets, ".formatted(100 * fraction))
+                  : "resumed at %.0f%% of the buckets with %s kept, "
+                      .formatted(
+                          100 * fraction,
+                          Formats.formatCounted(run.ranges().reusedTableCount(), "hash table")))
               + "probed in "
               + Formats.formatCounted(run.ranges().rangeCount(), "range"));
     }
