@@ -25,7 +25,7 @@ final class BlockWriter {
   private static final int GAP_BYTES = Math.max(Long.BYTES, StringSection.OVERRUN_BYTES);
 
   interface Output {
-    /** Returns the block size that the writer may use, at most {@code requestedBytes}. */
+    /** Returns the block size that the writer may use if it asks for {@code requestedBytes}. */
     int acquireBlockBytes(int requestedBytes);
 
     /** Follows each {@link #acquireBlockBytes}, once no block is larger than {@code blockBytes}. */

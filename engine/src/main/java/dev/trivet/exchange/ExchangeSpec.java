@@ -8,5 +8,12 @@ import java.util.List;
  * One exchange of a fragment. It must be the same on every worker.
  *
  * @param keyIndexes the positions in {@code fields} of the keys of a {@link Routing.Hash}
+ * @param sharerCount the exchanges that start together with this one, itself included; 0 if
+ *     unknown. Each takes its share of the buffers in one step, and no more.
  */
-public record ExchangeSpec(int id, List<Field> fields, Routing routing, int[] keyIndexes) {}
+public record ExchangeSpec(
+    int id, List<Field> fields, Routing routing, int[] keyIndexes, int sharerCount) {
+  public ExchangeSpec(int id, List<Field> fields, Routing routing, int[] keyIndexes) {
+    this(id, fields, routing, keyIndexes, 0);
+  }
+}

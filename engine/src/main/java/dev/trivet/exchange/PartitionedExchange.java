@@ -32,7 +32,8 @@ final class PartitionedExchange implements Exchange {
 
     @Override
     public int acquireBlockBytes(int requestedBytes) {
-      long leaseBytes = Math.min((long) requestedBytes * targetCount, getStartLimitBytes());
+      long leaseBytes =
+ spec.sharerCount() > 0 && requestedBytes > MAX_TRIAL_BLOCK_BYTES ? (long) sharedBlockBytes * targetCount : Math.min((long) requestedBytes * targetCount, getStartLimitBytes());
       int allowedBytes = (int) (lease.requestBytes(leaseBytes) / targetCount);
       return isSmall(allowedBytes) ? useGrid(allowedBytes) : useDirectRoute(allowedBytes);
     }
@@ -116,11 +117,15 @@ final class PartitionedExchange implements Exchange {
   private static final double LAST_BLOCKS_BUDGET_FRACTION = 0.125;
   private static final int MAX_GRID_ROW_BYTES = 2048;
 
+  /** An exchange takes its share only after it has filled a block of this size. */
+  private static final int MAX_TRIAL_BLOCK_BYTES = 1024;
+
   private final Attempt attempt;
   private final ExchangeSpec spec;
   private final RowLayout layout;
   private final int targetCount;
   private final int minDirectBlockBytes;
+  private final int sharedBlockBytes;
   private final Map<Integer, Inbox> inboxes = new HashMap<>();
   private final DirectRoute directRoute;
   private final @Nullable Relay gridRelay;
@@ -134,6 +139,7 @@ final class PartitionedExchange implements Exchange {
         Routing.hasFullMesh(attempt.getWorkerIds().size(), attempt.getLaneCount())
             ? attempt.getOptions().minDirectBlockBytes()
             : Integer.MAX_VALUE;
+    sharedBlockBytes = spec.sharerCount() == 0 ? 0 : computeSharedBlockBytes();
     directRoute = new DirectRoute(attempt, messenger, spec.id(), targetCount, inboxes);
     boolean usesGrid =
         attempt.getOptions().minDirectBlockBytes() > 0
@@ -184,6 +190,23 @@ final class PartitionedExchange implements Exchange {
     if (2 * targetCount > attempt.getLayout().getTaskCount()) {
       attempt.getOpenWideSenderCount().addAndGet(delta);
     }
+  }
+
+  private int computeSharedBlockBytes() {
+    Budgets budgets = attempt.getBudgets();
+    long blockCount = (long) attempt.getLocalTasks().length * attempt.getLaneCount() * targetCount;
+    long messageCount =
+        (long) Messenger.MIN_WINDOW
+            * attempt.getLayout().getTaskCount()
+            * attempt.countMaxTasksPerWorker(targetCount);
+    long bytes =
+        Math.min(
+            budgets.blocks().getTotalBytes() / blockCount,
+            budgets.windows().getTotalBytes() / messageCount);
+    return Math.clamp(
+        (long) (bytes * BufferBudget.SHARED_FRACTION / spec.sharerCount()),
+        BlockWriter.MIN_BLOCK_BYTES,
+        BlockWriter.MAX_BLOCK_BYTES);
   }
 
   private BatchSink openSender(int task, int lane) {

@@ -1,5 +1,8 @@
 package dev.trivet.plan;
 
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.PerBucket;
+import dev.trivet.plan.PlanNode.Unary;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +15,16 @@ public final class Plans {
     List<T> found = new ArrayList<>();
     collectNodes(root, nodeClass, found);
     return found;
+  }
+
+  /** Returns {@code node} and its probe inputs, down to a leaf, a union or a bucket loop. */
+  public static List<PlanNode> listProbePath(PlanNode node) {
+    List<PlanNode> path = new ArrayList<>(List.of(node));
+    while (path.getLast() instanceof Join
+        || (path.getLast() instanceof Unary && !(path.getLast() instanceof PerBucket))) {
+      path.add(path.getLast().children().getFirst());
+    }
+    return path;
   }
 
   private static <T> void collectNodes(PlanNode node, Class<T> nodeClass, List<T> found) {

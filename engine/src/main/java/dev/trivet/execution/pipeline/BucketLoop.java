@@ -32,7 +32,7 @@ final class BucketLoop implements Pipeline {
 
   @Override
   public void run(List<BatchSink> sinks) {
-    List<BatchSink> delayed = ranges.delayOutput(outerScope.rangeIndex, sinks);
+    List<BatchSink> delayed = ranges.orderStage(input, outerScope.rangeIndex, sinks);
     List<BatchSink> shared = LaneSinks.wrapEach(delayed, LaneSinks::serializeCalls);
     ranges.awaitScanStart(outerScope.rangeIndex);
     executor.runConcurrently(RangeSequence.CONCURRENT_BUCKET_COUNT, _ -> runBuckets(shared));

@@ -18,6 +18,7 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
+import dev.trivet.plan.Plans;
 import dev.trivet.plan.ProbeRanges;
 import dev.trivet.plan.Routing;
 import dev.trivet.plan.RuntimeFilter;
@@ -151,9 +152,12 @@ public final class FragmentAnalysis {
         List<Column> keys =
             exchange.routing() instanceof Routing.Hash hash ? hash.keys() : List.of();
         int[] keyIndexes = Column.findIndexes(keys, exchange.outputs());
+        int sharerCount = level == Level.RANGE ? countRangeExchanges() : 1;
         for (int index = 0; index < rangeCount; index++) {
           int id = getExchangeId(exchange, index);
-          exchanges.add(new ExchangeSpec(id, getFields(exchange), exchange.routing(), keyIndexes));
+          exchanges.add(
+              new ExchangeSpec(
+                  id, getFields(exchange), exchange.routing(), keyIndexes, sharerCount));
         }
         childLevel = level == Level.RANGE ? level : Level.TASK;
       }
@@ -162,6 +166,13 @@ public final class FragmentAnalysis {
     for (PlanNode child : node.children()) {
       visit(child, childLevel);
     }
+  }
+
+  private int countRangeExchanges() {
+    return (int)
+        Plans.listProbePath(requireNonNull(rangeNode)).stream()
+            .filter(Exchange.class::isInstance)
+            .count();
   }
 
   private void addJoin(Join join, Level level) {

@@ -247,7 +247,11 @@ public final class FragmentExecutor {
     int id = FragmentAnalysis.getExchangeId(exchange, scope.rangeIndex);
     return sinks -> {
       fork(() -> input.run(inputs.openSenders(id, scope.task)));
-      drainReaders(inputs.openReceivers(id, scope.task), countRows(exchange.id(), sinks));
+      drainReaders(
+          inputs.openReceivers(id, scope.task),
+          scope
+              .getRanges()
+              .orderStage(exchange, scope.rangeIndex, countRows(exchange.id(), sinks)));
     };
   }
 
@@ -266,7 +270,7 @@ public final class FragmentExecutor {
     transferRows(
         openScan(scan, scope),
         LaneSinks.wrapEach(
-            ranges.delayOutput(scope.rangeIndex, sinks),
+            ranges.orderStage(scan, scope.rangeIndex, sinks),
             sink ->
                 new ForwardingSink(sink) {
                   @Override

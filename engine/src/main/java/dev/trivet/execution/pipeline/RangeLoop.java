@@ -54,7 +54,7 @@ final class RangeLoop implements Pipeline {
     pipelines
         .get(index)
         .run(LaneSinks.wrapEach(sinks, sink -> copyRows(remainingCopies.next(), sink)));
-    sequence.endRange(index);
+
     if (!sequence.mixesRanges()) {
       copies.forEach(BatchSink::finish);
     }

@@ -3,7 +3,10 @@ package dev.trivet.execution.pipeline;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.execution.join.BuildSide;
 import dev.trivet.io.Futures;
+import dev.trivet.plan.PlanNode;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,9 +16,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Orders the ranges of one task. A range reads ahead once the previous one has begun its last
- * reads, and emits rows once that has ended. Overlapping ranges would divide the exchanges'
- * buffers.
+ * Orders the ranges of one task. Each stage between two exchanges takes them one after another, but
+ * waits for no other stage. A range's scan reads ahead once the previous one has begun its last
+ * reads.
  */
 final class RangeSequence {
   /** While one bucket computes, the next one's reads keep the disks busy. */
@@ -24,7 +27,8 @@ final class RangeSequence {
   final int rangeCount;
 
   private final List<CompletableFuture<Void>> scanStarts;
-  private final List<CompletableFuture<Void>> outputStarts;
+  private final Map<PlanNode, List<CompletableFuture<Void>>> stageStarts =
+      Collections.synchronizedMap(new IdentityHashMap<>());
   private final Semaphore bucketPermits = new Semaphore(CONCURRENT_BUCKET_COUNT);
   private final List<CompletableFuture<BuildSide>> builds = new ArrayList<>();
   private final Map<Integer, SharedProbe> sharedProbes = new ConcurrentHashMap<>();
@@ -32,7 +36,6 @@ final class RangeSequence {
   RangeSequence(int rangeCount) {
     this.rangeCount = rangeCount;
     scanStarts = createStarts(rangeCount);
-    outputStarts = createStarts(rangeCount);
   }
 
   void awaitScanStart(int rangeIndex) {
@@ -43,22 +46,23 @@ final class RangeSequence {
     scanStarts.get(rangeIndex + 1).complete(null);
   }
 
-  /** Returns {@code sinks}, which block until the range before {@code rangeIndex} has ended. */
-  List<BatchSink> delayOutput(int rangeIndex, List<BatchSink> sinks) {
-    return rangeIndex == 0
-        ? sinks
-        : LaneSinks.wrapEach(
-            sinks,
-            sink ->
-                new DeferredSink(
-                    () -> {
-                      Futures.await(outputStarts.get(rangeIndex));
-                      return sink;
-                    }));
-  }
-
-  void endRange(int rangeIndex) {
-    outputStarts.get(rangeIndex + 1).complete(null);
+  /**
+   * Returns {@code sinks}, which block until those of the previous range for {@code source} have
+   * finished. Two ranges in one stage would divide the exchanges' buffers.
+   */
+  List<BatchSink> orderStage(PlanNode source, int rangeIndex, List<BatchSink> sinks) {
+    if (rangeCount == 1) {
+      return sinks;
+    }
+    var starts = stageStarts.computeIfAbsent(source, _ -> createStarts(rangeCount));
+    return LaneSinks.wrapEach(
+        LaneSinks.runAfterFinish(sinks, () -> starts.get(rangeIndex + 1).complete(null)),
+        sink ->
+            new DeferredSink(
+                () -> {
+                  Futures.await(starts.get(rangeIndex));
+                  return sink;
+                }));
   }
 
   /** Runs {@code action} once fewer than {@link #CONCURRENT_BUCKET_COUNT} others run. */

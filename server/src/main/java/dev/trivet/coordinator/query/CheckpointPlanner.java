@@ -82,7 +82,7 @@ final class CheckpointPlanner {
             .map(Join::right)
             .findAny()
             .orElse(fragment.root());
-    for (PlanNode node : CheckpointSites.listProbePath(root)) {
+    for (PlanNode node : Plans.listProbePath(root)) {
       if (found.isEmpty() && node instanceof Exchange exchange) {
         double rowCount = optimized.prediction().rowCounts().getOrDefault(exchange.id(), 0.0);
         found =
@@ -111,7 +111,7 @@ final class CheckpointPlanner {
     RowSize rows = new RowSize(rowCount, columnCount, (double) columnCount * Long.SIZE, 0, 0);
     // The rows go to the mirror and to the next operator.
     Work rangeWork = model.getRepartitionWork(rows, tasks, tasks).multiply(2);
-    for (PlanNode node : CheckpointSites.listProbePath(site)) {
+    for (PlanNode node : Plans.listProbePath(site)) {
       if (node instanceof Exchange) {
         // Each stream ends with a block that is half empty, on average.
         rangeWork = rangeWork.add(model.getMessageWork(tasks, tasks).multiply(0.5));

@@ -12,9 +12,8 @@ import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
-import dev.trivet.plan.PlanNode.Unary;
+import dev.trivet.plan.Plans;
 import dev.trivet.plan.Routing;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -29,16 +28,6 @@ final class CheckpointSites {
   CheckpointSites(List<Fragment> fragments, Fragment fragment) {
     this.fragment = fragment;
     repeatability = new Repeatability(fragments);
-  }
-
-  /** Returns {@code node} and its probe inputs, down to a leaf, a union or a bucket loop. */
-  static List<PlanNode> listProbePath(PlanNode node) {
-    List<PlanNode> path = new ArrayList<>(List.of(node));
-    while (path.getLast() instanceof Join
-        || (path.getLast() instanceof Unary && !(path.getLast() instanceof PerBucket))) {
-      path.add(path.getLast().children().getFirst());
-    }
-    return path;
   }
 
   /**
@@ -63,7 +52,7 @@ final class CheckpointSites {
           default -> node;
         };
     // Rows of uncommitted ranges raise the threshold, so every attempt must find them again.
-    return listProbePath(rows).stream().allMatch(this::isDistributive)
+    return Plans.listProbePath(rows).stream().allMatch(this::isDistributive)
         && fragment.findTopBounds().stream()
             .allMatch(top -> !top.affects(node) || repeatability.isRepeatable(top.source()));
   }

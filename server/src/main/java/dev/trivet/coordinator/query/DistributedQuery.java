@@ -189,6 +189,8 @@ final class DistributedQuery {
       long replanStartNanos = runner.clock.getNanoTime();
       execution.restartWith(runner.optimize(request, resources.workers()));
       planningSeconds += runner.clock.getSecondsSince(replanStartNanos);
+    } else {
+      LOG.info("query {} resumes from its committed outputs and ranges", queryId);
     }
   }
 
