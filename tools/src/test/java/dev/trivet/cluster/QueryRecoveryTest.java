@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.benchmark.faults.FileCorruption;
 import dev.trivet.benchmark.faults.NodeFiles;
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.KeyHasher;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Link;
 import dev.trivet.io.NetworkFault;
@@ -33,6 +38,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,28 +111,35 @@ class QueryRecoveryTest extends ClusterFixture {
     }
   }
 
-  /** The lost task's part of the co-located table is built again, from the other replicas. */
+  /**
+   * All probe rows are in the last range, which the links hold back until the others are committed.
+   * They then meet the survivors' old tables, and new ones for the lost task's buckets.
+   */
   @ParameterizedTest
   @ValueSource(strings = {"auto", "repartition"})
   void survivorsKeepTheirHashTables(String distribution) throws SQLException {
     try (SqlClient client = startLoadedCluster()) {
       String sql =
-          "SELECT count(*), sum(g.a_id), max(f.code || g.a_id) FROM wide f JOIN facts g ON g.id = f.fact_id";
+          "SELECT g.a_id % 9, count(*), max(f.code || g.a_id) FROM wide f JOIN facts g ON g.id = f.fact_id GROUP BY 1 ORDER BY 1";
       setLinksThrottled(false);
       client.execute(
-          "CREATE TABLE wide AS SELECT i AS id, i * 7 % 60000 AS fact_id, md5(i::TEXT) AS code FROM generate_series(1, 120000) i");
+          "CREATE TABLE wide AS SELECT %d AS id, i * 7 %% 60000 AS fact_id, md5(i::TEXT) AS code FROM generate_series(1, 200000) i"
+              .formatted(findKeyOfLastBucket()));
       List<String> expected = client.selectRows(sql);
-      setLinksThrottled(true);
       client.execute(
           "SET trivet.forced_optimizations = checkpoints; SET trivet.disabled_optimizations = 'replication, replanning';"
               + "SET trivet.join_distribution = "
               + distribution);
+      setLinksThrottled(true);
       AtomicInteger reportCount = new AtomicInteger();
       injectBefore(
           "coordinator-0",
           ReportRange.class,
-          _ -> reportCount.incrementAndGet() == 2 * cluster.getWorkerIds().size(),
-          () -> inject(Fault.KILL));
+          _ -> reportCount.incrementAndGet() == 3 * cluster.getWorkerIds().size(),
+          () -> {
+            inject(Fault.KILL);
+            setLinksThrottled(false);
+          });
       assertThat(client.selectRows(sql)).isEqualTo(expected);
       RangeStatistics ranges = CheckpointRecoveryTest.getLastRun(cluster).ranges();
       assertThat(ranges.resumedFraction()).isPositive();
@@ -329,9 +343,20 @@ class QueryRecoveryTest extends ClusterFixture {
     return client;
   }
 
+  private static int findKeyOfLastBucket() {
+    long[] keys = LongStream.range(0, 10_000).toArray();
+    long[] hashes =
+        new KeyHasher(List.of(DataType.INTEGER), new int[] {0})
+            .hash(new Batch(keys.length, new Vector[] {new LongVector(keys, null)}));
+    return IntStream.range(0, keys.length)
+        .filter(key -> KeyHasher.getBucket(hashes[key], 256) == 255)
+        .findFirst()
+        .orElseThrow();
+  }
+
   private void setLinksThrottled(boolean isThrottled) {
-    cluster
-        .getWorkerIds()
+    cluster.getWorkerIds().stream()
+        .filter(cluster::isRunning)
         .forEach(id -> cluster.getNode(id).getTransport().getLink().setThrottled(isThrottled));
   }
 

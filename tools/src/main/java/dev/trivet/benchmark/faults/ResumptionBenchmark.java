@@ -113,7 +113,8 @@ public final class ResumptionBenchmark {
 
   private void runTrial(Query query, FaultKind kind, TrafficClient client) throws IOException {
     // The first run warms a worker that the previous trial restarted.
-    double ownSeconds = Math.min(timeQuery(client, query), timeQuery(client, query));
+    double firstSeconds = timeQuery(client, query);
+    double ownSeconds = Math.min(firstSeconds, timeQuery(client, query));
     String nodeId = Choices.choose(faults.target().getWorkerIds(), random);
     long restartCount = countRestarts();
     long startNanos = clock.getNanoTime();
