@@ -79,9 +79,9 @@ public final class QueryMessages {
 
   /** For each task, a node that holds its output of a committed attempt, and the output's size. */
   public record StoredOutput(long attemptId, List<String> nodeIds, int[] blockCounts) {
-    /** Also accepts a task that was added after a failure. */
+
     public boolean hasRows(int task) {
-      return task < blockCounts.length && blockCounts[task] > 0;
+      return blockCounts[task] > 0;
     }
   }
 

@@ -13,7 +13,9 @@ import dev.trivet.execution.pipeline.LaneSinks;
 import dev.trivet.node.QueryMessages.CheckpointSpec;
 import dev.trivet.node.QueryMessages.MirrorBlock;
 import dev.trivet.node.QueryMessages.ReportRange;
+import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.plan.Column;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -56,9 +58,15 @@ final class AttemptCheckpoints implements Checkpoints {
 
   @Override
   public List<List<BatchReader>> openCommittedRanges(int task) {
-    return spec.committedRanges().stream()
-        .map(range -> attempt.openStoredOutput(range, task, types))
-        .toList();
+    List<List<BatchReader>> readers = new ArrayList<>();
+    int taskCount = attempt.request.layout().getTaskCount();
+    for (StoredOutput range : spec.committedRanges()) {
+      // An earlier attempt may have had more tasks. Gathered rows stay on task 0.
+      for (int oldTask = task; oldTask < range.blockCounts().length; oldTask += taskCount) {
+        readers.add(attempt.openStoredOutput(range, oldTask, types));
+      }
+    }
+    return readers;
   }
 
   @Override

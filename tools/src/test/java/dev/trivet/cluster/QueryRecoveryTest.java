@@ -18,7 +18,6 @@ import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.node.QueryMessages.ReportRange;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
-import dev.trivet.plan.QueryStatistics.RangeStatistics;
 import dev.trivet.worker.Worker;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -113,37 +112,29 @@ class QueryRecoveryTest extends ClusterFixture {
 
   /**
    * All probe rows are in the last range, which the links hold back until the others are committed.
-   * They then meet the survivors' old tables, and new ones for the lost task's buckets.
+   * They then meet the survivors' old tables, and new ones for the lost task's buckets. The two
+   * keys change at different rates in the two inputs, which would give them different codes.
    */
   @ParameterizedTest
   @ValueSource(strings = {"auto", "repartition"})
   void survivorsKeepTheirHashTables(String distribution) throws SQLException {
-    try (SqlClient client = startLoadedCluster()) {
-      String sql =
-          "SELECT g.a_id % 9, count(*), max(f.code || g.a_id) FROM wide f JOIN facts g ON g.id = f.fact_id GROUP BY 1 ORDER BY 1";
-      setLinksThrottled(false);
-      client.execute(
-          "CREATE TABLE wide AS SELECT %d AS id, i * 7 %% 60000 AS fact_id, md5(i::TEXT) AS code FROM generate_series(1, 200000) i"
-              .formatted(findKeyOfLastBucket()));
+    try (SqlClient client = startLoadedCluster(12)) {
+      String sql = createWideTable(client);
       List<String> expected = client.selectRows(sql);
-      client.execute(
-          "SET trivet.forced_optimizations = checkpoints; SET trivet.disabled_optimizations = 'replication, replanning';"
-              + "SET trivet.join_distribution = "
-              + distribution);
-      setLinksThrottled(true);
-      AtomicInteger reportCount = new AtomicInteger();
-      injectBefore(
-          "coordinator-0",
-          ReportRange.class,
-          _ -> reportCount.incrementAndGet() == 3 * cluster.getWorkerIds().size(),
-          () -> {
-            inject(Fault.KILL);
-            setLinksThrottled(false);
-          });
-      assertThat(client.selectRows(sql)).isEqualTo(expected);
-      RangeStatistics ranges = CheckpointRecoveryTest.getLastRun(cluster).ranges();
-      assertThat(ranges.resumedFraction()).isPositive();
-      assertThat(ranges.reusedTableCount()).isEqualTo(3);
+      client.execute("SET trivet.join_distribution = " + distribution);
+      assertThat(runWithKillInLastRange(client, sql)).isEqualTo(expected);
+      assertThat(CheckpointRecoveryTest.getLastRun(cluster).ranges().reusedTableCount())
+          .isPositive();
+    }
+  }
+
+  /** The only survivor has no mirror, and runs the plan's exchanges alone. */
+  @Test
+  void queryResumesOnTheLastWorker() throws SQLException {
+    try (SqlClient client = startLoadedCluster(2)) {
+      String sql = createWideTable(client);
+      List<String> expected = client.selectRows(sql);
+      assertThat(runWithKillInLastRange(client, sql)).isEqualTo(expected);
     }
   }
 
@@ -327,7 +318,12 @@ class QueryRecoveryTest extends ClusterFixture {
   }
 
   private SqlClient startLoadedCluster() throws SQLException {
-    startCluster(InProcessOptions.ofWorkers(4).withThrottles(new Throttles(0, 0, 400_000, false)));
+    return startLoadedCluster(4);
+  }
+
+  private SqlClient startLoadedCluster(int workerCount) throws SQLException {
+    startCluster(
+        InProcessOptions.ofWorkers(workerCount).withThrottles(new Throttles(0, 0, 400_000, false)));
     SqlClient client = new SqlClient(cluster.connect());
     client.execute(
         """
@@ -341,6 +337,33 @@ class QueryRecoveryTest extends ClusterFixture {
             .formatted(FACT_COUNT));
     setLinksThrottled(true);
     return client;
+  }
+
+  /** Creates a table whose rows are all in the last bucket, and returns a query that probes it. */
+  private String createWideTable(SqlClient client) throws SQLException {
+    setLinksThrottled(false);
+    client.execute(
+        "CREATE TABLE wide AS SELECT %d AS id, i / 4 AS fact_id, (i / 4 * 7 + i %% 2) %% 5000 AS a_id, md5(i::TEXT) AS code FROM generate_series(1, 200000) i"
+            .formatted(findKeyOfLastBucket()));
+    return "SELECT g.a_id % 9, count(*), max(f.code || g.a_id) FROM wide f JOIN facts g ON g.id = f.fact_id AND g.a_id = f.a_id GROUP BY 1 ORDER BY 1";
+  }
+
+  private List<String> runWithKillInLastRange(SqlClient client, String sql) throws SQLException {
+    client.execute(
+        "SET trivet.forced_optimizations = checkpoints; SET trivet.disabled_optimizations = 'replication, replanning'");
+    setLinksThrottled(true);
+    AtomicInteger reportCount = new AtomicInteger();
+    injectBefore(
+        "coordinator-0",
+        ReportRange.class,
+        _ -> reportCount.incrementAndGet() == 3 * cluster.getWorkerIds().size(),
+        () -> {
+          inject(Fault.KILL);
+          setLinksThrottled(false);
+        });
+    List<String> rows = client.selectRows(sql);
+    assertThat(CheckpointRecoveryTest.getLastRun(cluster).ranges().resumedFraction()).isPositive();
+    return rows;
   }
 
   private static int findKeyOfLastBucket() {

@@ -55,6 +55,11 @@ public final class BuildSide {
         : new BuildSide(current, newMemory, spilled, residentCount, depth, rowCount);
   }
 
+  /** Returns the only instance that codes keys like this table, since the first rows order them. */
+  public JoinSpec getSpec() {
+    return getTable().spec;
+  }
+
   public boolean hasSpilled() {
     return residentCount < HybridBuild.PARTITION_COUNT;
   }

@@ -20,6 +20,7 @@ final class JoinTable {
    */
   record Summary(int rowCount, boolean hasSharedRows, boolean hasUniqueCodes, int maxStringBytes) {}
 
+  final JoinSpec spec;
   final long codeMask;
   final RankDirectory directory;
   final StringPages strings;
@@ -32,6 +33,7 @@ final class JoinTable {
       WordPages words,
       StringPages strings,
       Summary summary) {
+    this.spec = spec;
     this.directory = directory;
     this.words = words;
     this.strings = strings;

@@ -15,7 +15,7 @@ public interface Checkpoints {
   /** Returns a sink for each lane. Finishing all declares that they have all of the task's rows. */
   List<BatchSink> openRange(int task, int rangeIndex);
 
-  /** Returns, for each range that earlier attempts committed, a reader for each lane. */
+  /** Returns a task's parts of the committed ranges, each with a reader for each lane. */
   List<List<BatchReader>> openCommittedRanges(int task);
 
   /** Offers a task's partitioned hash table to the next attempt, in case this one fails. */

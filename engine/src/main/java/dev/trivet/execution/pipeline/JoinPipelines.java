@@ -9,6 +9,7 @@ import dev.trivet.execution.pipeline.Scope.Level;
 import dev.trivet.io.Futures;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.Plans;
 import dev.trivet.plan.Routing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +53,7 @@ final class JoinPipelines {
             side -> {
               // Each bucket's probe ends a use of its own; the loop's use ends after all buckets.
               side.retain(join.isReplicated() ? 1 : 0);
-              return createGroup(join, side);
+              return createGroup(side);
             });
     return LaneSinks.wrapEach(
         sinks, sink -> new DeferredSink(() -> Futures.await(group).openProber(sink)));
@@ -61,22 +62,21 @@ final class JoinPipelines {
   private List<BatchSink> openProbers(
       Join join, BuildSide side, RangeSequence ranges, List<BatchSink> sinks) {
     if (!ranges.sharesProbe(side)) {
-      return LaneSinks.wrapEach(sinks, createGroup(join, side)::openProber);
+      return LaneSinks.wrapEach(sinks, createGroup(side)::openProber);
     }
     SharedProbe probe =
         ranges.getSharedProbe(
             join.id(),
             () -> {
               side.retain(1);
-              return new SharedProbe(createGroup(join, side), sinks.size(), ranges.rangeCount);
+              return new SharedProbe(createGroup(side), sinks.size(), ranges.rangeCount);
             });
     side.release();
     return probe.openProbers(sinks);
   }
 
-  private ProbeGroup createGroup(Join join, BuildSide side) {
-    return new ProbeGroup(
-        executor.analysis.getJoinSpec(join), side, executor.context, executor.getLaneCount());
+  private ProbeGroup createGroup(BuildSide side) {
+    return new ProbeGroup(side.getSpec(), side, executor.context, executor.getLaneCount());
   }
 
   /** Starts a build in the first range. Each range must end one use of the result. */
@@ -97,9 +97,18 @@ final class JoinPipelines {
     return build;
   }
 
-  /** Completes {@code build} with the previous attempt's table. A runtime filter needs the rows. */
+  /**
+   * Completes {@code build} with the previous attempt's table. A runtime filter needs the rows, and
+   * the owners of a small exchange may change with the number of tasks.
+   */
   private boolean tryReuseTable(Join join, Scope scope, CompletableFuture<BuildSide> build) {
-    if (scope.level != Level.RANGE || !join.runtimeFilters().isEmpty()) {
+    if (scope.level != Level.RANGE
+        || !join.runtimeFilters().isEmpty()
+        || Plans.findNodes(join.right(), Exchange.class).stream()
+            .anyMatch(
+                exchange ->
+                    exchange.routing() instanceof Routing.Hash hash
+                        && hash.owners() == Routing.Owners.FIRST_TASKS)) {
       return false;
     }
     Checkpoints checkpoints = executor.inputs.getCheckpoints();

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.plan.Fragment;
+import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
+import dev.trivet.plan.Routing;
 import dev.trivet.plan.TaskLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -118,18 +120,10 @@ final class FragmentScheduler {
     List<String> previousIds = layout.taskNodeIds();
     List<String> taskNodeIds = previousIds.stream().map(id -> findSuccessor(id, nodeIds)).toList();
     layout = new TaskLayout(taskNodeIds, layout.scanTasks(), layout.hashTasks());
-    for (int task = 0; task < previousIds.size(); task++) {
-      String successorId = taskNodeIds.get(task);
-      if (!isUsable.test(previousIds.get(task)) && !hasCommittedRows(task)) {
-        layout =
-            TaskSplitter.splitTask(
-                layout,
-                task,
-                bucket ->
-                    replicas.get(bucket).stream()
-                        .filter(isUsable.and(nodeIds::contains))
-                        .findFirst()
-                        .orElse(successorId));
+    // Downwards, because a removal changes the index of the last task.
+    for (int task = previousIds.size() - 1; task >= 0; task--) {
+      if (!isUsable.test(previousIds.get(task)) && canRemoveTask(task)) {
+        layout = TaskRemover.removeTask(layout, task, replicas);
       }
     }
     return true;
@@ -150,8 +144,20 @@ final class FragmentScheduler {
     return outputs.values().stream().map(output -> output.stored().attemptId()).toList();
   }
 
-  private boolean hasCommittedRows(int task) {
-    return outputs.values().stream().anyMatch(output -> output.stored().hasRows(task));
+  /** Returns whether every committed row would still be on the task that its key is routed to. */
+  private boolean canRemoveTask(int task) {
+    int lastTask = layout.getTaskCount() - 1;
+    boolean changesRouting =
+        plan.fragments().stream()
+            .flatMap(fragment -> Plans.findNodes(fragment.root(), Exchange.class).stream())
+            .anyMatch(
+                exchange ->
+                    exchange.routing() instanceof Routing.Hash hash
+                        && hash.owners() == Routing.Owners.FIRST_TASKS
+                        && hash.taskCount() > lastTask);
+    return outputs.values().stream()
+        .map(CommittedOutput::stored)
+        .noneMatch(output -> changesRouting || output.hasRows(task) || output.hasRows(lastTask));
   }
 
   /** Returns the node itself if it is usable, and else the next that is: usually its mirror. */
