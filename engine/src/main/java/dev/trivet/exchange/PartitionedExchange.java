@@ -33,7 +33,9 @@ final class PartitionedExchange implements Exchange {
     @Override
     public int acquireBlockBytes(int requestedBytes) {
       long leaseBytes =
- spec.sharerCount() > 0 && requestedBytes > MAX_TRIAL_BLOCK_BYTES ? (long) sharedBlockBytes * targetCount : Math.min((long) requestedBytes * targetCount, getStartLimitBytes());
+          spec.sharerCount() > 0 && requestedBytes > MAX_TRIAL_BLOCK_BYTES
+              ? (long) sharedBlockBytes * targetCount
+              : Math.min((long) requestedBytes * targetCount, getStartLimitBytes());
       int allowedBytes = (int) (lease.requestBytes(leaseBytes) / targetCount);
       return isSmall(allowedBytes) ? useGrid(allowedBytes) : useDirectRoute(allowedBytes);
     }

@@ -150,7 +150,9 @@ class CheckpointRecoveryTest {
         SELECT md5(f.a_id::TEXT), count(*) FROM facts f
         JOIN (SELECT id FROM a WHERE random() < 0.5) r ON r.id = f.a_id GROUP BY 1
         """;
-    assertThat(runWithFailures("SET trivet.runtime_filters = off", sql, new Failure(VICTIM_TASK, Set.of(0, 1))))
+    assertThat(
+            runWithFailures(
+                "SET trivet.runtime_filters = off", sql, new Failure(VICTIM_TASK, Set.of(0, 1))))
         .isNotEmpty()
         .allMatch(row -> row.endsWith("|12"));
   }

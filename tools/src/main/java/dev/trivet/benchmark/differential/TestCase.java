@@ -42,6 +42,7 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
           case 0 ->
               "replanning, replication, semi_join_reduction, late_lookups, partition_splitting";
           case 1 -> "replanning, cte_inlining, eager_aggregation, semi_join_reduction";
+          case 2 -> "checkpoints";
           default -> "";
         };
     return Stream.concat(

@@ -63,6 +63,13 @@ record FaultInjector(FaultTarget target, ClusterInspector inspector, RandomGener
           faults.setNetworkFault(
               nodeId,
               new NetworkFault(Set.of(), Set.of(), false, random.nextInt(1, MAX_DELAY_MILLIS)));
+      case KILL_DELAYED_WORKER -> {
+        faults.setNetworkFault(
+            nodeId, new NetworkFault(Set.of(), Set.of(), false, MAX_DELAY_MILLIS));
+        Clock.getSystemClock()
+            .sleep(Duration.ofMillis(random.nextInt(5 * MAX_DELAY_MILLIS, 15 * MAX_DELAY_MILLIS)));
+        yield faults.killNodes(nodeIds);
+      }
       case WORKER_POWER_LOSS, POWER_LOSS -> cutPower(nodeIds);
       case POWER_LOSS_AND_EMPTY_DISK -> {
         Remedy restart = cutPower(nodeIds);

@@ -45,7 +45,9 @@ public enum FaultKind {
   /** The worker restarts on the directories of a worker with its id in another cluster. */
   WORKER_DISK_OF_OTHER_CLUSTER(Scope.WORKER),
   /** The worker restarts on its directories from before the cluster was restored from a backup. */
-  WORKER_DISK_OF_OTHER_HISTORY(Scope.WORKER);
+  WORKER_DISK_OF_OTHER_HISTORY(Scope.WORKER),
+  /** The delay prolongs the last steps of queries, so that the kill finds them past checkpoints. */
+  KILL_DELAYED_WORKER(Scope.WORKER);
 
   /** The nodes that a fault strikes. */
   enum Scope {
