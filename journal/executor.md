@@ -30,7 +30,7 @@ partial filter cannot be published. Each worker can also choose an exact bitmap.
 **Restarts rerun whole fragments.** Recomputing only a lost worker's share is right only if routing is a
 pure function of the row, which partial aggregates and hot keys break. A lane keeps its index when it
 moves, and reads its buckets and its mirrored inputs from wherever they are, so a plan stays valid on
-any set of workers.
+any set of workers. [checkpoints.md](checkpoints.md) later made long fragments resumable.
 
 ## How close it comes
 
