@@ -14,6 +14,7 @@ import dev.trivet.plan.Routing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a join's build on its own threads, and puts its probe into the left input's pipeline. */
 final class JoinPipelines {
@@ -85,23 +86,32 @@ final class JoinPipelines {
     CompletableFuture<BuildSide> build = owner.getBuild(join.id());
     if (scope.rangeIndex == 0) {
       Pipeline right = executor.prepare(join.right(), owner);
-      // With a reused table, local scans stop at once, but exchanges still send to the new tasks.
-      boolean isReused = tryReuseTable(join, scope, build);
+      BuildSide reused = tryReuseTable(join, scope, build);
       executor.fork(
           () ->
               right.run(
-                  isReused
-                      ? LaneSinks.createFullSinks(executor.getLaneCount())
-                      : createBuilders(join, owner, build, scope.getRangeCount())));
+                  reused == null
+                      ? createBuilders(join, owner, build, scope.getRangeCount())
+                      : skipBuild(reused, build)));
     }
     return build;
   }
 
   /**
-   * Completes {@code build} with the previous attempt's table. A runtime filter needs the rows, and
-   * the owners of a small exchange may change with the number of tasks.
+   * Local scans stop at once, but exchanges still send to the tasks that build. The probe waits for
+   * them, since they hold the buffers that its own exchanges need.
    */
-  private boolean tryReuseTable(Join join, Scope scope, CompletableFuture<BuildSide> build) {
+  private List<BatchSink> skipBuild(BuildSide table, CompletableFuture<BuildSide> build) {
+    return LaneSinks.runAfterFinish(
+        LaneSinks.createFullSinks(executor.getLaneCount()), () -> build.complete(table));
+  }
+
+  /**
+   * Returns the previous attempt's table or null, and offers {@code build} to the next. A runtime
+   * filter needs the rows, and the owners of a small exchange may change with the number of tasks.
+   */
+  private @Nullable BuildSide tryReuseTable(
+      Join join, Scope scope, CompletableFuture<BuildSide> build) {
     if (scope.level != Level.RANGE
         || !join.runtimeFilters().isEmpty()
         || Plans.findNodes(join.right(), Exchange.class).stream()
@@ -109,7 +119,7 @@ final class JoinPipelines {
                 exchange ->
                     exchange.routing() instanceof Routing.Hash hash
                         && hash.owners() == Routing.Owners.FIRST_TASKS)) {
-      return false;
+      return null;
     }
     Checkpoints checkpoints = executor.inputs.getCheckpoints();
     var _ = build.thenAccept(side -> checkpoints.offerTable(join.id(), scope.task, side));
@@ -117,9 +127,8 @@ final class JoinPipelines {
         checkpoints.takeTable(join.id(), scope.task, executor.context.createReservation());
     if (table != null) {
       table.retain(scope.getRangeCount() - 1);
-      build.complete(table);
     }
-    return table != null;
+    return table;
   }
 
   /** Like {@link #startPartitionedBuild}, for the task's part of a replicated build. */

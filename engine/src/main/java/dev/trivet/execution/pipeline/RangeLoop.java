@@ -32,19 +32,11 @@ final class RangeLoop implements Pipeline {
   @Override
   public void run(List<BatchSink> sinks) {
     List<BatchSink> shared = LaneSinks.wrapEach(sinks, LaneSinks::serializeCalls);
-    executor.runConcurrently(
-        pipelines.size() + 1,
-        index -> {
-          if (index < pipelines.size()) {
-            runRange(index, shared);
-          } else {
-            executor
-                .inputs
-                .getCheckpoints()
-                .openCommittedRanges(task)
-                .forEach(readers -> executor.drainReaders(readers, shared));
-          }
-        });
+    var committedReaders = executor.inputs.getCheckpoints().openCommittedRanges(task);
+    if (!pipelines.isEmpty()) {
+      executor.runConcurrently(pipelines.size(), index -> runRange(index, shared));
+    }
+    committedReaders.forEach(readers -> executor.drainReaders(readers, shared));
     executor.runLanes(lane -> sinks.get(lane).finish());
   }
 
