@@ -34,7 +34,8 @@ other changes too. With the scattered 1% deleted, each query run just after the 
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|
 | Ratio | 0.92 | 1.06 | 1.08 | 1.10 | 1.06 | 1.12 | 0.99 | 1.05 | 1.04 | 1.16 | 1.03 | 1.06 | 1.05 |
 
-q10 loses 0.25 s, probably in the seeks to each bucket's words.
+A second pass of q01 to q10 gave 1.02 to 1.17, with q03 at 1.16 and q10 at 1.17. q10 loses 0.25 s,
+probably in the seeks to each bucket's words.
 
 ## Compaction
 
@@ -48,7 +49,10 @@ a large load keep restarting its rewrite.
 - Each section read its words with a scan of its own. One statement marks rows in every small load, so reads
   grew with the product of both kinds of load. In the fault check on `small-5`, on an overloaded host, merges
   outlasted the pause and were rejected, one table reached 311 loads, and queries timed out at 60 s. Small
-  deletion sections are now read once for each scan or compaction.
+  deletion sections are now read once for each scan or compaction, and the pause grows twice as fast. The same
+  seed (300, 12 faults) then had at most 37 loads a table in two samples, and no timeout, but it ran on a quiet
+  host, so the gain of the change alone is unknown. That run has two open `AVAILABILITY` violations: during
+  `CUT_ONE_CONNECTION`, the truncating client's `INSERT ... SELECT` could not store two copies.
 - `TRUNCATE` reset the table's count of alterations, so a load from before an `ALTER TABLE` could commit with
   the old columns.
 - Under `REPEATABLE READ`, a compaction between the snapshot and the first change failed the statement. A
