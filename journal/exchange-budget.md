@@ -61,3 +61,23 @@ column passes. At 7 ns, 16 lanes repartition 20 GB/s, or 17 times the link.
 Failed: a string decoder that first locates all strings and then copies each column in a loop of its own took 19 to
 22 ns, no better than the builder. Blocks of 128 KB for 240 targets cost 57 to 76 ns a row with strings, before and
 after, because every store misses the cache; write-combining buffers are untried.
+
+## What the hard limit costs small workers
+
+60 workers on 8 cores at scale factor 7.5, with 3 MB of buffers for the block size of 240. Each figure is one
+cluster start: the geometric mean of q02, q05, q07, q11 and q12, and the time for three clients to run q02, q07 and
+q11 three times each, all at once. The builds also differ outside the exchanges.
+
+| Version | Alone (s) | Three at once (s) |
+|---|---|---|
+| `7026cb3` | 5.68, 5.93 | 84 |
+| Leases | 7.44 | |
+| A pipeline's open exchanges start with equal shares, and a grid returns its lease | 6.37, 6.38 | 131 |
+
+The first exchange of a pipeline leased everything, and could shrink only by passing three rounds of blocks through
+the second. That one's tiny blocks took the grid, whose lease then kept them under 4 KB: a chain of two sent 1.36
+times its bytes, and now 1.02. There are still 19% more TCP segments than before. Ending the equal shares after one
+round in place of three changed nothing.
+
+Concurrent queries starve each other in the same way. So a sender whose windows are short now uses the grid and not
+tiny direct messages, and a relay without a lease uses its reserve.

@@ -20,6 +20,7 @@ final class PartitionedExchange implements Exchange {
     private final DirectRoute.LaneOutput directOutput;
     private final Relay.@Nullable LaneInput gridInput;
     private long emittedCount;
+    private double gridBudgetFraction = 1;
     private int blockBytes = BlockWriter.MIN_BLOCK_BYTES;
 
     /** Whether all full blocks take the direct route. */
@@ -52,7 +53,7 @@ final class PartitionedExchange implements Exchange {
       byte[] encoded = attempt.isLocalTask(target) ? block : attempt.encodeBlock(block, layout);
       emittedCount++;
       if (isLast) {
-        setDirect(false, LAST_BLOCKS_BUDGET_FRACTION);
+        setDirect(false, SIDE_GRID_BUDGET_FRACTION);
       }
       // Only the direct route limits the number of oversized rows.
       if (gridInput != null
@@ -98,15 +99,17 @@ final class PartitionedExchange implements Exchange {
 
     /** The grid must yield its lease, or the windows stay short and keep the blocks on the grid. */
     private int useDirectRoute(int allowedBytes) {
-      setDirect(true, 0);
-      return directOutput.acquireBlockBytes(allowedBytes);
+      int windowedBytes = directOutput.acquireBlockBytes(allowedBytes);
+      setDirect(!isSmall(windowedBytes), isSmall(windowedBytes) ? SIDE_GRID_BUDGET_FRACTION : 0);
+      return windowedBytes;
     }
 
     private void setDirect(boolean direct, double gridBudgetFraction) {
-      if (gridRelay != null && direct != isDirect) {
+      if (gridRelay != null && gridBudgetFraction != this.gridBudgetFraction) {
         gridRelay.limitLease(gridBudgetFraction);
       }
       isDirect = direct;
+      this.gridBudgetFraction = gridBudgetFraction;
     }
 
     private boolean isSmall(int byteCount) {
@@ -116,7 +119,7 @@ final class PartitionedExchange implements Exchange {
 
   private static final long START_ROUND_COUNT = 3;
   private static final int MAX_START_SHARER_COUNT = 3;
-  private static final double LAST_BLOCKS_BUDGET_FRACTION = 0.125;
+  private static final double SIDE_GRID_BUDGET_FRACTION = 0.125;
   private static final int MAX_GRID_ROW_BYTES = 2048;
 
   /** An exchange takes its share only after it has filled a block of this size. */

@@ -174,7 +174,10 @@ final class Relay implements Channel {
     messageBytes =
         (int)
             Math.max(
-                BlockWriter.MIN_BLOCK_BYTES,
+                Math.clamp(
+                    BufferBudget.RESERVE_BYTES / leasedMessageCount,
+                    BlockWriter.MIN_BLOCK_BYTES,
+                    requestedBytes),
                 lease.requestBytes(requestedBytes * leasedMessageCount) / leasedMessageCount);
     trimLease();
     return messageBytes;
