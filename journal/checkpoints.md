@@ -77,6 +77,17 @@ q02, a fault at 90%. The figure is the extra wait beyond detection, over the que
 
 Two of nine trials exceed 40%. q11's first fragment ends at about 90%, which probably explains its spread.
 
+Without a fault, eight alternating runs of each setting, with three ranges:
+
+| Seconds: median (worst) | Checkpoints | None | Cost |
+|---|---|---|---|
+| q02 | 4.83 (5.06) | 4.35 (4.50) | 11% |
+| q07 | 4.43 (5.11) | 4.43 (5.42) | 0% |
+| q11, two runs each | 8.59 (9.44) | 8.66 (8.90) | -1% |
+
+So q02 misses the limit of 5%, and the model, which predicted at most 3%, underprices its ranges. The cause
+is not known. Two ranges would cost less, but repeat half of the probe.
+
 The target of 15% is far: the partners rebuild their whole tables, which takes a fifth of the query, and
 the last range is a third of the probe. Nothing was measured on 240 workers, on large nodes, in the random
 layout or under traffic.
@@ -84,5 +95,5 @@ layout or under traffic.
 ## The fault check
 
 Its queries take milliseconds, so a kill seldom follows a commit. `KILL_DELAYED_WORKER` first delays the
-victim by 150 ms. Eleven schedules on new seeds had 66 faults, 5,699 answers and no violation; their
-logs show about 60 resumptions, from ranges or mirrored outputs. With a planted bug that scans a committed range again, one schedule had 31 wrong answers.
+victim by 150 ms. Eleven schedules on new seeds had 66 faults, 5,699 answers and no violation; with two
+unfinished ones, they had 69 resumptions, from ranges or mirrored outputs. With a planted bug that scans a committed range again, one schedule had 31 wrong answers.
