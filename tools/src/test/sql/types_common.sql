@@ -92,3 +92,10 @@ SELECT nullif(16777217, ratio) FROM typed WHERE id = 1;
 -- The first two operands resolve to text before the third is seen.
 SELECT 'no' UNION ALL SELECT NULL UNION ALL SELECT false;
 --> ERROR 42804: UNION types text and boolean cannot be matched
+SELECT 0 <> ANY ('{0.1,2.5}'::decimal(2,2)[]);
+--> ERROR 22003: numeric field overflow
+CREATE TABLE coalesced AS SELECT coalesce('1'::decimal(9,2), NULL) AS x, coalesce(NULL, 'a'::char(3)) AS y;
+INSERT INTO coalesced VALUES (0.149, 'b');
+SELECT x, y || '|', y LIKE '_' FROM coalesced ORDER BY x;
+--> 0.15|b||f
+--> 1.00|a||f

@@ -3,6 +3,7 @@ package dev.trivet.sql.binder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.Casts;
+import dev.trivet.expression.ConstantFolder;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.sql.SqlException;
@@ -66,7 +67,13 @@ final class ArrayBinder {
           cast.operand() instanceof SqlExpression.ArrayValue value
               ? bindConstructor(value)
               : bindArray(cast.operand());
-      return operand.castElements(type, typing::castExplicitly);
+      // A constant that does not fit is an error even if an earlier element decides the result.
+      return operand.castElements(
+          type,
+          (element, target) -> {
+            Expression converted = typing.castExplicitly(element, target);
+            return element instanceof Constant ? ConstantFolder.evaluate(converted) : converted;
+          });
     }
     Expression value = Parameters.replaceWithNulls(expressions.bind(array));
     if (!(expressions.resolveUntyped(value) instanceof Constant text && text.type().isString())) {

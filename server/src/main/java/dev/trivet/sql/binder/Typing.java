@@ -53,10 +53,15 @@ final class Typing {
     }
     if (name.equals("coalesce") && !(call instanceof Expression.Coalesce)) {
       // It was folded to its first argument that is not a NULL constant.
+      Expression folded =
+          arguments.stream().anyMatch(Typing::isUntyped)
+              ? castImplicitly(call, call.type().withoutModifiers())
+              : call;
       arguments.stream()
           .filter(argument -> !DeclaredTypes.isNull(argument))
           .findFirst()
-          .ifPresent(argument -> recordBranches(List.of(call), List.of(argument)));
+          .ifPresent(argument -> recordBranches(List.of(folded), List.of(argument)));
+      return folded;
     }
     return call;
   }

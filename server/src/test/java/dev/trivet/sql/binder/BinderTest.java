@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Placement;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.PlanNode;
@@ -43,6 +44,14 @@ final class BinderTest {
           .filteredOn(PlanNode.Scan.class::isInstance)
           .hasSize(tableCounts[index]);
     }
+  }
+
+  @Test
+  void coalesceWithAnUntypedNullDeclaresNoModifiers() {
+    String sql =
+        "SELECT coalesce(d, NULL), coalesce(NULL, d), coalesce(1::numeric(9,2), NULL) FROM t";
+    assertThat(TestCatalogs.bindQuery(SNAPSHOT, sql).declaredTypes())
+        .containsOnly(DataType.NUMERIC);
   }
 
   @ParameterizedTest
