@@ -59,7 +59,10 @@ public record ClusterNode(
     if (!isLocal || !Files.exists(getPidFile())) {
       return Optional.empty();
     }
-    return ProcessHandle.of(Long.parseLong(readText(getPidFile()).strip()))
+    // A power loss can leave the unsynced file empty or zero-filled.
+    return Optional.of(readText(getPidFile()).strip())
+        .filter(pid -> pid.matches("\\d+"))
+        .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)))
         .filter(
             process ->
                 process.info().commandLine().orElse("").contains(getArgumentFile().toString()));
