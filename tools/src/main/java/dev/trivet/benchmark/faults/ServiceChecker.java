@@ -104,28 +104,19 @@ final class ServiceChecker {
     }
   }
 
-  /** A coordinator's fault excuses no error about workers, which are healthy meanwhile. */
   private void checkAvailability(Call call, Failure error, Object request) {
-    boolean isExcused =
-        findFaults(call).stream()
-            .anyMatch(
-                fault ->
-                    fault.kind().getScope().isOutage()
-                        || (isOwnCoordinator(fault, call)
-                            && fault.kind().disablesCoordinator()
-                            && !error.blamesWorker()));
-    if (recordsFaults && !isExcused) {
+    if (recordsFaults && findExcusingFaults(call, error).isEmpty()) {
       report(Promise.AVAILABILITY, call, request + " failed");
     }
   }
 
-  /** A call that lasts into the next fault may fail because of that one. */
+  /** A call that lasts into the next fault may fail because of that one, if it excuses errors. */
   private void checkErrorMessage(Call call, Failure error) {
-    List<Fault> overlapping = findFaults(call);
-    if (overlapping.isEmpty() || overlapping.getLast().kind().getScope() != Scope.TWO_WORKERS) {
+    List<Fault> causes = findExcusingFaults(call, error);
+    if (causes.isEmpty() || causes.getLast().kind().getScope() != Scope.TWO_WORKERS) {
       return;
     }
-    Fault fault = overlapping.getLast();
+    Fault fault = causes.getLast();
     if (!error.message().contains("table \"fault_")
         || fault.nodeIds().stream().noneMatch(error.message()::contains)) {
       report(Promise.EXPLICIT_ERROR, call, "the error does not name the table and a lost node");
@@ -149,6 +140,18 @@ final class ServiceChecker {
     return findFaults(call).stream()
         .anyMatch(
             fault -> isOwnCoordinator(fault, call) && fault.kind() == FaultKind.FREEZE_COORDINATOR);
+  }
+
+  /** A coordinator's fault excuses no error about workers, which are healthy meanwhile. */
+  private List<Fault> findExcusingFaults(Call call, Failure error) {
+    return findFaults(call).stream()
+        .filter(
+            fault ->
+                fault.kind().getScope().isOutage()
+                    || (isOwnCoordinator(fault, call)
+                        && fault.kind().disablesCoordinator()
+                        && !error.blamesWorker()))
+        .toList();
   }
 
   private List<Fault> findFaults(Call call) {

@@ -113,6 +113,19 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void onlyAnOutageAfterTheLossOfBothReplicasExcusesAnotherError() {
+    Event loss = injectFault(FaultKind.KILL_TWO_WORKERS, "worker-0", 1, 3);
+    Event query = new Event.Query(QUERY, createCall(2, 5, REFUSED), List.of());
+    assertViolates(
+        List.of(), loss, injectFault(FaultKind.POWER_LOSS_AND_EMPTY_DISK, "worker-1", 4, 9), query);
+    assertViolates(
+        List.of(Promise.EXPLICIT_ERROR),
+        loss,
+        injectFault(FaultKind.PARTITION_WORKER, "worker-1", 4, 9),
+        query);
+  }
+
+  @Test
   void lossOfBothReplicasMustBeReportedWithinSeconds() {
     Event fault = injectFault(FaultKind.KILL_TWO_WORKERS, "worker-0", 1, 20);
     Failure named = new Failure("58000", "table \"fault_appended\" is stored only on worker-0");
