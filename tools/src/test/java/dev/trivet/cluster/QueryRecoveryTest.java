@@ -57,6 +57,7 @@ class QueryRecoveryTest extends ClusterFixture {
       JOIN a ON a.id = f.a_id JOIN b ON b.id = a.b_id JOIN facts g ON g.id = f.other_id
       GROUP BY b.tag ORDER BY b.tag
       """;
+  private static final String EXPLAIN_QUERY = "EXPLAIN (ANALYZE, FORMAT JSON) " + QUERY;
 
   enum Fault {
     KILL,
@@ -145,17 +146,27 @@ class QueryRecoveryTest extends ClusterFixture {
     try (SqlClient client = startLoadedCluster()) {
       client.execute("SET trivet.strategy = materialize_all; SET trivet.mirror_outputs = on");
       injectBefore(VICTIM, RunFragment.class, RunFragment::isResult, () -> inject(fault));
-      JsonNode plan =
-          JsonMapper.shared()
-              .readTree(client.selectRows("EXPLAIN (ANALYZE, FORMAT JSON) " + QUERY).getFirst());
-      Set<String> repeatedFragments =
-          plan.get("segments")
-              .valueStream()
-              .filter(segment -> segment.get("attempt_count").asInt() > 1)
-              .map(segment -> segment.get("fragment_id").asString())
-              .collect(toSet());
-      assertThat(repeatedFragments).containsExactly("2");
+      assertThat(findRepeatedFragments(client.selectRows(EXPLAIN_QUERY))).containsExactly("2");
     }
+  }
+
+  @Test
+  void mirroredOutputSurvivesAKillWithinALaterFragment() throws SQLException {
+    try (SqlClient client = startLoadedCluster()) {
+      client.execute("SET trivet.strategy = materialize_all; SET trivet.mirror_outputs = on");
+      assertThat(findRepeatedFragments(runWithFault(client, EXPLAIN_QUERY, Fault.KILL, 0.8)))
+          .hasSize(1)
+          .doesNotContain("0");
+    }
+  }
+
+  private static Set<String> findRepeatedFragments(List<String> explainRows) {
+    JsonNode plan = JsonMapper.shared().readTree(explainRows.getFirst());
+    return plan.get("segments")
+        .valueStream()
+        .filter(segment -> segment.get("attempt_count").asInt() > 1)
+        .map(segment -> segment.get("fragment_id").asString())
+        .collect(toSet());
   }
 
   /**
