@@ -133,8 +133,10 @@ final class WorkerQuery {
   synchronized CompletableFuture<Void> end() {
     isEnded = true;
     retainedTables.close();
+    // Copied, because computeIfAbsent may resize the map even if it has the key.
+    List<Long> attemptIds = List.copyOf(attempts.keySet());
     return CompletableFuture.allOf(
-        attempts.keySet().stream().map(this::abortAttempt).toArray(CompletableFuture[]::new));
+        attemptIds.stream().map(this::abortAttempt).toArray(CompletableFuture[]::new));
   }
 
   private Attempt getLiveAttempt(long attemptId) {
