@@ -25,7 +25,7 @@
     <netty.version>4.2.21.Final</netty.version>
     <jackson.version>3.3.0</jackson.version>
     <slf4j.version>2.0.20</slf4j.version>
-    <!-- Tests tagged "external" need programs other than the JDK and Maven. -->
+    <!-- Tests tagged "external" need programs other than the JDK and Maven, or take long. -->
     <excludedGroups>external</excludedGroups>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone.options>
   </properties>

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -58,6 +59,7 @@ class WorkloadsTest {
   }
 
   @ParameterizedTest
+  @Tag("external")
   @CsvSource({
     "freight, freight/queries, KEYED",
     "siltmark-text, siltmark-text/queries, RANDOM",
@@ -85,6 +87,7 @@ class WorkloadsTest {
   }
 
   @Test
+  @Tag("external")
   void shapesCommandSkipsEqualPlansAndResumes() {
     String[] command = {
       "shapes",

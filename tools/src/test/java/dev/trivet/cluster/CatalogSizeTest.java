@@ -9,8 +9,10 @@ import dev.trivet.pgwire.SqlClient;
 import java.sql.SQLException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("external")
 class CatalogSizeTest extends ClusterFixture {
   @Test
   void manySmallTablesShrinkTheirOwnSamples() throws SQLException {

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Promises that only real processes can show. */
+@Tag("external")
 class ProcessClusterTest {
   @TempDir Path directory;
   private final AtomicInteger tableCount = new AtomicInteger();
@@ -75,7 +76,6 @@ class ProcessClusterTest {
   }
 
   @Test
-  @Tag("external")
   void restoresColdBackupAndCsvExport() throws Exception {
     Path live = directory.resolve("cluster");
     Path archive = directory.resolve("backup.tar");
@@ -113,7 +113,6 @@ class ProcessClusterTest {
   }
 
   @Test
-  @Tag("external")
   void streamsResultLargerThanCoordinatorHeapToPsql() throws Exception {
     try (SqlClient client = connectClient()) {
       client.execute("CREATE TABLE numbers AS SELECT i FROM generate_series(10000, 19999) i");
@@ -133,7 +132,6 @@ class ProcessClusterTest {
   }
 
   @Test
-  @Tag("external")
   void listsAndCancelsQueriesOfAnotherCoordinator() throws Exception {
     try (SqlClient runner = connectTo(cluster.getNode("coordinator-1"));
         SqlClient observer = connectTo(cluster.getNode("coordinator-2"))) {
@@ -152,7 +150,6 @@ class ProcessClusterTest {
   }
 
   @Test
-  @Tag("external")
   void finishesOpenTransactionAfterSigterm() throws Exception {
     ClusterNode coordinator = cluster.getNode("coordinator-0");
     try (SqlClient writer = connectTo(coordinator)) {
@@ -179,7 +176,6 @@ class ProcessClusterTest {
   }
 
   @Test
-  @Tag("external")
   void failsNoStatementOnOtherCoordinatorsDuringRollingRestart() throws Exception {
     for (ClusterNode node : cluster.getNodes()) {
       Future<?> restart =

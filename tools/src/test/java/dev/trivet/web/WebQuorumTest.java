@@ -8,9 +8,11 @@ import dev.trivet.pgwire.SqlClient;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("external")
 class WebQuorumTest {
   @Test
   void coordinatorThatMissedARevocationAdmitsOnlyItsScraper(@TempDir Path directory)

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("external")
 class DifferentialTesterTest {
   @TempDir Path directory;
 
@@ -24,7 +25,6 @@ class DifferentialTesterTest {
   }
 
   @Test
-  @Tag("external")
   void generatedQueriesMatchPostgresql() throws IOException {
     assertClean(Reference.Kind.POSTGRESQL, 500);
   }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 
 /** Schedules of {@code trivet benchmark faults}. Isolated, as it counts the JVM's sockets. */
 @Isolated
+@Tag("external")
 class SeededFaultTest {
   private static final long SEED = 1;
 
@@ -28,7 +29,6 @@ class SeededFaultTest {
   }
 
   @Test
-  @Tag("external")
   @Timeout(600)
   void corruptAndForeignFilesBreakNoPromise(@TempDir Path directory) throws IOException {
     checkSchedule(
