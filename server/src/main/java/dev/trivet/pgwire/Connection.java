@@ -34,6 +34,7 @@ final class Connection {
   private final MessageWriter writer;
   private final Session session;
   private final Map<String, String> reportedSettings = new HashMap<>();
+  private boolean isIdle;
 
   Connection(MessageQueue queue, MessageWriter writer, Session session) {
     this.queue = queue;
@@ -52,6 +53,7 @@ final class Connection {
   }
 
   private FrontendMessage takeMessage() {
+    isIdle |= !queue.awaitMessage(Duration.ZERO);
     Duration timeout = session.getIdleTimeout();
     if (!timeout.isZero() && !queue.awaitMessage(timeout)) {
       throw new TrivetException(
@@ -59,7 +61,12 @@ final class Connection {
           "terminating connection due to idle-in-transaction timeout (idle_in_transaction_session_timeout = %d ms)"
               .formatted(timeout.toMillis()));
     }
-    return queue.take();
+    FrontendMessage message = queue.take();
+    if (isIdle) {
+      session.discardCancelRequest();
+      isIdle = false;
+    }
+    return message;
   }
 
   private State handleMessage(State state, FrontendMessage message) {
@@ -184,5 +191,6 @@ final class Connection {
               }
             });
     writer.sendReadyForQuery(session.getTransactionStatus());
+    isIdle = true;
   }
 }

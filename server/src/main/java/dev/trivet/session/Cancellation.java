@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Cancellation {
   enum Reason {
     USER_REQUEST("user request"),
+    REVOCATION("revoked access"),
     TIMEOUT("statement timeout"),
     DISCONNECT("client disconnect");
 
@@ -36,6 +37,7 @@ final class Cancellation {
   private final ScheduledExecutorService timer;
   private @Nullable Run current;
   private boolean disconnected;
+  private boolean hasPendingRequest;
 
   Cancellation(ScheduledExecutorService timer) {
     this.timer = timer;
@@ -66,17 +68,29 @@ final class Cancellation {
     }
   }
 
-  /** Cancels the running statement, if any. After a disconnect, no other statement starts. */
+  /**
+   * Cancels the running statement, if any. After a disconnect, no other statement starts. A
+   * statement is parsed and executed in separate runs, so a user's request also fails every later
+   * run until {@link #discardRequest}.
+   */
   synchronized void cancel(Reason reason) {
     disconnected |= reason == Reason.DISCONNECT;
+    hasPendingRequest |= reason == Reason.USER_REQUEST;
     if (current != null) {
       interruptRun(current, reason);
     }
   }
 
+  synchronized void discardRequest() {
+    hasPendingRequest = false;
+  }
+
   private synchronized Run beginRun() {
     if (disconnected) {
       throw createError(Reason.DISCONNECT);
+    }
+    if (hasPendingRequest) {
+      throw createError(Reason.USER_REQUEST);
     }
     current = new Run();
     return current;

@@ -149,7 +149,13 @@ public final class Session implements AutoCloseable {
 
   /** Handles a Sync message: outside a block, commits the statements since the previous one. */
   public void commitImplicitTransaction() {
+    discardCancelRequest();
     runCancellable(this::commitUnlessInBlock);
+  }
+
+  /** Drops a cancel request that came too late for its statement, or while the session was idle. */
+  public void discardCancelRequest() {
+    cancellation.discardRequest();
   }
 
   public void abortTransaction() {
@@ -186,7 +192,7 @@ public final class Session implements AutoCloseable {
    */
   void cancelIfRevoked() {
     if (beganWithAccess && !hasAccess()) {
-      cancelStatement();
+      cancellation.cancel(Cancellation.Reason.REVOCATION);
     }
   }
 

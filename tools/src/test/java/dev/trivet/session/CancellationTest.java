@@ -1,6 +1,7 @@
 package dev.trivet.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
@@ -9,12 +10,14 @@ import dev.trivet.coordinator.admission.Demand;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.pgwire.SqlClient;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** All nodes share two carrier threads here, so that two computations can occupy every one. */
 @Isolated
@@ -168,6 +172,36 @@ class CancellationTest {
       result.get();
     }
     waitUntilWorkersAreIdle();
+  }
+
+  @Test
+  void cancelRequestBetweenParseAndExecuteEndsTheStatement() {
+    SessionManager sessions = cluster.getCoordinator("coordinator-0").getSessions();
+    Client silentClient =
+        (Client)
+            Proxy.newProxyInstance(
+                Client.class.getClassLoader(), new Class<?>[] {Client.class}, (_, _, _) -> null);
+    try (Session session =
+        sessions.openSession(
+            sessions.findUser(InProcessCluster.USER).orElseThrow(),
+            "trivet",
+            Map.of(),
+            silentClient)) {
+      session.prepare("", SMALL_JOIN, List.of());
+      sessions.cancelStatement(session.getProcessId(), session.getSecretKey());
+      session.bindPortal("", session.getPreparedStatement(""), List.of(), boolean[]::new);
+
+      assertThatThrownBy(() -> session.executePortal("", Long.MAX_VALUE))
+          .hasMessage("canceling statement due to user request");
+    }
+  }
+
+  @Test
+  void cancelRequestForAnIdleSessionHasNoEffect() throws SQLException {
+    try (SqlClient client = connectClient()) {
+      client.connection().unwrap(PGConnection.class).cancelQuery();
+      client.assertRows(SMALL_JOIN, "1000");
+    }
   }
 
   /** The driver sends a Terminate message before it closes the socket. */
