@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AlterTableTest extends SqlClientTestBase {
   private static final AtomicInteger TEST_COUNT = new AtomicInteger();
@@ -111,6 +112,28 @@ class AlterTableTest extends SqlClientTestBase {
       other.execute("BEGIN; " + sql.replace("@", table));
       executeSql("ALTER TABLE @ " + alteration);
       other.assertError("COMMIT", "40001", table);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO @ (id, amount) VALUES (2, 77)", "UPDATE @ SET amount = 77"})
+  void replacingAColumnFailsAfterAConcurrentWrite(String concurrentSql) throws SQLException {
+    try (SqlClient other = connectWith("")) {
+      other.execute(
+          "BEGIN; ALTER TABLE @ ADD wide bigint; UPDATE @ SET wide = amount WHERE amount > 10; ALTER TABLE @ DROP amount"
+              .replace("@", table));
+      executeSql(concurrentSql);
+      other.assertError("COMMIT", "40001", table);
+    }
+    assertRows("SELECT max(amount) FROM @", "77");
+  }
+
+  @Test
+  void insertThatContinuesALoadOfTheEarlierDefinitionFails() throws SQLException {
+    try (SqlClient other = connectWith("")) {
+      other.execute("BEGIN; INSERT INTO " + table + " VALUES (2)");
+      executeSql("ALTER TABLE @ DROP note");
+      other.assertError("INSERT INTO " + table + " VALUES (3)", "40001", table);
     }
   }
 

@@ -54,6 +54,13 @@ final class ReadSet {
     return precondition;
   }
 
+  /** Throws if a written table was altered, so that an open load gets no rows of another layout. */
+  void checkDefinitions(CatalogState committedState) {
+    preconditions.stream()
+        .filter(Precondition.SameDefinition.class::isInstance)
+        .forEach(precondition -> precondition.checkState(committedState));
+  }
+
   /** Records a query of {@code relationNames}, and through {@code views} of their tables. */
   void recordReads(Collection<String> relationNames, Map<String, View> views) {
     Set<String> readNames = new HashSet<>();

@@ -77,6 +77,7 @@ public final class Transaction implements AutoCloseable {
     try {
       transactions.getMembership().awaitStableView();
       onCommittedState.accept(base.getState());
+      readSet.checkDefinitions(base.getState());
       checkRowChanges(base);
       return stagedChanges.isEmpty()
           ? base
@@ -135,6 +136,10 @@ public final class Transaction implements AutoCloseable {
   public void alterTable(long tableId, Change change) {
     getReadSet().requireDefinition(tableId);
     readSet.findTableName(tableId).ifPresent(readSet::requireRelationAndDependents);
+    if (change instanceof Change.DropColumn) {
+      // This transaction may have copied the column, but not its values in rows committed since.
+      readSet.findTableName(tableId).ifPresent(readSet::requireRows);
+    }
     if (loads.stream()
         .anyMatch(load -> !load.isStaged() && load.getRecord().tableId() == tableId)) {
       throw new TrivetException(
