@@ -55,5 +55,12 @@ a large load keep restarting its rewrite.
   `CUT_ONE_CONNECTION`, the truncating client's `INSERT ... SELECT` could not store two copies.
 - `TRUNCATE` reset the table's count of alterations, so a load from before an `ALTER TABLE` could commit with
   the old columns.
+- The shared read of a small deletion section returned the words of skipped row groups too, so a range scan of a
+  section with several row groups failed with an index out of bounds.
+- Rows named their label by the catalog version of its commit, which is provisional within the transaction. An
+  `UPDATE` of its own rows stored that, and `withdraw_load` then left 3 of 10 rows. They now store the id of the
+  label's first load.
+- `ADD b; UPDATE SET b = a; DROP a` in one transaction lost `a` of a concurrent load. `DROP COLUMN` now conflicts
+  as `DROP TABLE` does.
 - Under `REPEATABLE READ`, a compaction between the snapshot and the first change failed the statement. A
   transaction that has run no query now takes its snapshot again. One that has can still fail.

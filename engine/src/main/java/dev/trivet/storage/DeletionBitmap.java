@@ -148,7 +148,11 @@ final class DeletionBitmap {
     long[] indexes = ((LongVector) batch.getColumn(0)).values();
     long[] bits = ((LongVector) batch.getColumn(1)).values();
     for (int row = 0; row < batch.rowCount(); row++) {
-      words[(int) indexes[row] - startWord] |= bits[row];
+      long offset = indexes[row] - startWord;
+      // A shared read also has the words of the row groups that the scan skips.
+      if (offset >= 0 && offset < words.length) {
+        words[(int) offset] |= bits[row];
+      }
     }
   }
 }

@@ -10,8 +10,8 @@ import java.util.stream.Stream;
  * <em>address</em>, which is valid until its load is compacted.
  */
 public enum HiddenColumn {
-  /** The catalog version that committed the row's load label, or 0. */
-  LABEL_VERSION,
+  /** The id of the first load that has the row's load label, or 0. */
+  LABEL_ID,
   /** The key by which {@link Deletions#LAYOUT} hashes to the row's bucket. */
   SECTION_KEY,
   LOAD_ID,

@@ -52,8 +52,8 @@ final class RowGroupView {
       return PageBounds.UNKNOWN;
     }
     if (labelBounds == null) {
-      long[] versions = repeatValue(columns.labelVersion(), index.getPageCount());
-      labelBounds = new PageBounds(versions, versions);
+      long[] labelIds = repeatValue(columns.labelId(), index.getPageCount());
+      labelBounds = new PageBounds(labelIds, labelIds);
     }
     return labelBounds;
   }
@@ -84,7 +84,7 @@ final class RowGroupView {
     }
     long[] values = new long[rowCount];
     switch (HiddenColumn.values()[column - tableColumnCount]) {
-      case LABEL_VERSION -> Arrays.fill(values, columns.labelVersion());
+      case LABEL_ID -> Arrays.fill(values, columns.labelId());
       case SECTION_KEY -> Arrays.fill(values, section.getSectionKey(table));
       case LOAD_ID -> Arrays.fill(values, section.load().loadId());
       case WORD_INDEX -> Arrays.setAll(values, row -> (long) getPageWord(page) + row / Long.SIZE);

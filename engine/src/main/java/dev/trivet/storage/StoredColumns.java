@@ -8,14 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param indexes the stored index of each table column, or {@link #ABSENT} if it is NULL in every
  *     row; null if each column is stored at its own index
- * @param labelIndex the stored index of {@link HiddenColumn#LABEL_VERSION}, or {@link #ABSENT} if
- *     it is {@code labelVersion} in every row
+ * @param labelIndex the stored index of {@link HiddenColumn#LABEL_ID}, or {@link #ABSENT} if it is
+ *     {@code labelId} in every row
  */
-public record StoredColumns(@Nullable List<Integer> indexes, int labelIndex, long labelVersion) {
+public record StoredColumns(@Nullable List<Integer> indexes, int labelIndex, long labelId) {
   public static final int ABSENT = -1;
   public static final StoredColumns IDENTITY = new StoredColumns(null, ABSENT, 0);
 
-  /** Those of an uncommitted load with a label. Its commit fills in the version. */
+  /** Those of an uncommitted load with a label. Its commit fills in {@code labelId}. */
   public static final StoredColumns LABELED = new StoredColumns(null, ABSENT, -1);
 
   /**
@@ -26,11 +26,11 @@ public record StoredColumns(@Nullable List<Integer> indexes, int labelIndex, lon
   }
 
   public boolean hasLabels() {
-    return labelIndex != ABSENT || labelVersion != 0;
+    return labelIndex != ABSENT || labelId != 0;
   }
 
-  public StoredColumns withLabelVersion(long version) {
-    return new StoredColumns(indexes, ABSENT, version);
+  public StoredColumns withLabelId(long newLabelId) {
+    return new StoredColumns(indexes, ABSENT, newLabelId);
   }
 
   /** Returns the mapping for a table whose columns had {@code oldIndexes}, or are new if ABSENT. */
@@ -40,7 +40,7 @@ public record StoredColumns(@Nullable List<Integer> indexes, int labelIndex, lon
             .map(old -> old == ABSENT || indexes == null ? old : indexes.get(old))
             .toList(),
         labelIndex,
-        labelVersion);
+        labelId);
   }
 
   /** Returns the stored index of a table column or a hidden column, or {@link #ABSENT}. */

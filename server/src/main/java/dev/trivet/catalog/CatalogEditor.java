@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -303,7 +304,7 @@ final class CatalogEditor {
       runningLoads.remove(load.loadId());
       loadHistory.add(record);
       if (load.rowCount() > 0) {
-        loads.add(marksRows ? load.withColumns(load.columns().withLabelVersion(version)) : load);
+        loads.add(marksRows ? assignLabelId(load, record) : load);
       }
     }
     commit.replicaMaps().forEach(map -> replicaMaps.putIfAbsent(map.id(), map));
@@ -311,6 +312,11 @@ final class CatalogEditor {
         table
             .withLoads(loads, table.statistics().merge(commit.statistics()))
             .withRowsVersion(loads.size() > table.loads().size() ? version : table.rowsVersion()));
+  }
+
+  private StoredLoad assignLabelId(StoredLoad load, LoadRecord record) {
+    LabelCommit owner = Objects.requireNonNull(labels.get(record.label()));
+    return load.withColumns(load.columns().withLabelId(owner.getLabelId()));
   }
 
   /** Returns false if an earlier entry owns the label. The loads of one entry may share one. */

@@ -54,13 +54,21 @@ public record CatalogState(
   /**
    * The version that committed a label, its first load, and the tables of all its loads.
    *
-   * @param marksRows whether its rows have {@code version} in a hidden column; false before format
-   *     4
+   * @param marksRows whether its rows have {@link #getLabelId} in a hidden column; false before
+   *     format 4
    */
   public record LabelCommit(long version, LoadRecord load, List<Long> tableIds, boolean marksRows) {
     public LabelCommit {
       // Snapshots of formats 1 and 2 have no tableIds.
       tableIds = Objects.requireNonNullElse(tableIds, List.of(load.tableId()));
+    }
+
+    /**
+     * Unlike {@code version}, this is fixed before the commit, so an UPDATE can store it with rows
+     * that its own transaction has loaded.
+     */
+    public long getLabelId() {
+      return load.loadId();
     }
 
     LabelCommit withTable(long tableId) {

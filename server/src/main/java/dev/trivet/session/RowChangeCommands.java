@@ -78,15 +78,13 @@ record RowChangeCommands(StatementContext context, QueryRecord record) {
   /** Deletes the rows of a label from each table that it loaded. The label stays committed. */
   Result withdrawLoad(Statement.Call call) {
     Transaction transaction = context.beginWrite("trivet.withdraw_load");
-    String label = bindLabel(call, context);
-    List<Long> tableIds = getLabel(label).tableIds();
+    CatalogState.LabelCommit label = getLabel(bindLabel(call, context));
     for (Table table : context.getSnapshot().getTables()) {
-      if (tableIds.contains(table.id())) {
+      if (label.tableIds().contains(table.id())) {
         RowChange change = beginChange(transaction, table);
         Target target = Target.create(context, context.getSnapshot().getTable(table.id()));
-        // The version of this transaction's own label differs in each snapshot.
         BoundQuery query =
-            target.context.createBinder().bindWithdrawal(target.table, getLabel(label).version());
+            target.context.createBinder().bindWithdrawal(target.table, label.getLabelId());
         long rowCount = deleteRows(change, createRun(target, query));
         context
             .getSession()

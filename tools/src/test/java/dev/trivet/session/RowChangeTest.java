@@ -95,6 +95,20 @@ class RowChangeTest extends SqlClientTestBase {
   }
 
   @Test
+  void scanSkipsTheFirstAndLastRowGroupsOfASectionWithDeletedRows() throws SQLException {
+    executeSql(
+        client,
+        "BEGIN; CREATE TABLE @_large AS SELECT 0 AS part, id FROM generate_series(1, 600000) id DISTRIBUTED BY (part) SORTED BY (id)");
+    executeSql(client, "DELETE FROM @_large WHERE id % 1000 = 5");
+    for (int firstId : new int[] {1, 300_001, 599_001}) {
+      client.assertRows(
+          "SELECT count(*) FROM %s_large WHERE id BETWEEN %d AND %d"
+              .formatted(table, firstId, firstId + 9),
+          "9");
+    }
+  }
+
+  @Test
   void transactionReadsItsChangesAndRollsThemBack() throws SQLException {
     executeSql(
         client,
@@ -173,6 +187,17 @@ class RowChangeTest extends SqlClientTestBase {
     executeSql(client, "CALL trivet.withdraw_load('@-3')");
     executeSql(client, "CALL trivet.withdraw_load('@-9')");
     assertTotals(client, "8000|-3003000|37500");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "SELECT 1"})
+  void withdrawsRowsThatTheirLoadingTransactionUpdated(String precedingSql) throws SQLException {
+    executeSql(
+        client,
+        "BEGIN; SET LOCAL trivet.load_label = '@'; INSERT INTO @ VALUES (-1, 1), (-2, 2); UPDATE @ SET note = 'x' WHERE abs(id) = 1");
+    client.execute(precedingSql);
+    executeSql(client, "CALL trivet.withdraw_load('@')");
+    assertTotals(client, "1000|500500|4500");
   }
 
   @Test

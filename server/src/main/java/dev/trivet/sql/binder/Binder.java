@@ -85,8 +85,8 @@ public final class Binder {
   }
 
   /** See {@link RowChangeBinder#bindWithdrawal}. */
-  public BoundQuery bindWithdrawal(Table table, long labelVersion) {
-    return bindRows(table, binder -> binder.bindWithdrawal(labelVersion));
+  public BoundQuery bindWithdrawal(Table table, long labelId) {
+    return bindRows(table, binder -> binder.bindWithdrawal(labelId));
   }
 
   /** See {@link RowChangeBinder#bindReplacedRows}. */

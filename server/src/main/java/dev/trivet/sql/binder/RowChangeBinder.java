@@ -77,7 +77,7 @@ record RowChangeBinder(BindContext context, Table table) {
   }
 
   /** Returns the rows of the deletion load that withdraws a label. */
-  Relation bindWithdrawal(long labelVersion) {
+  Relation bindWithdrawal(long labelId) {
     Relation target = bindTarget();
     Expression hasLabel =
         context
@@ -85,7 +85,7 @@ record RowChangeBinder(BindContext context, Table table) {
             .resolveCall(
                 "=",
                 target.columns().get(table.layout().columns().size()),
-                Constant.ofLong(DataType.BIGINT, labelVersion));
+                Constant.ofLong(DataType.BIGINT, labelId));
     return groupAddresses(Plans.filter(target.plan(), List.of(hasLabel)), getAddress(target));
   }
 
