@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A parsed template of {@code to_char} or {@code to_number} for numbers, in the C locale. */
 final class NumberTemplate {
@@ -34,6 +35,12 @@ final class NumberTemplate {
         KEYWORD,
         keyword -> addKeyword(keyword.group()),
         (literal, _) -> tokens.add(new Token("", literal)));
+    // An invalid template is a syntax error even if it has an unsupported field.
+    for (String keyword : List.of("EEEE", "RN", "V")) {
+      if (keywords.contains(keyword)) {
+        throw Errors.createUnsupported("the number template field \"" + keyword + "\"");
+      }
+    }
   }
 
   List<Token> getTokens() {
@@ -73,9 +80,13 @@ final class NumberTemplate {
 
   private void addKeyword(String text) {
     String keyword = text.toUpperCase(Locale.ROOT).replace('D', '.');
+    rejectConflict(hasKeyword("EEEE"), "\"EEEE\" must be the last pattern used");
     switch (keyword) {
-      case "EEEE", "RN", "V" ->
-          throw Errors.createUnsupported("the number template field \"" + keyword + "\"");
+      case "EEEE" ->
+          rejectConflict(
+              hasFixedSign()
+                  || Stream.of("B", "FM", "PR", "RN", "S", "V").anyMatch(this::hasKeyword),
+              "\"EEEE\" is incompatible with other formats");
       case "9", "0" -> {
         rejectConflict(hasKeyword("PR"), "\"" + keyword + "\" must be ahead of \"PR\"");
         addDigitPosition(keyword.equals("0"));
@@ -97,6 +108,8 @@ final class NumberTemplate {
       default -> {}
     }
     keywords.add(keyword);
+    rejectConflict(
+        hasKeyword("V") && hasKeyword("."), "cannot use \"V\" and decimal point together");
     tokens.add(new Token(keyword, text));
   }
 

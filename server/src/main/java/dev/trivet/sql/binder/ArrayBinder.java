@@ -68,12 +68,15 @@ final class ArrayBinder {
               ? bindConstructor(value)
               : bindArray(cast.operand());
       // A constant that does not fit is an error even if an earlier element decides the result.
-      return operand.castElements(
-          type,
-          (element, target) -> {
-            Expression converted = typing.castExplicitly(element, target);
-            return element instanceof Constant ? ConstantFolder.evaluate(converted) : converted;
-          });
+      // As in PostgreSQL, every untyped literal is parsed before any cast is evaluated.
+      List<Expression> elements =
+          new ArrayList<>(operand.castElements(type, typing::castExplicitly).elements());
+      for (int index = 0; index < elements.size(); index++) {
+        if (operand.elements().get(index) instanceof Constant) {
+          elements.set(index, ConstantFolder.evaluate(elements.get(index)));
+        }
+      }
+      return new BoundArray(type, elements, operand.isNull());
     }
     Expression value = Parameters.replaceWithNulls(expressions.bind(array));
     if (!(expressions.resolveUntyped(value) instanceof Constant text && text.type().isString())) {

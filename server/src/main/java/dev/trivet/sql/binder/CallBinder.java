@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Binds function calls, and registers aggregate and window calls with their query block. */
 final class CallBinder {
@@ -201,6 +202,7 @@ final class CallBinder {
       order = List.of(new OrderKey(value, key.descending(), key.nullsFirst()));
     }
     List<Expression> arguments = expressions.bindAll(call.arguments());
+    Expression filter = bindFilter(call);
     if (call.withinGroup()) {
       arguments = Plans.concatenate(arguments, OrderKey.getExpressions(order));
     } else if (call.distinct() && !arguments.containsAll(OrderKey.getExpressions(order))) {
@@ -210,7 +212,7 @@ final class CallBinder {
           call.position());
     }
     Signature signature = AggregateFunctions.resolve(name, getTypes(arguments));
-    BoundCall bound = createCall(call, signature, arguments, order);
+    BoundCall bound = createCall(call, signature, arguments, filter, order);
     return registerCall(
         findOwningCalls(call.position()).aggregates(),
         bound,
@@ -241,10 +243,11 @@ final class CallBinder {
           call.position());
     }
     List<Expression> arguments = expressions.bindAll(call.arguments());
+    Expression filter = bindFilter(call);
     Signature signature = WindowFunctions.resolve(name, getTypes(arguments));
     BoundWindowCall bound =
         new WindowBinder(context, expressions, calls)
-            .bind(createCall(call, signature, arguments, List.of()), window);
+            .bind(createCall(call, signature, arguments, filter, List.of()), window);
     if (context.getReferencesFrom(firstReferenceIndex).stream()
         .anyMatch(calls.windows()::containsValue)) {
       throw new SqlException(
@@ -256,14 +259,21 @@ final class CallBinder {
     return registerCall(calls.windows(), bound, isolated, name, signature.resultType());
   }
 
+  /** PostgreSQL reports an error in FILTER before it resolves the function. */
+  private @Nullable Expression bindFilter(FunctionCall call) {
+    return call.filter() == null ? null : expressions.bindBoolean(call.filter(), "FILTER");
+  }
+
   private BoundCall createCall(
-      FunctionCall call, Signature signature, List<Expression> arguments, List<OrderKey> order) {
+      FunctionCall call,
+      Signature signature,
+      List<Expression> arguments,
+      @Nullable Expression filter,
+      List<OrderKey> order) {
     if (call.name().equals("count") && arguments.isEmpty() && !call.star()) {
       throw createKindError(
           "count(*) must be used to call a parameterless aggregate function", call);
     }
-    Expression filter =
-        call.filter() == null ? null : expressions.bindBoolean(call.filter(), "FILTER");
     List<Expression> operands = new ArrayList<>();
     for (DataType type : signature.argumentTypes()) {
       Expression operand = context.getTyping().castImplicitly(arguments.get(operands.size()), type);
