@@ -3,7 +3,6 @@ package dev.trivet.sql.binder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.Casts;
-import dev.trivet.expression.ConstantFolder;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.sql.SqlException;
@@ -12,6 +11,7 @@ import dev.trivet.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -51,7 +51,8 @@ final class ArrayBinder {
     return context.isCatalogRead() && array instanceof SqlExpression.ColumnName;
   }
 
-  BoundArray bindArray(SqlExpression array) {
+  /** {@code constantFolder} evaluates a constant's cast. It throws the error, or defers it. */
+  BoundArray bindArray(SqlExpression array, UnaryOperator<Expression> constantFolder) {
     Typing typing = context.getTyping();
     if (array instanceof SqlExpression.ArrayValue value) {
       BoundArray written = bindConstructor(value);
@@ -66,14 +67,17 @@ final class ArrayBinder {
       BoundArray operand =
           cast.operand() instanceof SqlExpression.ArrayValue value
               ? bindConstructor(value)
-              : bindArray(cast.operand());
-      // A constant that does not fit is an error even if an earlier element decides the result.
-      // As in PostgreSQL, every untyped literal is parsed before any cast is evaluated.
+              : bindArray(cast.operand(), constantFolder);
       List<Expression> elements =
           new ArrayList<>(operand.castElements(type, typing::castExplicitly).elements());
       for (int index = 0; index < elements.size(); index++) {
         if (operand.elements().get(index) instanceof Constant) {
-          elements.set(index, ConstantFolder.evaluate(elements.get(index)));
+          Expression folded = constantFolder.apply(elements.get(index));
+          if (!(folded instanceof Constant)) {
+            // The cast fails whenever the array is evaluated, so no other element may decide first.
+            return new BoundArray(type, List.of(folded), false);
+          }
+          elements.set(index, folded);
         }
       }
       return new BoundArray(type, elements, operand.isNull());

@@ -5,6 +5,7 @@ import static dev.trivet.sql.planner.Conditions.negate;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.ConstantFolder;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
@@ -116,7 +117,8 @@ final class ComparisonBinder {
                   "array_contains",
                   Plans.concatenate(List.of(expressions.bind(quantified.source())), operand));
     } else {
-      List<Expression> elements = arrays.bindArray(quantified.source()).getComparedValues();
+      List<Expression> elements =
+          arrays.bindArray(quantified.source(), ConstantFolder::fold).getComparedValues();
       any =
           operator.equals("=") && operand.size() == 1 && !elements.isEmpty()
               ? typing.resolveEqualsAny(operand.getFirst(), elements)

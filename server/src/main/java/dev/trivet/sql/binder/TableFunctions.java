@@ -87,7 +87,7 @@ final class TableFunctions {
   private Relation bindUnnest(SqlExpression array) {
     ArrayBinder arrays = new ArrayBinder(context, expressions);
     if (!arrays.isCatalogColumn(array)) {
-      ArrayBinder.BoundArray bound = arrays.bindArray(array);
+      ArrayBinder.BoundArray bound = arrays.bindArray(array, ConstantFolder::evaluate);
       DataType type = bound.elementType().withoutModifiers();
       return listValues(bound.elements(), type.equals(DataType.UNKNOWN) ? DataType.TEXT : type);
     }
