@@ -78,3 +78,26 @@ minutes of CPU time.
 
 PostgreSQL rejects the last statement, because it makes the first two operands text. Rejecting it too
 would break working queries and correct no value, so the difference remains.
+
+Three later runs of 16,000 scripts, from seeds 11,000,000, 12,000,000 and 13,000,000, found three
+differences in which error a statement raises:
+
+| Statement | Cause |
+|---|---|
+| `max(true) FILTER (WHERE coalesce('t', 'no'))` | The function was resolved before `FILTER` was bound. |
+| A NULL concatenated with `to_char(0.01, 'FM9EEEE')` | `EEEE` was refused before the template was validated. The call alone now raises 42601. The concatenation still returns NULL, which counts as evaluation order. |
+| `ARRAY[5000000000, '1.50']::smallint[]` | The first cast was evaluated before the literal was parsed. |
+
+Two runs on fresh seeds followed, each after the fixes for the one before it. Each had four ranges of
+12,000 seeds, whose starts are 100,000 apart.
+
+| First seed | Compared | Refused | Ambiguous | Evaluation order | Skipped | Failures |
+|---|---|---|---|---|---|---|
+| 21,000,000 | 51,771 | 645 | 277 | 113 | 16 | 1: an array's cast overflowed in a `CASE` branch that is never reached (seed 21,107,023) |
+| 22,000,000 | 52,123 | 599 | 239 | 119 | 20 | 0 |
+
+The binder had evaluated that cast. Deferring the error for every array was wrong: `count(*)` over
+`unnest` reads no element, so it returned a count. Only `ANY` and `ALL` defer it.
+
+Recent runs found up to three differences in 50,000 statements, so one clean run does not show that
+none remain.
