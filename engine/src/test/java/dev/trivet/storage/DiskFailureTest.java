@@ -136,7 +136,7 @@ class DiskFailureTest {
     disks.forEach(disk -> disk.getThrottle().setRate(original.length()));
     cluster.call("a", new DeleteSections(load.loadId(), BucketSet.of(IntStream.of(0))));
     // The rewrite has read its sections before it writes a byte, and then waits for the disk.
-    while (original.exists() && disks.stream().noneMatch(DiskFailureTest::hasUncommittedBytes)) {
+    while (original.exists() && disks.stream().noneMatch(StorageCluster::hasUncommittedBytes)) {
       Clock.getSystemClock().sleep(Duration.ofMillis(1));
     }
     cluster.call("a", new DeleteSections(load.loadId(), BucketSet.of(IntStream.of(1))));
@@ -200,12 +200,6 @@ class DiskFailureTest {
       default -> bytes[position] ^= (byte) (1 << random.nextInt(8));
     }
     return bytes;
-  }
-
-  private static boolean hasUncommittedBytes(Disk disk) {
-    return disk.list(StripedFile.DIRECTORY).stream()
-        .map(name -> disk.getRoot().resolve(StripedFile.DIRECTORY, name).toFile())
-        .anyMatch(file -> file.getName().endsWith(".tmp") && file.length() > 0);
   }
 
   private void loadRows(int rowCount) {

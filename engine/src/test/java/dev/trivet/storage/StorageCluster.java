@@ -100,17 +100,27 @@ final class StorageCluster implements AutoCloseable {
         1, "events", layout.getTypes(), List.of(loads), List.of(REPLICAS), BUCKET_COUNT);
   }
 
+  static boolean hasUncommittedBytes(Disk disk) {
+    return disk.list(StripedFile.DIRECTORY).stream()
+        .map(name -> disk.getRoot().resolve(StripedFile.DIRECTORY, name).toFile())
+        .anyMatch(file -> file.getName().endsWith(".tmp") && file.length() > 0);
+  }
+
   Node getNode(String nodeId) {
     return nodes.get(nodeId);
   }
 
   void startNode(String nodeId) {
+    startNode(nodeId, 2);
+  }
+
+  void startNode(String nodeId, int diskCount) {
     List<Disk> disks =
-        Stream.of("0", "1")
-            .map(
-                name ->
+        IntStream.range(0, diskCount)
+            .mapToObj(
+                diskIndex ->
                     new Disk(
-                        directory.resolve(nodeId + name),
+                        directory.resolve(nodeId + diskIndex),
                         Clock.getSystemClock(),
                         TokenBucket.UNLIMITED,
                         nodeId.equals("b") ? SEEK_BYTES : 0))
