@@ -37,6 +37,20 @@ Wrong guess: that longer runs always help. The lanes cannot start before each co
 begun, and the last run leaves more rows to decode after the disks are done, so the last two rows save
 disk time and no elapsed time.
 
+## Reads from a smaller worker
+
+A remote scan requested as much as its own read-ahead budget allowed, and the source allocates each reply
+when its request arrives. A 24 GB worker may thus request 397 MB from a 48 MB worker, whose heap has 177 MB.
+In `PeerReadWindowsTest`, 15.1 MB of a 16 MB table were requested and still unread.
+
+| Option | Result |
+|---|---|
+| The source limits its concurrent reads | Replies would still accumulate before a slow link. Not built. |
+| A fixed window for every peer | Would shorten the runs between large workers. Not built. |
+| The reader keeps to a smaller source's budget (**chosen**) | At most 4 MB. Equal workers pay one more call for each connection. |
+
+The window is FIFO, so it ignores priorities, and it bounds each reader, not their sum.
+
 ## What remains
 
 - The workers scan 21 and 11 buckets, so the two-disk worker is idle for at least 4.5% of a scan.

@@ -133,7 +133,8 @@ final class BufferRead {
     List<Slice> sectionSlices = reads.stream().map(read -> read.slice).toList();
     return resources
         .replicas()
-        .readSlices(reads.getFirst().section.location(), sectionSlices, account);
+        .readSlices(
+            reads.getFirst().section.location(), sectionSlices, account, buffer::isCancelled);
   }
 
   private void markCorrupt(SliceRead read, TrivetException error) {

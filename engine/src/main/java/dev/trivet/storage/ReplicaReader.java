@@ -6,6 +6,7 @@ import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Reply;
 import dev.trivet.io.Request;
+import dev.trivet.io.Sizing;
 import dev.trivet.io.Transport;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -44,6 +46,9 @@ final class ReplicaReader {
   /** Tests that a worker is not frozen. */
   record Probe() implements Request<Boolean> {}
 
+  /** Asks for a worker's {@link Sizing#getReadAheadBytes}. */
+  record GetReadAheadBytes() implements Request<Long> {}
+
   /** An index, and a location whose first node is known to have the section. */
   record RemoteSection(SectionLocation location, SectionIndex index) {}
 
@@ -51,11 +56,18 @@ final class ReplicaReader {
   private final SectionStore store;
   private final HistoryFile historyFile;
   private final RecentFailures<String> unreachableNodes = new RecentFailures<>();
+  private final PeerReadWindows windows;
 
-  ReplicaReader(Transport transport, SectionStore store, HistoryFile historyFile) {
+  ReplicaReader(Transport transport, SectionStore store, HistoryFile historyFile, Sizing sizing) {
     this.transport = transport;
     this.store = store;
     this.historyFile = historyFile;
+    windows =
+        new PeerReadWindows(
+            sizing.getReadAheadBytes(),
+            nodeId -> call(nodeId, new GetReadAheadBytes(), new IoAccount()).response());
+    transport.addDisconnectListener((nodeId, _) -> windows.removeWindow(nodeId));
+    transport.registerOnEventLoop(GetReadAheadBytes.class, _ -> sizing.getReadAheadBytes());
     transport.registerOnEventLoop(Probe.class, _ -> true);
     transport.registerWithPayload(ReadIndex.class, call -> serveIndex(call.request()));
     transport.registerWithPayload(
@@ -80,8 +92,12 @@ final class ReplicaReader {
   /**
    * Returns the verified bytes of slices of one section, followed by a decoder's padding. It uses
    * this worker's own copy only if no other can supply them.
+   *
+   * @param isCanceled is tested before each request, which may have waited for its node's window
    */
-  byte[] readSlices(SectionLocation location, List<Slice> slices, IoAccount account) {
+  byte[] readSlices(
+      SectionLocation location, List<Slice> slices, IoAccount account, BooleanSupplier isCanceled) {
+    int length = slices.stream().mapToInt(Slice::getLength).sum();
     List<SliceAddress> addresses =
         slices.stream()
             .map(
@@ -96,7 +112,17 @@ final class ReplicaReader {
     return readFromAnyNode(
         location.withNodeIds(nodeIds),
         nodeId -> {
-          byte[] data = call(nodeId, request, account).payload();
+          byte[] data =
+              windows.runInWindow(
+                  nodeId,
+                  length,
+                  () -> {
+                    if (isCanceled.getAsBoolean()) {
+                      throw new TrivetException(
+                          SqlState.QUERY_CANCELED, "the scan has canceled the read");
+                    }
+                    return call(nodeId, request, account).payload();
+                  });
           Slice.verifyAll(slices, data);
           return data;
         });
@@ -109,7 +135,9 @@ final class ReplicaReader {
     return readFromAnyNode(
         location,
         nodeId -> {
-          byte[] data = call(nodeId, request, account).payload();
+          byte[] data =
+              windows.runInWindow(
+                  nodeId, run.getLength(), () -> call(nodeId, request, account).payload());
           run.verify(data);
           return data;
         });

@@ -57,7 +57,7 @@ public final class Storage implements AutoCloseable {
     historyFile = new HistoryFile(disks);
     store = new SectionStore(diskSet, memory);
     staging = new StagingArea(diskSet, memory, loadAccount);
-    ReplicaReader replicas = new ReplicaReader(transport, store, historyFile);
+    ReplicaReader replicas = new ReplicaReader(transport, store, historyFile, sizing);
     scanResources =
         new ScanResources(
             store, disks, replicas, cache, new ScanBuffers(sizing), new SharedDeletions());
