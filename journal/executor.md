@@ -13,7 +13,7 @@ These were made by reasoning; the alternatives were not built.
 that may block, so backpressure, spilling and cancellation (interruption) need no code in it. Virtual
 threads are not preempted, so a pipeline yields every 2 ms.
 
-**Single-threaded lanes**, not shared morsel queues. A worker with four cores runs four independent
+**Single-threaded lanes** (since [replaced](shared-lanes.md)), not shared morsel queues. A worker with four cores runs four independent
 instances of the plan, and only replicated tables are shared. No operator needs a lock. The price is
 that work is assigned before the query starts, so a slow lane is not helped by an idle one, and that
 exchange streams grow with lanes and not with nodes.

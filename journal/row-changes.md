@@ -51,8 +51,10 @@ a large load keep restarting its rewrite.
   outlasted the pause and were rejected, one table reached 311 loads, and queries timed out at 60 s. Small
   deletion sections are now read once for each scan or compaction, and the pause grows twice as fast. The same
   seed (300, 12 faults) then had at most 37 loads a table in two samples, and no timeout, but it ran on a quiet
-  host, so the gain of the change alone is unknown. That run has two open `AVAILABILITY` violations: during
+  host, so the gain of the change alone is unknown. That run had two `AVAILABILITY` violations: during
   `CUT_ONE_CONNECTION`, the truncating client's `INSERT ... SELECT` could not store two copies.
+  Writers that cannot reach each other now restart the statement (af889c4a), and the seed has no violation; its
+  schedule has changed with the list of faults, though.
 - `TRUNCATE` reset the table's count of alterations, so a load from before an `ALTER TABLE` could commit with
   the old columns.
 - The shared read of a small deletion section returned the words of skipped row groups too, so a range scan of a
