@@ -156,3 +156,34 @@ destroyed rows, no fault touched a running query's files, and a worker only ever
 The planted bug was first **missed**. Each file got a random corruption every 2 ms, so it was probably
 truncated before any read, and that error needs no checksum. A fault now uses one kind throughout.
 Results here are too small for the coordinator's spool, so the check does not cover it.
+
+## Row changes, `ALTER TABLE` and checkpoints, with a third client (model-labelled)
+
+A separately written JDBC client ran against 3 coordinators and 6 workers with default node settings, on
+three machines with 8 vCPUs. Each transaction also updates a row that names it, so an answer identifies its
+snapshot, whose counts and checksums follow from a model. Some queries forced spills or checkpoints. One
+data set was kept through five builds, the last of which was fa95c143.
+
+| | Count |
+|---|---|
+| Kills and freezes of one node | 52 |
+| Power loss on all machines (once, one was killed instead); partitions of one machine | 4; 2 |
+| A machine away for 80 s, and back with one empty worker | 1 |
+| Acknowledged transactions with `INSERT`, `DELETE`, `UPDATE`, `ALTER TABLE` or `CREATE TABLE AS` | 2,243 |
+| Verified statements that wrote or deleted 1.2M to 3M rows | 110 |
+| Answers, of which 150 joined 24M rows | 5,038 |
+| Timeouts and cancel requests that ended a query, all within 2 s | 251 |
+
+No row was wrong, and no commit was lost, repeated or seen in part. No data file remained after `DROP TABLE`.
+The checker reported four errors that were planted in a copy of the history.
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 14 | After a power loss, `cluster up` ended with `NumberFormatException`. | The unsynced pid files were empty. | Such a file names no process. |
+| 15 | A query that was canceled after 263 ms returned its rows after 17.6 s. | A request between Parse and Execute was dropped, which the log's times suggest and a test reproduces. | It stays pending until the session is idle. |
+
+- **Open:** a worker that restarted while another machine was cut off was admitted only after 26 s. Its
+  link calibration had chosen a peer on that machine.
+- **Missed:** the failure of range scans over deleted rows that 3be99e68 fixed. Queries had no date filter until then.
+- **A mistake in the check:** one self-join's key was not unique, so the first build's answers about the changing tables were discarded.
+- **Not checked:** copy counts, old or corrupt disks, labels, and files of format 1.
