@@ -29,3 +29,11 @@ SELECT * FROM unnest(ARRAY[1, 5000000000]::smallint[]);
 --> ERROR 22003: smallint out of range
 SELECT count(*) FROM unnest(ARRAY[1, 5000000000]::smallint[]);
 --> ERROR 22003: smallint out of range
+
+-- A NULL argument does not hide the error of a constant argument.
+SELECT to_char('2024-11-03'::timestamptz, '') || to_char('0.01'::decimal(9,2), 'FM9EEEE');
+--> ERROR 42601: "EEEE" is incompatible with other formats
+SELECT NULL::integer + (1 / 0 + 1);
+--> ERROR 22012: division by zero
+SELECT CASE WHEN 1 = 1 THEN 1 ELSE NULL::integer + 1 / 0 END;
+--> 1

@@ -56,7 +56,8 @@ public final class ConstantFolder {
       case Cast cast when cast.argument().type().equals(cast.type()) -> cast.argument();
       case Call call
           when call.arguments().stream().anyMatch(ConstantFolder::isNull)
-              && ExpressionProperties.isStrict(call) ->
+              && ExpressionProperties.isStrict(call)
+              && call.arguments().stream().noneMatch(ConstantFolder::isDeferredError) ->
           Constant.ofNull(call.type());
       case Call _, Cast _, InList _ -> tryEvaluate(expression);
     };
@@ -138,6 +139,13 @@ public final class ConstantFolder {
       case 1 -> arguments.getFirst();
       default -> new Coalesce(arguments);
     };
+  }
+
+  /** A folded expression of constants that is no constant itself has failed to evaluate. */
+  private static boolean isDeferredError(Expression folded) {
+    List<Expression> children = Expressions.getChildren(folded);
+    return !children.isEmpty()
+        && children.stream().allMatch(child -> child instanceof Constant || isDeferredError(child));
   }
 
   private static boolean isNull(Expression expression) {
