@@ -85,19 +85,24 @@ differences in which error a statement raises:
 | Statement | Cause |
 |---|---|
 | `max(true) FILTER (WHERE coalesce('t', 'no'))` | The function was resolved before `FILTER` was bound. |
-| A NULL concatenated with `to_char(0.01, 'FM9EEEE')` | `EEEE` was refused before the template was validated. The call alone now raises 42601. The concatenation still returns NULL, which counts as evaluation order. |
+| A NULL concatenated with `to_char(0.01, 'FM9EEEE')` | `EEEE` was refused before the template was validated, and folding the concatenation to NULL dropped the error. |
 | `ARRAY[5000000000, '1.50']::smallint[]` | The first cast was evaluated before the literal was parsed. |
 
-Two runs on fresh seeds followed, each after the fixes for the one before it. Each had four ranges of
+Three runs on fresh seeds followed, each after a fix. Each had four ranges of
 12,000 seeds, whose starts are 100,000 apart.
 
 | First seed | Compared | Refused | Ambiguous | Evaluation order | Skipped | Failures |
 |---|---|---|---|---|---|---|
 | 21,000,000 | 51,771 | 645 | 277 | 113 | 16 | 1: an array's cast overflowed in a `CASE` branch that is never reached (seed 21,107,023) |
 | 22,000,000 | 52,123 | 599 | 239 | 119 | 20 | 0 |
+| 23,000,000 | 52,033 | 598 | 270 | 106 | 14 | 0 |
 
 The binder had evaluated that cast. Deferring the error for every array was wrong: `count(*)` over
 `unnest` reads no element, so it returned a count. Only `ANY` and `ALL` defer it.
+
+Validating the template was expected to settle the `EEEE` statement. Repeating the three earlier runs
+after the second run above showed that it still failed (seed 13,007,464; 1 of 52,034 statements). Since
+then, a strict call is not folded to NULL if one of its constant arguments fails.
 
 Recent runs found up to three differences in 50,000 statements, so one clean run does not show that
 none remain.
