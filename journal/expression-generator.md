@@ -76,8 +76,7 @@ minutes of CPU time.
 | 700,000 | 52,251 | 590 | 1: an implicit cast that Trivet skips beside a NULL, now counted as evaluation order |
 | 800,000 | 52,281 | 591 | 1: Trivet accepts `SELECT 'no' UNION ALL SELECT NULL UNION ALL SELECT false` |
 
-PostgreSQL rejects the last statement, because it makes the first two operands text. Rejecting it too
-would break working queries and correct no value, so the difference remains.
+PostgreSQL rejects the last statement, because it makes the first two operands text. Trivet now does too.
 
 Three later runs of 16,000 scripts, from seeds 11,000,000, 12,000,000 and 13,000,000, found three
 differences in which error a statement raises:
