@@ -44,6 +44,27 @@ final class DirectRoute implements Channel {
     }
 
     void sendBlock(int target, byte[] block, boolean isLast) {
+      sendMessage(
+          target,
+          block,
+          isLast && openLaneCount.get() == 1 ? Header.NO_CREDIT : windows.getCreditBatchSize());
+    }
+
+    /**
+     * Makes the receivers return their incomplete batches of credits. Call when the streams become
+     * idle, or the lease covers their last blocks until the exchange ends.
+     */
+    void requestCredits() {
+      for (int target = 0; target < targetCount; target++) {
+        if (windows.getInFlightBytes(getStreamIndex(task, target)) > 0) {
+          byte[] emptyBlock = new byte[Blocks.HEADER_BYTES + Blocks.PADDING_BYTES];
+          Blocks.writeHeader(emptyBlock, 0, target);
+          sendMessage(target, emptyBlock, 1);
+        }
+      }
+    }
+
+    private void sendMessage(int target, byte[] block, int creditBatchSize) {
       int streamIndex = getStreamIndex(task, target);
       signal.await(
           () -> (admission = windows.admitBlock(streamIndex, block.length)) != Admission.BLOCKED);
@@ -56,8 +77,6 @@ final class DirectRoute implements Channel {
       } else if (attempt.isLocalTask(target)) {
         getInbox(target).add(block, () -> windows.addCredit(streamIndex, block.length));
       } else {
-        int creditBatchSize =
-            isLast && openLaneCount.get() == 1 ? Header.NO_CREDIT : windows.getCreditBatchSize();
         messenger.sendRows(attempt.getTaskWorker(target), stream, 0, creditBatchSize, block);
       }
     }

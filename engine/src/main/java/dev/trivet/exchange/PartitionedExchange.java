@@ -20,7 +20,6 @@ final class PartitionedExchange implements Exchange {
     private final DirectRoute.LaneOutput directOutput;
     private final Relay.@Nullable LaneInput gridInput;
     private long emittedCount;
-    private double gridBudgetFraction = 1;
     private int blockBytes = BlockWriter.MIN_BLOCK_BYTES;
 
     /** Whether all full blocks take the direct route. */
@@ -43,8 +42,12 @@ final class PartitionedExchange implements Exchange {
 
     @Override
     public void confirmBlockBytes(int newBlockBytes) {
+      boolean leavesDirectRoute = isSmall(newBlockBytes) && !isSmall(blockBytes);
       blockBytes = newBlockBytes;
       var _ = lease.trimBytes((long) blockBytes * targetCount);
+      if (leavesDirectRoute) {
+        directOutput.requestCredits();
+      }
       directOutput.confirmBlockBytes(isSmall(blockBytes) ? 0 : blockBytes);
     }
 
@@ -53,12 +56,12 @@ final class PartitionedExchange implements Exchange {
       byte[] encoded = attempt.isLocalTask(target) ? block : attempt.encodeBlock(block, layout);
       emittedCount++;
       if (isLast) {
-        setDirect(false, SIDE_GRID_BUDGET_FRACTION);
+        setDirect(false, LAST_BLOCKS_BUDGET_FRACTION);
       }
       // Only the direct route limits the number of oversized rows.
       if (gridInput != null
           && !isDirect
-          && isSmall(encoded.length)
+          && encoded.length < minDirectBlockBytes
           && encoded.length <= Math.max(blockBytes, MAX_GRID_ROW_BYTES)) {
         gridInput.addBlock(encoded);
       } else {
@@ -99,27 +102,25 @@ final class PartitionedExchange implements Exchange {
 
     /** The grid must yield its lease, or the windows stay short and keep the blocks on the grid. */
     private int useDirectRoute(int allowedBytes) {
-      int windowedBytes = directOutput.acquireBlockBytes(allowedBytes);
-      setDirect(!isSmall(windowedBytes), isSmall(windowedBytes) ? SIDE_GRID_BUDGET_FRACTION : 0);
-      return windowedBytes;
+      setDirect(true, 0);
+      return directOutput.acquireBlockBytes(allowedBytes);
     }
 
     private void setDirect(boolean direct, double gridBudgetFraction) {
-      if (gridRelay != null && gridBudgetFraction != this.gridBudgetFraction) {
+      if (gridRelay != null && direct != isDirect) {
         gridRelay.limitLease(gridBudgetFraction);
       }
       isDirect = direct;
-      this.gridBudgetFraction = gridBudgetFraction;
     }
 
     private boolean isSmall(int byteCount) {
-      return gridInput != null && byteCount < minDirectBlockBytes;
+      return gridInput != null && byteCount < getMinFullBlockBytes(minDirectBlockBytes);
     }
   }
 
   private static final long START_ROUND_COUNT = 3;
   private static final int MAX_START_SHARER_COUNT = 3;
-  private static final double SIDE_GRID_BUDGET_FRACTION = 0.125;
+  private static final double LAST_BLOCKS_BUDGET_FRACTION = 0.125;
   private static final int MAX_GRID_ROW_BYTES = 2048;
 
   /** An exchange takes its share only after it has filled a block of this size. */
@@ -158,6 +159,14 @@ final class PartitionedExchange implements Exchange {
       }
     }
     gridRelay = usesGrid ? new GridRoute(attempt, messenger, ~spec.id(), inboxes).getRelay() : null;
+  }
+
+  /**
+   * Returns the smallest full block that takes the direct route. A budget that shrinks blocks also
+   * shrinks the grid's messages, so the second hop saves fewer messages than for last blocks.
+   */
+  static int getMinFullBlockBytes(int minDirectBlockBytes) {
+    return minDirectBlockBytes / 2;
   }
 
   @Override

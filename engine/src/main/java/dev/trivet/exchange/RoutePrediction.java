@@ -20,7 +20,8 @@ public record RoutePrediction(int messageBytes, int hopCount) {
                 sizing.getExchangeWindowBudgetBytes(), Messenger.MIN_WINDOW * workerCount));
     WorkerGrid grid = new WorkerGrid(workerCount);
     boolean isDirect =
-        blockBytes >= minDirectBlockBytes && Routing.hasFullMesh(workerCount, sizing.laneCount());
+        blockBytes >= PartitionedExchange.getMinFullBlockBytes(minDirectBlockBytes)
+            && Routing.hasFullMesh(workerCount, sizing.laneCount());
     return isDirect || !grid.isWorthwhile((long) workerCount * targetCount)
         ? new RoutePrediction(blockBytes, 1)
         : new RoutePrediction(

@@ -118,6 +118,10 @@ final class StreamWindows {
     }
   }
 
+  synchronized int getInFlightBytes(int stream) {
+    return inFlightBytes[stream];
+  }
+
   void close() {
     lease.close();
   }

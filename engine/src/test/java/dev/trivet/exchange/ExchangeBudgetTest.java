@@ -85,19 +85,49 @@ class ExchangeBudgetTest {
     try (ExchangeCluster cluster = new ExchangeCluster(workerCount, 1, workerCount * 50_000)) {
       cluster.setMaxLaneCount(1);
       cluster.setMinDirectBlockBytes(4096);
-      Routing routing =
-          new Routing.Hash(List.of(), Routing.Owners.SCAN_TASKS, 0, false, List.of(), false);
-      List<Field> fields =
-          Collections.nCopies(2, new Field(DataType.BIGINT, Domain.ANY.withNullable(false)));
       cluster.runChain(
-          List.of(
-              new ExchangeSpec(1, fields, routing, new int[] {0}),
-              new ExchangeSpec(2, fields, routing, new int[] {1})),
+          List.of(createPairSpec(1, 0), createPairSpec(2, 1)),
           task -> generateRandomPairs(task, rowCount));
       long oneHopBytes = 2L * Long.BYTES * rowCount * (workerCount - 1) / workerCount;
       assertThat(cluster.getTransport(1).getLink().getSendBucket().getUsage().bytes())
           .isLessThan(2 * oneHopBytes * 11 / 10);
     }
+  }
+
+  /** The row counts differ by a block for each stream, so one leaves incomplete credit batches. */
+  @ParameterizedTest
+  @CsvSource({"100000", "130000"})
+  void aSenderThatMovesToTheGridReleasesItsWindows(int rowCount) {
+    int workerCount = 16;
+    int windowBudgetBytes = 100_000;
+    try (ExchangeCluster cluster = new ExchangeCluster(workerCount, 1, workerCount * 100_000)) {
+      cluster.setMinDirectBlockBytes(4096);
+      List<FragmentExchanges> workers = new ArrayList<>();
+      for (int worker = 0; worker < workerCount; worker++) {
+        workers.add(cluster.openAttempt(worker, List.of(createPairSpec(1, 0))));
+        workers.getLast().openReceivers(1, worker).forEach(BatchReader::close);
+      }
+      BatchSink sender = workers.getFirst().openSenders(1, 0).getFirst();
+      List<Batch> batches = generateRandomPairs(1, rowCount);
+      batches.forEach(sender::accept);
+      long maxLeasedBytes = windowBudgetBytes + 4096L * workerCount;
+      assertThat(cluster.getLeasedBytes()).isGreaterThan(maxLeasedBytes);
+
+      cluster.setWindowBudgetBytes(windowBudgetBytes);
+      for (int i = 0; i < 10 && cluster.getLeasedBytes() > maxLeasedBytes; i++) {
+        batches.forEach(sender::accept);
+      }
+      assertThat(cluster.getLeasedBytes()).isLessThanOrEqualTo(maxLeasedBytes);
+      workers.forEach(FragmentExchanges::close);
+    }
+  }
+
+  private static ExchangeSpec createPairSpec(int id, int keyIndex) {
+    return new ExchangeSpec(
+        id,
+        Collections.nCopies(2, new Field(DataType.BIGINT, Domain.ANY.withNullable(false))),
+        new Routing.Hash(List.of(), Routing.Owners.SCAN_TASKS, 0, false, List.of(), false),
+        new int[] {keyIndex});
   }
 
   private static List<Batch> generateRandomPairs(int seed, int rowCount) {

@@ -64,6 +64,10 @@ final class ExchangeCluster implements AutoCloseable {
     maxLaneCount = laneCount;
   }
 
+  void setWindowBudgetBytes(long bytes) {
+    services.forEach(service -> service.setWindowBudgetBytes(bytes));
+  }
+
   void enableCompression() {
     compressesBlocks = true;
   }
