@@ -81,3 +81,42 @@ round in place of three changed nothing.
 
 Concurrent queries starve each other in the same way. So a sender whose windows are short now uses the grid and not
 tiny direct messages, and a relay without a lease uses its reserve.
+
+## Concurrent queries
+
+The row for `7026cb3` above is not comparable: that build had its full 12 MB. Here all have 3 MB. Three clients
+run `benchmark queries --warmups 0 --runs 1` at once, for q02, q07 and q11. Bytes and segments are those of the
+accepting half of the sockets. A, B and C are three machines of one type, and the release ran alone on C.
+Runs get faster as the JIT warms up: * is a cluster's first concurrent run, ** the same with no sequential warm-up,
+and + the run after that. All answers were exact.
+
+| Variant | Seconds | GB | Million segments |
+|---|---|---|---|
+| `7026cb3` | C 76*, 61, 58 | 4.2 to 4.8 | 0.62 to 0.70 |
+| `3be99e68` | A 97, B 94 | 5.2 to 5.3 | 1.19 |
+| Without checkpoints | B 97 | 5.3 | 1.26 |
+| Threshold of 1 KB | A 74 | 3.5 | 1.50 |
+| Credits | A 92, B 100* | 5.3 to 5.4 | 1.12 to 1.13 |
+| Credits, weights | A 111* | 5.1 | 1.44 |
+| Credits, weights, 20 ms pause for each small outranked block | A 118 | 4.9 | 1.29 |
+| Credits, expiry | B 160** | 5.4 | 1.20 |
+| Credits, revert | B 90 | 5.1 | 1.21 |
+| Credits, revert, threshold of 2 KB | B 64 | 3.3 | 1.08 |
+| Credits, revert, threshold of 2 KB, expiry | B 89+ | 3.5 | 1.42 |
+| Credits, revert, 2 KB for full blocks only, expiry | A 132**, 81+, 71 | 3.4 to 3.8 | 1.19 to 1.43 |
+
+- **Threshold.** This is the gain. Four exchanges had blocks of 4.2 KB in the release, and have 3.8 KB now, so they
+  took a grid whose messages were as short of memory as the blocks. Last blocks keep 4 KB, because mid-sized
+  exchanges gain from [two hops](two-hop-exchanges.md) on 240 workers.
+- **Credits** return in pairs. A sender that moved to the grid never got the odd ones, and leased memory for them until
+  its exchange ended. It now sends an empty block that requests them. The gain is within the noise.
+- **Revert** of `f0328098`'s rule that short windows select the grid. Also within the noise.
+- **Weights** of 1/8 for each outranking query lost. These workers share saturated cores, so the outranked
+  queries' smaller messages probably cost the first query too. Not adopted.
+- **Expiry** lifts the limit on a relay whose own sender is direct while its neighbors use the grid. It saved no
+  segments. Not adopted.
+
+`558c5c3e` is the last row without expiry; that exact combination was not timed. It still sends nearly twice the
+release's segments, and the cause is not known. Nothing was measured on 240 workers, where a grid message holds
+about 4.7 blocks in place of 2.5, so the lower threshold should gain less. Single queries were not timed again,
+except in the release with 3 MB: 5.2, 4.0, 6.3, 7.7 and 4.7 s, a geometric mean of 5.5 s.
