@@ -118,5 +118,13 @@ and + the run after that. All answers were exact.
 
 `558c5c3e` is the last row without expiry; that exact combination was not timed. It still sends nearly twice the
 release's segments, and the cause is not known. Nothing was measured on 240 workers, where a grid message holds
-about 4.7 blocks in place of 2.5, so the lower threshold should gain less. Single queries were not timed again,
-except in the release with 3 MB: 5.2, 4.0, 6.3, 7.7 and 4.7 s, a geometric mean of 5.5 s.
+about 4.7 blocks in place of 2.5, so the lower threshold should gain less.
+
+Alone, one run each of q02, q05, q07, q11 and q12, with no control run of `3be99e68`:
+
+| Variant | Seconds | GB | Million segments |
+|---|---|---|---|
+| `7026cb3`, C | 5.2, 4.0, 6.3, 7.7, 4.7 | 3.9 | 0.51 |
+| Credits, revert, threshold of 2 KB for all blocks, expiry; B, with less warm-up | 19.2, 4.8, 8.0, 11.2, 6.6 | 3.9 | 0.78 |
+
+q02's 19.2 s are unexplained.
