@@ -44,7 +44,7 @@ class CancellationTest {
   private static final String SERIES_QUERY =
       "SELECT count(*) FROM notes WHERE id > (SELECT sum(i % 7) FROM generate_series(1, 1000000000000) g(i))";
   private static final String REGEX_QUERY =
-      "SELECT count(*) FROM notes WHERE repeat(note, 400) ~ '([a-f0-9]?){500}z'";
+      "SELECT count(*) FROM notes WHERE repeat(note, 40000) ~ '([a-f0-9]?){500}z'";
   private static final String SMALL_JOIN = "SELECT count(*) FROM notes a JOIN notes b USING (note)";
   private static final VirtualThreadSchedulerMXBean SCHEDULER =
       ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
@@ -98,7 +98,7 @@ class CancellationTest {
                 .mapToObj(index -> "count(DISTINCT a.id + b.id * " + index + ")")
                 .collect(Collectors.joining(", ", "SELECT ", " FROM notes a, notes b")),
             "SELECT count(*) FROM notes a, notes b, notes c, notes d WHERE a.id + b.id < c.id * d.id",
-            "SELECT count(*) FROM notes GROUP BY repeat(note, 400) ~ '([a-f0-9]?){500}z'",
+            "SELECT count(*) FROM notes GROUP BY repeat(note, 40000) ~ '([a-f0-9]?){500}z'",
             "SELECT sum(length(left(repeat('\u20ac', 4000000), a.id % 2 + b.id % 2))) FROM notes a, notes b");
     return Stream.concat(others, calls);
   }
