@@ -7,6 +7,7 @@ import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.encoding.BatchCodec;
+import dev.trivet.io.Futures;
 import dev.trivet.io.Sizing;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -69,7 +70,9 @@ public final class TestOperatorContext implements OperatorContext {
   }
 
   @Override
-  public void checkpoint() {}
+  public void checkpoint() {
+    Futures.checkInterrupted();
+  }
 
   private final class InMemorySpillFile implements SpillFile {
     private final List<DataType> types;

@@ -48,6 +48,8 @@ final class HybridBuild {
     rowCount.addAndGet(packed.rowCount());
     lanes.get(lane).addRows(packed);
     while (!tryReserveTable()) {
+      // A lane that fails during an eviction never reports its bytes, so only this ends the loop.
+      context.checkpoint();
       // Another lane may have begun an eviction that will release enough.
       int count = residentCount.get();
       for (int i = 0; i < lanes.size(); i++) {

@@ -1,6 +1,7 @@
 package dev.trivet.execution.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
@@ -44,6 +45,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -100,6 +102,25 @@ class LargeJoinTest {
         assertThat(runJoin(keys, keyType, laneCount, context)).isEqualTo(expected);
         context.assertReleased();
       }
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void cancellationDuringAnEvictionStopsEveryLane() {
+    List<BatchSink> builders =
+        JoinBuilder.create(
+            createSpec(DataType.BIGINT),
+            new TestOperatorContext(1000, 2 << 20),
+            2 * HybridBuild.PARTITION_COUNT,
+            _ -> {});
+    Thread.currentThread().interrupt();
+    for (int lane = 0; lane < builders.size(); lane++) {
+      BatchSink builder = builders.get(lane);
+      int rowCount = lane == 0 ? ROW_COUNT : 1;
+      assertThatThrownBy(
+              () -> pushRows(KeyDistribution.DENSE, DataType.BIGINT, 0, rowCount, builder))
+          .hasMessage("canceling statement");
     }
   }
 
