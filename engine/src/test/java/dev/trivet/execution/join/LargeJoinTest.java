@@ -111,15 +111,13 @@ class LargeJoinTest {
     List<BatchSink> builders =
         JoinBuilder.create(
             createSpec(DataType.BIGINT),
-            new TestOperatorContext(1000, 2 << 20),
+            new TestOperatorContext(1000, 0),
             2 * HybridBuild.PARTITION_COUNT,
             _ -> {});
     Thread.currentThread().interrupt();
-    for (int lane = 0; lane < builders.size(); lane++) {
-      BatchSink builder = builders.get(lane);
-      int rowCount = lane == 0 ? ROW_COUNT : 1;
-      assertThatThrownBy(
-              () -> pushRows(KeyDistribution.DENSE, DataType.BIGINT, 0, rowCount, builder))
+    // Each lane fails in the next eviction; no later one corrects the bytes of the last.
+    for (BatchSink builder : builders) {
+      assertThatThrownBy(() -> pushRows(KeyDistribution.DENSE, DataType.BIGINT, 0, 1000, builder))
           .hasMessage("canceling statement");
     }
   }
