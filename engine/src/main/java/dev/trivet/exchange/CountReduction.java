@@ -1,5 +1,6 @@
 package dev.trivet.exchange;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -10,22 +11,24 @@ import java.util.function.Consumer;
 final class CountReduction {
   private static final int FAN_OUT = 16;
 
-  private final Messenger messenger;
-  private final Messenger.Stream stream;
+  private final MessageSender messageSender;
+  private final MessageSender.Stream stream;
   private final int worker;
   private final WorkerTree tree;
   private final int[] children;
   private int[] sums = new int[0];
   private final Consumer<int[]> onTotals;
+
+  @GuardedBy("this")
   private int missingCount;
 
   CountReduction(
       Attempt attempt,
-      Messenger messenger,
-      Messenger.Stream stream,
+      MessageSender messageSender,
+      MessageSender.Stream stream,
       int localSourceCount,
       Consumer<int[]> onTotals) {
-    this.messenger = messenger;
+    this.messageSender = messageSender;
     this.stream = stream;
     this.onTotals = onTotals;
     worker = attempt.getLocalWorker();
@@ -49,7 +52,7 @@ final class CountReduction {
     if (worker == 0) {
       publishTotals(message);
     } else {
-      messenger.sendControl(tree.getParent(worker), Header.Kind.COUNTS, stream, message);
+      messageSender.sendControl(tree.getParent(worker), Header.Kind.COUNTS, stream, message);
     }
   }
 
@@ -63,7 +66,7 @@ final class CountReduction {
 
   private void publishTotals(int[] totals) {
     for (int child : children) {
-      messenger.sendControl(child, Header.Kind.COUNTS, stream, totals);
+      messageSender.sendControl(child, Header.Kind.COUNTS, stream, totals);
     }
     onTotals.accept(totals);
   }

@@ -11,12 +11,14 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Takes a partitioned exchange's blocks to their tasks in one hop, over one stream from every task
  * to every task that can receive rows. A task's lanes share its streams.
  *
- * <p>A first {@link CountReduction} ends the streams. If they carried more than a reserve, a second
- * tells the senders that all receivers are empty, so that they can release their windows.
+ * <p>A first {@link CountReduction} ends the streams. After a large exchange, a second tells the
+ * senders that all receivers are empty, so that they can release their windows. After a small one
+ * they release them at once, and the receivers charge what they have not read to their pools.
  */
 final class DirectRoute implements Channel {
   private static final int END_ROUND = 0;
   private static final int DRAIN_ROUND = 1;
+  private static final int MAX_UNDRAINED_BYTES_PER_TARGET = 2 * BufferBudget.RESERVE_BYTES;
 
   /** The blocks of one local lane. Only that lane's thread sends. */
   final class LaneOutput {
@@ -24,7 +26,7 @@ final class DirectRoute implements Channel {
     private final int writer;
     private final Signal grantSignal = attempt.createSignal();
 
-    /** The messages for each target, and last their bytes, up to just above a reserve. */
+    /** The messages for each target, and last their bytes, up to the largest int. */
     private final int[] sentCounts = new int[targetCount + 1];
 
     private Admission admission = Admission.BLOCKED;
@@ -70,14 +72,14 @@ final class DirectRoute implements Channel {
           () -> (admission = windows.admitBlock(streamIndex, block.length)) != Admission.BLOCKED);
       sentCounts[target]++;
       sentCounts[targetCount] =
-          Math.min(sentCounts[targetCount] + block.length, BufferBudget.RESERVE_BYTES + 1);
-      Messenger.Stream stream = new Messenger.Stream(channelId, task, target);
+          (int) Math.min((long) sentCounts[targetCount] + block.length, Integer.MAX_VALUE);
+      MessageSender.Stream stream = new MessageSender.Stream(channelId, task, target);
       if (admission == Admission.UNCOVERED) {
         sendWithGrant(stream, block);
       } else if (attempt.isLocalTask(target)) {
         getInbox(target).add(block, () -> windows.addCredit(streamIndex, block.length));
       } else {
-        messenger.sendRows(attempt.getTaskWorker(target), stream, 0, creditBatchSize, block);
+        messageSender.sendRows(attempt.getTaskWorker(target), stream, 0, creditBatchSize, block);
       }
     }
 
@@ -87,7 +89,7 @@ final class DirectRoute implements Channel {
       endReduction.addCounts(sentCounts);
     }
 
-    private void sendWithGrant(Messenger.Stream stream, byte[] block) {
+    private void sendWithGrant(MessageSender.Stream stream, byte[] block) {
       int worker = attempt.getTaskWorker(stream.target());
       granted = false;
       if (worker == attempt.getLocalWorker()) {
@@ -95,10 +97,10 @@ final class DirectRoute implements Channel {
         grantSignal.await(() -> granted);
         addGrantedBlock(stream.target(), block);
       } else {
-        messenger.sendControl(
+        messageSender.sendControl(
             worker, Header.Kind.REQUEST, stream, new int[] {writer, block.length});
         grantSignal.await(() -> granted);
-        messenger.sendRows(worker, stream, 0, Header.GRANTED, block);
+        messageSender.sendRows(worker, stream, 0, Header.GRANTED, block);
       }
     }
 
@@ -109,13 +111,14 @@ final class DirectRoute implements Channel {
   }
 
   private final Attempt attempt;
-  private final Messenger messenger;
+  private final MessageSender messageSender;
   private final int channelId;
   private final int targetCount;
   private final Map<Integer, Inbox> inboxes;
   private final Signal signal;
   private final StreamWindows windows;
-  private final ReceiveReserve reserve = new ReceiveReserve();
+  private final ReceiveReserve reserve;
+  private final OverflowMemory.Share unreadOverflow;
   private final LaneOutput[] outputs;
   private final AtomicInteger openLaneCount;
   private final CountReduction endReduction;
@@ -125,16 +128,18 @@ final class DirectRoute implements Channel {
 
   DirectRoute(
       Attempt attempt,
-      Messenger messenger,
+      MessageSender messageSender,
       int channelId,
       int targetCount,
       Map<Integer, Inbox> inboxes) {
     this.attempt = attempt;
-    this.messenger = messenger;
+    this.messageSender = messageSender;
     this.channelId = channelId;
     this.targetCount = targetCount;
     this.inboxes = inboxes;
     signal = attempt.createSignal();
+    reserve = new ReceiveReserve(attempt.createOverflowShare());
+    unreadOverflow = attempt.createOverflowShare();
     int[] localTasks = attempt.getLocalTasks();
     outputs = new LaneOutput[localTasks.length * attempt.getLaneCount()];
     for (int writer = 0; writer < outputs.length; writer++) {
@@ -149,15 +154,15 @@ final class DirectRoute implements Channel {
     endReduction =
         new CountReduction(
             attempt,
-            messenger,
-            new Messenger.Stream(channelId, attempt.getLocalWorker(), END_ROUND),
+            messageSender,
+            new MessageSender.Stream(channelId, attempt.getLocalWorker(), END_ROUND),
             outputs.length,
             this::onTotals);
     drainReduction =
         new CountReduction(
             attempt,
-            messenger,
-            new Messenger.Stream(channelId, attempt.getLocalWorker(), DRAIN_ROUND),
+            messageSender,
+            new MessageSender.Stream(channelId, attempt.getLocalWorker(), DRAIN_ROUND),
             1,
             _ -> releaseWindows());
   }
@@ -185,6 +190,7 @@ final class DirectRoute implements Channel {
 
   /** Call when one of the inboxes has ended. */
   void checkCompletion() {
+    chargeUnreadBlocks();
     if (hasReceivedAll()) {
       if (mustReportDrain.getAndSet(false)) {
         drainReduction.addCounts(new int[0]);
@@ -209,7 +215,16 @@ final class DirectRoute implements Channel {
     } else {
       int worker = attempt.getTaskWorker(header.source());
       getInbox(header.target())
-          .add(payload, () -> messenger.returnCredit(worker, header, payload.length));
+          .add(payload, () -> messageSender.returnCredit(worker, header, payload.length));
+      chargeUnreadBlocks();
+    }
+  }
+
+  private void chargeUnreadBlocks() {
+    if (released) {
+      synchronized (unreadOverflow) {
+        unreadOverflow.setBytes(inboxes.values().stream().mapToLong(Inbox::getQueuedBytes).sum());
+      }
     }
   }
 
@@ -218,15 +233,15 @@ final class DirectRoute implements Channel {
   }
 
   private void sendGrant(Header request) {
-    messenger.sendControl(
+    messageSender.sendControl(
         attempt.getTaskWorker(request.source()),
         Header.Kind.GRANT,
-        new Messenger.Stream(channelId, request.source(), request.target()),
+        new MessageSender.Stream(channelId, request.source(), request.target()),
         request.values());
   }
 
   private void onTotals(int[] totals) {
-    if (totals.length > 0 && totals[targetCount] > BufferBudget.RESERVE_BYTES) {
+    if (totals.length > 0 && totals[targetCount] / targetCount > MAX_UNDRAINED_BYTES_PER_TARGET) {
       mustReportDrain.set(true);
     } else {
       releaseWindows();

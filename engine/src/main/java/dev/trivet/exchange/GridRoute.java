@@ -10,33 +10,34 @@ import java.util.Map;
  * Takes a partitioned exchange's small blocks to their tasks over a {@link WorkerGrid}. They cross
  * two links, but share their messages with the blocks of other tasks.
  */
-final class GridRoute implements Relay.Distributor {
+final class GridRoute implements Forwarder.Distributor {
   private final Attempt attempt;
   private final WorkerGrid grid;
   private final Map<Integer, Inbox> inboxes;
   private final Map<Integer, Integer> deliveredCounts = new HashMap<>();
-  private final Relay relay;
+  private final Forwarder forwarder;
 
-  GridRoute(Attempt attempt, Messenger messenger, int channelId, Map<Integer, Inbox> inboxes) {
+  GridRoute(
+      Attempt attempt, MessageSender messageSender, int channelId, Map<Integer, Inbox> inboxes) {
     this.attempt = attempt;
     this.inboxes = inboxes;
     grid = new WorkerGrid(attempt.getWorkerIds().size());
-    relay =
-        new Relay(
+    forwarder =
+        new Forwarder(
             attempt,
-            messenger,
+            messageSender,
             channelId,
             grid.createGraph(attempt.getLocalWorker()),
-            Messenger.MIN_WINDOW,
+            MessageSender.MIN_WINDOW,
             this);
   }
 
-  Relay getRelay() {
-    return relay;
+  Forwarder getForwarder() {
+    return forwarder;
   }
 
   @Override
-  public void distributeBlocks(byte[] payload, List<RelayGraph.Edge> edges) {
+  public void distributeBlocks(byte[] payload, List<ForwardingGraph.Edge> edges) {
     ByteBuffer blocks = Blocks.wrap(payload);
     for (int start = 0, end = 0; start < payload.length; start = end) {
       int task = Blocks.getAddress(blocks, start);
@@ -46,10 +47,10 @@ final class GridRoute implements Relay.Distributor {
       Inbox inbox = inboxes.get(task);
       if (inbox == null) {
         int worker = grid.getNextWorker(attempt.getLocalWorker(), attempt.getTaskWorker(task));
-        relay.forwardBlocks(worker, payload, start, end - start);
+        forwarder.forwardBlocks(worker, payload, start, end - start);
       } else {
         deliveredCounts.merge(task, 1, Integer::sum);
-        relay.deliverBlocks(
+        forwarder.deliverBlocks(
             inbox,
             end - start == payload.length ? payload : Arrays.copyOfRange(payload, start, end));
       }

@@ -17,8 +17,9 @@ final class PartitionedExchange implements Exchange {
   /** Sizes one lane's blocks by both budgets, and chooses the route of each. */
   private final class LaneOutput implements BlockWriter.Output {
     private final BufferBudget.Lease lease = attempt.createLease(attempt.getBudgets().blocks());
+    private final OverflowMemory.Share overflow = attempt.createOverflowShare();
     private final DirectRoute.LaneOutput directOutput;
-    private final Relay.@Nullable LaneInput gridInput;
+    private final Forwarder.@Nullable LaneInput gridInput;
     private long emittedCount;
     private int blockBytes = BlockWriter.MIN_BLOCK_BYTES;
 
@@ -27,7 +28,7 @@ final class PartitionedExchange implements Exchange {
 
     LaneOutput(int task, int lane) {
       directOutput = directRoute.getLaneOutput(task, lane);
-      gridInput = gridRelay == null ? null : gridRelay.getLaneInput(task, lane);
+      gridInput = gridForwarder == null ? null : gridForwarder.getLaneInput(task, lane);
     }
 
     @Override
@@ -44,7 +45,8 @@ final class PartitionedExchange implements Exchange {
     public void confirmBlockBytes(int newBlockBytes) {
       boolean leavesDirectRoute = isSmall(newBlockBytes) && !isSmall(blockBytes);
       blockBytes = newBlockBytes;
-      var _ = lease.trimBytes((long) blockBytes * targetCount);
+      long bytes = (long) blockBytes * targetCount;
+      overflow.setBytes(bytes - lease.trimBytes(bytes));
       if (leavesDirectRoute) {
         directOutput.requestCredits();
       }
@@ -57,6 +59,7 @@ final class PartitionedExchange implements Exchange {
       emittedCount++;
       if (isLast) {
         setDirect(false, LAST_BLOCKS_BUDGET_FRACTION);
+        lease.close(); // The last blocks take their memory along, to the grid or the windows.
       }
       // Only the direct route limits the number of oversized rows.
       if (gridInput != null
@@ -71,6 +74,7 @@ final class PartitionedExchange implements Exchange {
 
     void finish() {
       lease.close();
+      overflow.setBytes(0);
       countWideSenders(-1);
       directOutput.finish();
       if (gridInput != null) {
@@ -91,8 +95,7 @@ final class PartitionedExchange implements Exchange {
               attempt.getOpenWideSenderCount().get(),
               1,
               MAX_START_SHARER_COUNT * attempt.getLocalTasks().length * attempt.getLaneCount());
-      return (long) (attempt.getBudgets().blocks().getTotalBytes() * BufferBudget.SHARED_FRACTION)
-          / senderCount;
+      return attempt.getBudgets().blocks().getTotalBytes() / senderCount;
     }
 
     private int useGrid(int allowedBytes) {
@@ -107,8 +110,8 @@ final class PartitionedExchange implements Exchange {
     }
 
     private void setDirect(boolean direct, double gridBudgetFraction) {
-      if (gridRelay != null && direct != isDirect) {
-        gridRelay.limitLease(gridBudgetFraction);
+      if (gridForwarder != null && direct != isDirect) {
+        gridForwarder.limitLease(gridBudgetFraction);
       }
       isDirect = direct;
     }
@@ -134,19 +137,19 @@ final class PartitionedExchange implements Exchange {
   private final int sharedBlockBytes;
   private final Map<Integer, Inbox> inboxes = new HashMap<>();
   private final DirectRoute directRoute;
-  private final @Nullable Relay gridRelay;
+  private final @Nullable Forwarder gridForwarder;
 
-  PartitionedExchange(Attempt attempt, Messenger messenger, ExchangeSpec spec) {
+  PartitionedExchange(Attempt attempt, MessageSender messageSender, ExchangeSpec spec) {
     this.attempt = attempt;
     this.spec = spec;
     layout = new RowLayout(spec.fields());
-    targetCount = Router.getTargetCount(spec.routing(), attempt.getLayout());
+    targetCount = spec.routing().countTargets(attempt.getLayout().getTaskCount());
     minDirectBlockBytes =
         Routing.hasFullMesh(attempt.getWorkerIds().size(), attempt.getLaneCount())
             ? attempt.getOptions().minDirectBlockBytes()
             : Integer.MAX_VALUE;
     sharedBlockBytes = spec.sharerCount() == 0 ? 0 : computeSharedBlockBytes();
-    directRoute = new DirectRoute(attempt, messenger, spec.id(), targetCount, inboxes);
+    directRoute = new DirectRoute(attempt, messageSender, spec.id(), targetCount, inboxes);
     boolean usesGrid =
         attempt.getOptions().minDirectBlockBytes() > 0
             && new WorkerGrid(attempt.getWorkerIds().size())
@@ -158,7 +161,8 @@ final class PartitionedExchange implements Exchange {
             new Inbox(attempt.createSignal(), usesGrid ? 2 : 1, directRoute::checkCompletion));
       }
     }
-    gridRelay = usesGrid ? new GridRoute(attempt, messenger, ~spec.id(), inboxes).getRelay() : null;
+    gridForwarder =
+        usesGrid ? new GridRoute(attempt, messageSender, ~spec.id(), inboxes).getForwarder() : null;
   }
 
   /**
@@ -185,9 +189,9 @@ final class PartitionedExchange implements Exchange {
 
   @Override
   public Map<Integer, Channel> getChannels() {
-    return gridRelay == null
+    return gridForwarder == null
         ? Map.of(spec.id(), directRoute)
-        : Map.of(spec.id(), directRoute, ~spec.id(), gridRelay);
+        : Map.of(spec.id(), directRoute, ~spec.id(), gridForwarder);
   }
 
   @Override
@@ -197,7 +201,7 @@ final class PartitionedExchange implements Exchange {
 
   @Override
   public boolean isComplete() {
-    return directRoute.isComplete() && (gridRelay == null || gridRelay.isComplete());
+    return directRoute.isComplete() && (gridForwarder == null || gridForwarder.isComplete());
   }
 
   private void countWideSenders(int delta) {
@@ -210,7 +214,7 @@ final class PartitionedExchange implements Exchange {
     Budgets budgets = attempt.getBudgets();
     long blockCount = (long) attempt.getLocalTasks().length * attempt.getLaneCount() * targetCount;
     long messageCount =
-        (long) Messenger.MIN_WINDOW
+        (long) MessageSender.MIN_WINDOW
             * attempt.getLayout().getTaskCount()
             * attempt.countMaxTasksPerWorker(targetCount);
     long bytes =
@@ -218,9 +222,7 @@ final class PartitionedExchange implements Exchange {
             budgets.blocks().getTotalBytes() / blockCount,
             budgets.windows().getTotalBytes() / messageCount);
     return Math.clamp(
-        (long) (bytes * BufferBudget.SHARED_FRACTION / spec.sharerCount()),
-        BlockWriter.MIN_BLOCK_BYTES,
-        BlockWriter.MAX_BLOCK_BYTES);
+        bytes / spec.sharerCount(), BlockWriter.MIN_BLOCK_BYTES, BlockWriter.MAX_BLOCK_BYTES);
   }
 
   private BatchSink openSender(int task, int lane) {

@@ -1,5 +1,7 @@
 package dev.trivet.exchange;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+
 /**
  * The flow control of the direct streams that leave one worker in one exchange.
  *
@@ -30,7 +32,11 @@ final class StreamWindows {
   private final int[] inFlightCounts;
   private final int[] inFlightBytes;
   private final boolean[] awaitedStreams;
+
+  @GuardedBy("this")
   private long requestedStreamBytes;
+
+  @GuardedBy("this")
   private long heldStreamBytes;
 
   StreamWindows(
@@ -49,7 +55,7 @@ final class StreamWindows {
                 / LONG_WINDOW_DIVISOR
                 / inboundStreamCount
                 / BlockWriter.MAX_BLOCK_BYTES,
-            Messenger.MIN_WINDOW,
+            MessageSender.MIN_WINDOW,
             MAX_WINDOW);
     writerBlockBytes = new int[writerCount];
     inFlightCounts = new int[outboundStreamCount];
@@ -58,7 +64,7 @@ final class StreamWindows {
   }
 
   int getCreditBatchSize() {
-    return Math.max(Messenger.MIN_WINDOW, window / 2);
+    return Math.max(MessageSender.MIN_WINDOW, window / 2);
   }
 
   /** See {@link BlockWriter.Output#acquireBlockBytes}. */
@@ -126,6 +132,7 @@ final class StreamWindows {
     lease.close();
   }
 
+  @GuardedBy("this")
   private long requestStreamBytes(long bytes) {
     requestedStreamBytes = Math.max(requestedStreamBytes, bytes);
     long allowedBytes =

@@ -1,7 +1,8 @@
 package dev.trivet.execution;
 
-import dev.trivet.io.Disk;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.io.Sizing;
+import dev.trivet.io.disk.Disk;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,6 +41,8 @@ final class SpillBuffers {
   /** One stream's share. Its owner accounts for the first {@link SpillFile#BUFFER_BYTES}. */
   final class Buffer {
     private final MemoryReservation memory = pool.createReservation();
+
+    @GuardedBy("this")
     private boolean isClosed;
 
     /**

@@ -1,5 +1,6 @@
 package dev.trivet.execution;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.BatchSink;
@@ -17,16 +18,23 @@ public final class SpillPartitions implements AutoCloseable {
   public static final int RESIDENT = -1;
 
   private final OperatorContext context;
-  private final List<DataType> types;
+  private final StoredRowFormat format;
   private final long seed;
   private final @Nullable SpillFile[] files;
+
+  @GuardedBy("this")
   private final List<Writer> writers = new ArrayList<>();
 
   /** {@code depth} is the level of recursion, and selects the hash function. */
   public SpillPartitions(
       OperatorContext context, List<DataType> types, int partitionCount, int depth) {
+    this(context, StoredRowFormat.ofTypes(types), partitionCount, depth);
+  }
+
+  public SpillPartitions(
+      OperatorContext context, StoredRowFormat format, int partitionCount, int depth) {
     this.context = context;
-    this.types = types;
+    this.format = format;
     seed = KeyHasher.mix(depth + 1L);
     files = new SpillFile[partitionCount];
   }
@@ -59,7 +67,7 @@ public final class SpillPartitions implements AutoCloseable {
   private synchronized SpillFile openFile(int partition) {
     SpillFile file = files[partition];
     if (file == null) {
-      file = context.createSpillFile(types);
+      file = format.createSpillFile(context, /* isResident= */ false);
       files[partition] = file;
     }
     return file;
@@ -68,7 +76,7 @@ public final class SpillPartitions implements AutoCloseable {
   /** One lane's access to the files. */
   public final class Writer {
     private final MemoryReservation bufferMemory = context.createReservation();
-    private final BatchGatherer gatherer = new BatchGatherer(types.size());
+    private final BatchGatherer gatherer = new BatchGatherer(format.rowTypes().size());
     private final @Nullable BatchSink[] sinks = new BatchSink[files.length];
     private int[] partitions = new int[0];
     private int[] nextRows = new int[0];

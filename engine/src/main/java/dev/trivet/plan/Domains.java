@@ -2,6 +2,7 @@ package dev.trivet.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
@@ -11,6 +12,7 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.Series;
 import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
@@ -27,6 +29,7 @@ import java.util.function.Function;
  * deterministic, so all workers agree on every packed row layout. An instance caches its results.
  */
 public final class Domains {
+  @GuardedBy("this")
   private final IdentityHashMap<PlanNode, List<Field>> cache = new IdentityHashMap<>();
 
   /** Returns the type and domain of each output of {@code node}. */
@@ -90,6 +93,11 @@ public final class Domains {
       case Project project ->
           putProjections(domains, project.outputs(), List.of(project.expressions()));
       case Expand expand -> putProjections(domains, expand.outputs(), expand.projections());
+      case Series series ->
+          List.of(series.value(), series.ordinal())
+              .forEach(
+                  column ->
+                      domains.put(column.id(), getTypeDomain(column.type()).withNullable(false)));
       case Aggregate aggregate -> {
         for (AggregateCall call : aggregate.calls()) {
           putCall(domains, call.output(), call.function(), call.arguments());
@@ -105,9 +113,9 @@ public final class Domains {
   }
 
   private static void putCall(
-      Map<Integer, Domain> domains, Column output, String function, List<Column> arguments) {
+      Map<Integer, Domain> domains, Column output, SetFunction function, List<Column> arguments) {
     boolean returnsArgument =
-        (function.equals("min") || function.equals("max"))
+        (function == AggregateKind.MIN || function == AggregateKind.MAX)
             && arguments.getFirst().type().equals(output.type());
     domains.put(
         output.id(),

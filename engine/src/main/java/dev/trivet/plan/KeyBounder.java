@@ -83,12 +83,12 @@ final class KeyBounder {
   private @Nullable Interval expandCall(Call call) {
     Interval left = findInterval(call.arguments().getFirst());
     Interval right = findInterval(call.arguments().getLast());
-    if (call.function().equals("-")) {
+    if (call.function() == Intrinsic.SUBTRACT) {
       return new Interval(
           applyCall(call, left.lower, right.upper), applyCall(call, left.upper, right.lower));
     }
     boolean isMonotonic =
-        call.function().equals("+")
+        call.function() == Intrinsic.ADD
             || (left.isExact() && right.isExact())
             || call.arguments().stream().allMatch(factor -> inferDomain(factor).minimum() >= 0);
     return isMonotonic

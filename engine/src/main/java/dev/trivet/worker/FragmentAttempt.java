@@ -2,17 +2,17 @@ package dev.trivet.worker;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
 import dev.trivet.exchange.ExchangeOptions;
 import dev.trivet.exchange.FragmentExchanges;
-import dev.trivet.execution.BlockDecoder;
-import dev.trivet.execution.BlockEncoder;
-import dev.trivet.execution.BlockStore;
+import dev.trivet.execution.BlobDecoder;
+import dev.trivet.execution.BlobEncoder;
+import dev.trivet.execution.BlobStore;
 import dev.trivet.execution.ExecutionContext;
 import dev.trivet.execution.MemoryPool;
+import dev.trivet.execution.StoredRowFormat;
 import dev.trivet.execution.ThreadScope;
 import dev.trivet.execution.pipeline.Checkpoints;
 import dev.trivet.execution.pipeline.FragmentAnalysis;
@@ -20,11 +20,10 @@ import dev.trivet.execution.pipeline.FragmentExecutor;
 import dev.trivet.execution.pipeline.FragmentInputs;
 import dev.trivet.execution.pipeline.LaneSinks;
 import dev.trivet.io.Futures;
-import dev.trivet.io.IoAccount;
-import dev.trivet.node.PeerDiskFailure;
+import dev.trivet.io.calibration.CpuMeter;
+import dev.trivet.io.scheduling.IoAccount;
 import dev.trivet.node.QueryMessages.CheckpointSpec;
 import dev.trivet.node.QueryMessages.Completed;
-import dev.trivet.node.QueryMessages.MirrorBlock;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.node.StoredOutputs;
@@ -34,10 +33,9 @@ import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
-import dev.trivet.storage.ScanFilter;
-import dev.trivet.storage.ScanRequest;
-import dev.trivet.storage.TableVersion;
-import java.lang.management.ManagementFactory;
+import dev.trivet.storage.scan.ScanFilter;
+import dev.trivet.storage.scan.ScanRequest;
+import dev.trivet.storage.table.TableVersion;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -50,10 +48,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a fragment on one worker: connects the executor to storage, exchanges and outputs. */
 final class FragmentAttempt implements FragmentInputs {
-  private static final int READ_AHEAD_BLOCK_COUNT = 8;
-  private static final int MAX_INLINE_BLOCK_BYTES = 8 << 10;
-  private static final OperatingSystemMXBean OPERATING_SYSTEM =
-      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private static final int READ_AHEAD_BLOB_COUNT = 8;
+  private static final int MAX_INLINE_BLOB_BYTES = 8 << 10;
 
   final FragmentService worker;
   final WorkerQuery query;
@@ -64,9 +60,10 @@ final class FragmentAttempt implements FragmentInputs {
   private final FragmentAnalysis analysis;
   private final int batchRowCount;
   private final long startNanos;
-  private final long startCpuNanos = OPERATING_SYSTEM.getProcessCpuTime();
-  private final Map<Integer, Integer> blockCounts = new ConcurrentHashMap<>();
-  private final Map<Integer, byte[]> firstBlocks = new ConcurrentHashMap<>();
+  private final long startCpuNanos = CpuMeter.readQueryCpuNanos();
+  private final Map<Integer, Integer> blobCounts = new ConcurrentHashMap<>();
+  private final Map<Integer, byte[]> firstBlobs = new ConcurrentHashMap<>();
+  private final Map<Integer, IoAccount> buildAccounts = new ConcurrentHashMap<>();
   private final AtomicLong outputRowCount = new AtomicLong();
   private final AttemptMonitoring monitoring;
   private final FragmentExchanges exchanges;
@@ -97,6 +94,7 @@ final class FragmentAttempt implements FragmentInputs {
                 batchRowCount,
                 request.options().minDirectBlockBytes(),
                 request.compressesExchanges(),
+                request.broadcastRadix(),
                 laneCount),
             account);
   }
@@ -126,17 +124,16 @@ final class FragmentAttempt implements FragmentInputs {
               account.getSentBytes(),
               account.getReceivedBytes(),
               account.getLinkBusySeconds(),
-              // The whole process: collection, compilation and sockets are costs of the query too.
-              (OPERATING_SYSTEM.getProcessCpuTime() - startCpuNanos) / 1e9,
+              Math.max(0, CpuMeter.readQueryCpuNanos() - startCpuNanos) / 1e9,
               grant.takePeakBytes(),
               worker.clock.getSecondsSince(startNanos),
               outputRowCount.get(),
-              executor.getRowCounts(),
-              executor.getFinishSeconds());
+              analysis.getCounters().getRowCounts(),
+              analysis.getCounters().getFinishSeconds());
       return new Completed(
           statistics,
-          blockCounts,
-          firstBlocks,
+          blobCounts,
+          firstBlobs,
           checkpoints == null ? 0 : checkpoints.getReusedTableCount());
     } catch (RuntimeException e) {
       if (checkpoints != null) {
@@ -165,17 +162,31 @@ final class FragmentAttempt implements FragmentInputs {
                 scan.outputs(), scan.columns().stream().map(ScanColumn::column).toList()),
             batchRowCount,
             request.options().usesBufferCache(),
-            account),
+            getScanAccount(scan),
+            analysis.mayEndEarly(scan)),
         laneCount,
         filters,
         analysis.getCounters().getScanCounters(scan),
         monitoring.diskLag);
   }
 
+  /** The read-ahead of a probe must not delay the reads of the hash tables that it waits for. */
+  private IoAccount getScanAccount(Scan scan) {
+    int buildDepth = analysis.getBuildDepth(scan);
+    return buildDepth == 0 || request.options().sharesFairly()
+        ? account
+        : buildAccounts.computeIfAbsent(
+            buildDepth, _ -> query.createSubaccount(account, buildDepth));
+  }
+
   @Override
   public List<BatchReader> openOutput(ReadOutput node, int task) {
     StoredOutput output = requireNonNull(request.inputs().get(node.fragmentId()));
-    return openStoredOutput(output, task, Column.getTypes(node.outputs()));
+    StoredRowFormat format =
+        StoredRowFormat.ofDomains(Column.getTypes(node.outputs()), node.domains());
+    return openStoredOutput(output, task, format.getStoredTypes()).stream()
+        .map(format::unpackRows)
+        .toList();
   }
 
   @Override
@@ -188,12 +199,11 @@ final class FragmentAttempt implements FragmentInputs {
       return Collections.nCopies(laneCount, () -> null);
     }
     if (output.nodeIds().get(task).equals(worker.transport.getNodeId())) {
-      BlockStore store = query.getOutput(output.attemptId(), task);
-      return BlockDecoder.open(types, store, READ_AHEAD_BLOCK_COUNT, account)
-          .splitReader(laneCount);
+      BlobStore store = query.getOutput(output.attemptId(), task);
+      return BlobDecoder.open(types, store, READ_AHEAD_BLOB_COUNT, account).splitReader(laneCount);
     }
     return new StoredOutputs(worker.transport, request.queryId(), account)
-        .openReader(output, task, types, READ_AHEAD_BLOCK_COUNT, null)
+        .openReader(output, task, types, READ_AHEAD_BLOB_COUNT, null)
         .splitReader(laneCount);
   }
 
@@ -207,51 +217,49 @@ final class FragmentAttempt implements FragmentInputs {
     return exchanges.openReceivers(exchangeId, task);
   }
 
-  /** Stores a task's rows, and copies each block to the task's mirror while the next is made. */
+  /** Stores a task's rows, and copies each blob to the task's mirror while the next is made. */
   private final class TaskOutput {
     private final int task;
-    private final BlockStore store;
-    private CompletableFuture<?> mirrorCall = CompletableFuture.completedFuture(null);
+    private final MirroredStore store;
 
     TaskOutput(int task) {
       this.task = task;
-      store = query.openOutput(request.attemptId(), task, request.fragment().residentFraction());
+      store =
+          new MirroredStore(
+              FragmentAttempt.this,
+              request.attemptId(),
+              task,
+              request.fragment().residentFraction(),
+              request.mirrorNodeIds(),
+              0);
     }
 
     List<BatchSink> openSinks() {
-      List<DataType> types = Column.getTypes(request.fragment().root().outputs());
-      List<BlockEncoder> encoders =
+      StoredRowFormat format =
+          StoredRowFormat.ofDomains(
+              Column.getTypes(request.fragment().root().outputs()),
+              request.fragment().outputDomains());
+      List<DataType> types = format.getStoredTypes();
+      List<BlobEncoder> encoders =
           Stream.generate(
-                  () -> new BlockEncoder(types, request.firstBlockRowCount(), this::storeBlock))
+                  () -> new BlobEncoder(types, request.firstBlobRowCount(), this::storeBlob))
               .limit(laneCount)
               .toList();
       return LaneSinks.runAfterFinish(
-          List.copyOf(encoders),
+          encoders.stream().map(format::packRows).toList(),
           () -> {
-            store.flush();
-            Futures.await(mirrorCall);
-            blockCounts.put(task, store.getBlockCount());
+            Futures.await(store.flushBlobs());
+            blobCounts.put(task, store.getBlobCount());
             encoders.forEach(encoder -> outputRowCount.addAndGet(encoder.getRowCount()));
           });
     }
 
-    /** Synchronized, so that the store and its mirror have the blocks in one order. */
-    private synchronized void storeBlock(byte[] block) {
-      if (request.isResult()
-          && store.getBlockCount() == 0
-          && block.length <= MAX_INLINE_BLOCK_BYTES) {
-        firstBlocks.put(task, block);
+    private synchronized void storeBlob(byte[] blob) {
+      if (request.isResult() && store.getBlobCount() == 0 && blob.length <= MAX_INLINE_BLOB_BYTES) {
+        firstBlobs.put(task, blob);
       }
-      if (!request.mirrorNodeIds().isEmpty()) {
-        Futures.await(mirrorCall);
-        MirrorBlock call =
-            new MirrorBlock(request.queryId(), request.attemptId(), task, 0, query.coordinatorId);
-        String mirrorId = request.mirrorNodeIds().get(task);
-        mirrorCall =
-            PeerDiskFailure.attributeErrors(
-                mirrorId, worker.transport.call(mirrorId, call, block, account));
-      }
-      store.append(block, account);
+      Futures.await(store.getLastCopy());
+      store.appendBlob(blob);
     }
   }
 }

@@ -40,11 +40,13 @@ class LocalExchangeTest {
   }
 
   @Test
-  void rowsWithoutKeysReachLaneZeroInOrder() {
-    LocalExchange exchange = new LocalExchange(TestRows.FIELDS, new int[0], LANE_COUNT, 100);
+  void rowsOfOneSenderKeepTheirOrder() {
+    LocalExchange exchange = new LocalExchange(TestRows.FIELDS, new int[] {0}, LANE_COUNT, 100);
     var senders = startSenders(exchange, lane -> lane == 1 ? ROW_COUNT : 0);
-    assertThat(receiveRows(exchange))
-        .containsExactly(TestRows.formatRows(openInput(1, ROW_COUNT)), List.of(), List.of());
+    List<String> sentRows = TestRows.formatRows(openInput(1, ROW_COUNT));
+    for (List<String> rows : receiveRows(exchange)) {
+      assertThat(sentRows).containsSubsequence(rows);
+    }
     Futures.awaitAll(senders);
   }
 

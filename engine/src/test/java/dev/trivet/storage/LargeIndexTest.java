@@ -3,13 +3,20 @@ package dev.trivet.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.columnar.encoding.ByteOutput;
-import dev.trivet.io.Disk;
-import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
-import dev.trivet.io.Transport;
-import dev.trivet.storage.StorageMessages.CopySections;
-import dev.trivet.storage.StorageMessages.SealedSections;
-import dev.trivet.storage.StorageMessages.SectionSource;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.network.Frame;
+import dev.trivet.io.scheduling.IoAccount;
+import dev.trivet.storage.file.DiskSet;
+import dev.trivet.storage.format.ChunkIndex;
+import dev.trivet.storage.format.ColumnReference;
+import dev.trivet.storage.format.PageBounds;
+import dev.trivet.storage.format.RowsetIndex;
+import dev.trivet.storage.replica.RowsetStore;
+import dev.trivet.storage.resource.StorageMemory;
+import dev.trivet.storage.table.StorageMessages.CopyRowsets;
+import dev.trivet.storage.table.StorageMessages.RowsetSource;
+import dev.trivet.storage.table.StorageMessages.SealedRowsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -24,16 +31,16 @@ class LargeIndexTest {
   private static final Sizing SIZING = new Sizing(1 << 30, 1);
 
   @Test
-  void copiesASectionWhoseIndexExceedsAMessage(@TempDir Path directory) {
-    SectionIndex index = createPaddedIndex(Transport.MAX_FRAME_BYTES);
+  void copiesARowsetWhoseIndexExceedsAMessage(@TempDir Path directory) {
+    RowsetIndex index = createPaddedIndex(Frame.MAX_FRAME_BYTES);
     try (StorageCluster cluster = new StorageCluster(directory)) {
-      writeSections(openStore(cluster.getNode("a").disks()), index, 1);
+      writeRowsets(openStore(cluster.getNode("a").disks()), index, 1);
       cluster.restartNode("a");
 
-      SealedSections copied =
-          cluster.call("c", new CopySections(LOAD_ID, List.of(new SectionSource(0, List.of("a")))));
+      SealedRowsets copied =
+          cluster.call("c", new CopyRowsets(LOAD_ID, List.of(new RowsetSource(0, List.of("a")))));
 
-      assertThat(copied.sections().getFirst().checksum()).isEqualTo(index.computeChecksum());
+      assertThat(copied.rowsets().getFirst().checksum()).isEqualTo(index.computeChecksum());
     }
   }
 
@@ -42,29 +49,29 @@ class LargeIndexTest {
   void opensAFileWhoseIndexesExceedAGigabyte(@TempDir Path directory) {
     List<Disk> disks = List.of(new Disk(directory));
 
-    writeSections(openStore(disks), createPaddedIndex(8 << 20), 129);
+    writeRowsets(openStore(disks), createPaddedIndex(8 << 20), 129);
 
-    assertThat(openStore(disks).listIntactSections()).hasSize(129);
+    assertThat(openStore(disks).listIntactRowsets()).hasSize(129);
   }
 
-  private static SectionStore openStore(List<Disk> disks) {
-    return new SectionStore(new DiskSet(disks, SIZING), new StorageMemory(SIZING, _ -> true));
+  private static RowsetStore openStore(List<Disk> disks) {
+    return new RowsetStore(new DiskSet(disks, SIZING), new StorageMemory(SIZING, _ -> true));
   }
 
-  private static void writeSections(SectionStore store, SectionIndex index, int sectionCount) {
+  private static void writeRowsets(RowsetStore store, RowsetIndex index, int rowsetCount) {
     store.writeFile(
         LOAD_ID,
         new IoAccount(),
         file -> {
-          for (int bucket = 0; bucket < sectionCount; bucket++) {
+          for (int bucket = 0; bucket < rowsetCount; bucket++) {
             file.addChunk(0, new byte[1]);
-            file.endSection(bucket, index);
+            file.endRowset(bucket, index);
           }
         });
   }
 
   /** Returns the index of one row in a chunk of one zero byte, with unused bytes in its entry. */
-  private static SectionIndex createPaddedIndex(int paddingBytes) {
+  private static RowsetIndex createPaddedIndex(int paddingBytes) {
     ByteOutput entry = new ByteOutput();
     ChunkIndex.create(ColumnReference.NONE, new byte[1], new int[] {0, 1}, PageBounds.UNKNOWN)
         .write(entry);
@@ -72,6 +79,6 @@ class LargeIndexTest {
     // The row count, the column count, the chunk's length and the entry's length.
     IntStream.of(1, 1, 1, entry.getSize() + paddingBytes).forEach(index::writeVarLong);
     index.writeBytes(entry.getData(), 0, entry.getSize());
-    return new SectionIndex(Arrays.copyOf(index.toByteArray(), index.getSize() + paddingBytes));
+    return new RowsetIndex(Arrays.copyOf(index.toByteArray(), index.getSize() + paddingBytes));
   }
 }

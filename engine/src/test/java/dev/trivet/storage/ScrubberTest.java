@@ -2,11 +2,15 @@ package dev.trivet.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
-import dev.trivet.io.IoAccount;
 import dev.trivet.io.ManualClock;
 import dev.trivet.io.Sizing;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.scheduling.IoAccount;
+import dev.trivet.storage.file.DiskSet;
+import dev.trivet.storage.replica.RowsetStore;
+import dev.trivet.storage.replica.Scrubber;
+import dev.trivet.storage.resource.StorageMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,17 +26,17 @@ class ScrubberTest {
   private final ManualClock clock = new ManualClock();
   private List<Path> files;
   private List<Disk> disks;
-  private SectionStore store;
+  private RowsetStore store;
   private Scrubber scrubber;
 
   @BeforeEach
-  void storeSections(@TempDir Path directory) throws IOException {
+  void storeRowsets(@TempDir Path directory) throws IOException {
     try (StorageCluster cluster = new StorageCluster(directory)) {
       cluster.loadRows(EventTable.LAYOUT, EventTable.createRows(0, 20_000));
       files = cluster.listFiles("a");
       disks = cluster.getNode("a").disks();
       Sizing sizing = new Sizing(1 << 20, 1);
-      store = new SectionStore(new DiskSet(disks, sizing), new StorageMemory(sizing, _ -> true));
+      store = new RowsetStore(new DiskSet(disks, sizing), new StorageMemory(sizing, _ -> true));
       scrubber = new Scrubber(store, disks, clock);
     }
   }
@@ -40,12 +44,12 @@ class ScrubberTest {
   @Test
   void findsAFlippedByteThatNoScanReads() throws IOException {
     runPass();
-    assertThat(store.listIntactSections()).hasSize(StorageCluster.BUCKET_COUNT);
+    assertThat(store.listIntactRowsets()).hasSize(StorageCluster.BUCKET_COUNT);
     byte[] bytes = Files.readAllBytes(files.getFirst());
     bytes[bytes.length / 2] ^= 1;
     Files.write(files.getFirst(), bytes);
     runPass();
-    assertThat(store.listIntactSections()).hasSize(StorageCluster.BUCKET_COUNT - 1);
+    assertThat(store.listIntactRowsets()).hasSize(StorageCluster.BUCKET_COUNT - 1);
   }
 
   @Test
@@ -57,16 +61,16 @@ class ScrubberTest {
 
     runPass(() -> disks.getFirst().readFile("busy", new IoAccount()));
 
-    assertThat(store.listIntactSections()).hasSizeLessThan(StorageCluster.BUCKET_COUNT);
+    assertThat(store.listIntactRowsets()).hasSizeLessThan(StorageCluster.BUCKET_COUNT);
   }
 
   @Test
-  void aProbeMarksEverySectionOfAFileWithALostPart() throws IOException {
+  void aProbeMarksEveryRowsetOfAFileWithALostPart() throws IOException {
     scrubber.probeFiles();
-    assertThat(store.listIntactSections()).hasSize(StorageCluster.BUCKET_COUNT);
+    assertThat(store.listIntactRowsets()).hasSize(StorageCluster.BUCKET_COUNT);
     Files.delete(files.getLast());
     scrubber.probeFiles();
-    assertThat(store.listIntactSections()).isEmpty();
+    assertThat(store.listIntactRowsets()).isEmpty();
   }
 
   private void runPass() {
@@ -75,7 +79,7 @@ class ScrubberTest {
 
   private void runPass(Runnable everySecond) {
     CompletableFuture<Void> pass =
-        CompletableFuture.runAsync(scrubber::verifyAllSections, Thread.ofPlatform()::start);
+        CompletableFuture.runAsync(scrubber::verifyAllRowsets, Thread.ofPlatform()::start);
     while (!pass.isDone()) {
       everySecond.run();
       clock.advance(Duration.ofSeconds(1));

@@ -4,6 +4,7 @@ import dev.trivet.columnar.TrivetException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
+import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,13 +23,11 @@ import picocli.CommandLine.ScopeType;
       "In a checkout also: ./trivet test [--all], ./trivet package"
     },
     subcommands = {
-      DemoCommand.class,
       ClusterCommand.class,
       LoadCommand.class,
       NodeCommand.CoordinatorCommand.class,
       NodeCommand.WorkerCommand.class,
       DeclareGoneCommand.class,
-      BenchmarkCommand.class,
     })
 public final class TrivetCommand {
   @Option(
@@ -44,7 +43,9 @@ public final class TrivetCommand {
 
   /** Returns the parser. Its exit status is 0 for success, 1 for a failure and 2 for misuse. */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new TrivetCommand())
+    CommandLine commandLine = new CommandLine(new TrivetCommand());
+    ServiceLoader.load(ExtensionCommand.class).forEach(commandLine::addSubcommand);
+    return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(TrivetCommand::reportError);

@@ -1,11 +1,14 @@
 package dev.trivet.loader;
 
+import static dev.trivet.sql.Identifiers.delimitName;
+
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Serialization;
-import dev.trivet.session.LoadTicket;
-import dev.trivet.storage.TableLayout.ColumnLayout;
-import dev.trivet.storage.WriteSummary;
+import dev.trivet.io.rpc.Serialization;
+import dev.trivet.session.statement.LoadTicket;
+import dev.trivet.sql.ast.QualifiedName;
+import dev.trivet.storage.load.WriteSummary;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -13,7 +16,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Base64;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
@@ -22,22 +24,21 @@ import org.postgresql.PGConnection;
 final class LoadSession implements AutoCloseable {
   private final LoadRequest request;
   private final Connection connection;
+
+  /** In SQL syntax, with the schema if the request has one. */
   private final String tableName;
 
   LoadSession(LoadRequest request) throws SQLException {
     this.request = request;
-    String table = request.table().replaceFirst("(?i)^public\\.", "");
+    QualifiedName name = QualifiedName.parse(request.table());
     tableName =
-        table.matches("\".+\"")
-            ? table.substring(1, table.length() - 1).replace("\"\"", "\"")
-            : table.toLowerCase(Locale.ROOT);
+        (name.schema() == null ? "" : delimitName(name.schema()) + ".") + delimitName(name.name());
     connection = SqlUrl.parse(request.url()).connect();
     connection.setAutoCommit(false);
   }
 
   boolean hasTable() throws SQLException {
-    return selectString("SELECT tablename FROM pg_catalog.pg_tables WHERE tablename = ?", tableName)
-        .isPresent();
+    return selectString("SELECT 1 WHERE to_regclass(?) IS NOT NULL", tableName).isPresent();
   }
 
   /** Creates the table, and returns the statement that did it. */
@@ -46,10 +47,10 @@ final class LoadSession implements AutoCloseable {
         columns.stream()
             .map(
                 column ->
-                    quoteName(ColumnMatcher.normalizeName(column.name())) + " " + column.type())
+                    delimitName(ColumnMatcher.normalizeName(column.name())) + " " + column.type())
             .collect(
                 Collectors.joining(
-                    ", ", "CREATE TABLE " + quoteName(tableName) + " (", ") DISTRIBUTED RANDOMLY"));
+                    ", ", "CREATE TABLE " + tableName + " (", ") DISTRIBUTED RANDOMLY"));
     executeSql(sql);
     return sql;
   }
@@ -63,7 +64,7 @@ final class LoadSession implements AutoCloseable {
       executeSql("SET LOCAL trivet.load_label = '" + label + "'");
     }
     if (request.replaceRows() && !isLabelCommitted()) {
-      executeSql("TRUNCATE " + quoteName(tableName));
+      executeSql("TRUNCATE " + tableName);
     }
     return selectString("CALL trivet.begin_load(?)", tableName)
         .map(text -> Serialization.fromBytes(Base64.getDecoder().decode(text), LoadTicket.class));
@@ -116,9 +117,5 @@ final class LoadSession implements AutoCloseable {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }
-  }
-
-  private static String quoteName(String name) {
-    return '"' + name.replace("\"", "\"\"") + '"';
   }
 }

@@ -2,7 +2,9 @@ package dev.trivet.execution.aggregation;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.plan.AggregateCall;
+import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
+import dev.trivet.plan.MomentStep;
 import java.util.List;
 
 /** Chooses the accumulator of a call. */
@@ -15,19 +17,20 @@ public final class Accumulators {
       throw new IllegalArgumentException("DISTINCT was not rewritten into grouping: " + call);
     }
     CallInput input = new CallInput(call, columns);
-    if (call.function().equals("count")) {
+    if (call.function() == AggregateKind.COUNT) {
       return new CountAccumulator(input);
     }
     DataType type = call.arguments().getFirst().type();
     DataType resultType = call.output().type();
     return switch (call.function()) {
-      case "sum" -> createSum(input, type, resultType);
-      case "min", "bool_and", "any_value" -> createExtreme(input, type, false);
-      case "max", "bool_or" -> createExtreme(input, type, true);
-      case "avg" -> new AverageAccumulator(input, call, columns);
-      case "string_agg" ->
+      case AggregateKind.SUM -> createSum(input, type, resultType);
+      case AggregateKind.MIN, AggregateKind.BOOL_AND, AggregateKind.ANY_VALUE ->
+          createExtreme(input, type, false);
+      case AggregateKind.MAX, AggregateKind.BOOL_OR -> createExtreme(input, type, true);
+      case AggregateKind.AVG -> new AverageAccumulator(input, call, columns);
+      case AggregateKind.STRING_AGG ->
           new ReducingAccumulator<>(input, resultType, new Reducers.Concatenation());
-      default -> createStatistic(input, call.function(), type, resultType);
+      default -> createStatistic(input, MomentStep.of(call.function(), type), type, resultType);
     };
   }
 
@@ -47,8 +50,8 @@ public final class Accumulators {
   }
 
   private static Accumulator createStatistic(
-      CallInput input, String function, DataType type, DataType resultType) {
-    if (!Decomposer.hasExactMoments(function, type)) {
+      CallInput input, MomentStep function, DataType type, DataType resultType) {
+    if (!function.isExact()) {
       return new FloatMomentsAccumulator(input, function, resultType);
     }
     return type.isLong()

@@ -9,7 +9,8 @@ import dev.trivet.columnar.Interval;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.VectorBuilder;
-import dev.trivet.expression.NumericMath;
+import dev.trivet.expression.datetime.Intervals;
+import dev.trivet.expression.value.NumericMath;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 
@@ -45,10 +46,7 @@ final class Reducers {
     @Override
     public Interval combine(Interval first, Interval second) {
       try {
-        return new Interval(
-            Math.addExact(first.months(), second.months()),
-            Math.addExact(first.days(), second.days()),
-            Math.addExact(first.microseconds(), second.microseconds()));
+        return Intervals.add(first, second);
       } catch (ArithmeticException overflow) {
         throw new TrivetException(
             SqlState.DATETIME_FIELD_OVERFLOW, "interval out of range", overflow);

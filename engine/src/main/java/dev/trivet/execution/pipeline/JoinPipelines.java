@@ -37,13 +37,11 @@ final class JoinPipelines {
     RangeSequence ranges = scope.getRanges();
     ranges.addBuild(build);
     Pipeline left = executor.prepare(join.left(), scope);
-    return sinks -> {
-      List<BatchSink> counted = executor.countRows(join.id(), sinks);
-      left.run(
-          isPerBucket
-              ? openBucketProbers(join, build, counted)
-              : openProbers(join, Futures.await(build), ranges, counted));
-    };
+    return sinks ->
+        left.run(
+            isPerBucket
+                ? openBucketProbers(join, build, sinks)
+                : openProbers(join, Futures.await(build), ranges, sinks));
   }
 
   /** Does not wait, so that a bucket's scan reads ahead while the bucket's tables are built. */
@@ -149,7 +147,7 @@ final class JoinPipelines {
                     join, taskScope, build, executor.getLocalTaskCount() * scope.getRangeCount());
             executor.drainReaders(
                 executor.inputs.openReceivers(broadcast.id(), taskScope.task),
-                executor.countRows(broadcast.id(), limitRows(join, builders)));
+                executor.analysis.getCounters().countRows(broadcast, 1, limitRows(join, builders)));
           });
     }
     return build;

@@ -1,5 +1,6 @@
 package dev.trivet.execution.pipeline;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.LongVector;
@@ -17,6 +18,8 @@ public final class TopThreshold {
   final TopBounds bounds;
 
   private final AtomicLong threshold = new AtomicLong(Long.MIN_VALUE);
+
+  @GuardedBy("this")
   private final PriorityQueue<Long> bestScores = new PriorityQueue<>();
 
   TopThreshold(TopBounds bounds) {

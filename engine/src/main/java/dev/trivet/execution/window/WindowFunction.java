@@ -2,15 +2,20 @@ package dev.trivet.execution.window;
 
 import dev.trivet.columnar.Vector;
 import dev.trivet.plan.WindowCall;
+import dev.trivet.plan.WindowKind;
 
 /** Evaluates one call on every sorted row, in order. */
 interface WindowFunction {
   static WindowFunction create(WindowCall call, SortedInput input) {
     return switch (call.function()) {
-      case "lag", "lead", "first_value", "last_value", "nth_value" ->
+      case WindowKind.LAG,
+          WindowKind.LEAD,
+          WindowKind.FIRST_VALUE,
+          WindowKind.LAST_VALUE,
+          WindowKind.NTH_VALUE ->
           new ValueFunction(call, input);
       default ->
-          WindowFunctions.isWindowFunction(call.function())
+          call.function() instanceof WindowKind
               ? new RankingFunction(call, input)
               : new SlidingAggregate(call, input);
     };

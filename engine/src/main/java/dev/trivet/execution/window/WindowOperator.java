@@ -7,6 +7,7 @@ import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.OperatorContext;
+import dev.trivet.execution.StoredRowFormat;
 import dev.trivet.execution.sort.ExternalSorter;
 import dev.trivet.execution.sort.RowCursor;
 import dev.trivet.plan.PlanNode;
@@ -31,8 +32,8 @@ public final class WindowOperator implements BatchSink {
     this.downstream = downstream;
     sorter =
         new ExternalSorter(
-            Field.getTypes(fields),
-            SortedInput.getPeerOrder(node),
+            StoredRowFormat.ofFields(fields),
+            SortedInput.getRowOrder(node, 0),
             PlanNode.Sort.NO_LIMIT,
             context);
     hasStringResults = node.calls().stream().anyMatch(call -> call.output().type().isString());
@@ -86,10 +87,7 @@ public final class WindowOperator implements BatchSink {
     long position = 0;
     while (position < rowCount && downstream.needsInput()) {
       context.checkpoint();
-      int count = 0;
-      do {
-        rows[count] = cursor.seek(position + count);
-      } while (++count < rows.length && cursor.isBuffered(position + count));
+      int count = cursor.listRows(position, rows);
       count = BatchSizes.findEnd(cursor.getBatch(), rows, 0, count);
       Batch output = evaluate(functions, current, gatherer.gather(cursor.getBatch(), rows, count));
       position += output.rowCount();

@@ -14,6 +14,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.OperatorDriver;
 import dev.trivet.execution.TestOperatorContext;
 import dev.trivet.plan.AggregateCall;
+import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.PlanNode;
@@ -127,7 +128,7 @@ class AggregateFunctionsTest {
     AggregateCall narrowed =
         new AggregateCall(
             allocator.allocate("sum", BIGINT),
-            "sum",
+            AggregateKind.SUM,
             List.of(allocator.allocate("value", BIGINT)),
             false,
             null,

@@ -20,6 +20,7 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
@@ -155,7 +156,7 @@ class JoinOperatorTest {
       Scenario scenario, TestOperatorContext context, long maxResidentBytes, int laneCount) {
     Expression residual =
         scenario.hasResidual
-            ? new Call("<", List.of(LEFT.get(1), RIGHT.get(1)), DataType.BOOLEAN)
+            ? new Call(Intrinsic.LESS, List.of(LEFT.get(1), RIGHT.get(1)), DataType.BOOLEAN)
             : Constant.TRUE;
     List<Column> outputs =
         switch (scenario.type) {

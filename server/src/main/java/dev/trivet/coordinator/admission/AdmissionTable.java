@@ -36,6 +36,9 @@ final class AdmissionTable {
   /** Beyond this multiple of its prediction, a query ages only from when it was last served. */
   private static final double MAX_OVERRUN_FACTOR = 4;
 
+  /** This part of a query, in which it builds its tables, may overlap the end of a competitor. */
+  private static final double OVERLAP_FRACTION = 0.25;
+
   private static final class Entry {
     final long queryId;
     final String coordinatorId;
@@ -68,10 +71,19 @@ final class AdmissionTable {
       if (demand.sharesFairly()) {
         return AGING_RATE * arrivalSeconds;
       }
-      double remainingSeconds =
-          Math.max(
-              demand.predictedSeconds() - servedSeconds, MIN_REMAINING_FRACTION * servedSeconds);
-      return remainingSeconds + AGING_RATE * (arrivalSeconds + servedSeconds);
+      return getRemainingSeconds() + AGING_RATE * (arrivalSeconds + servedSeconds);
+    }
+
+    double getRemainingSeconds() {
+      return Math.max(
+          demand.predictedSeconds() - servedSeconds, MIN_REMAINING_FRACTION * servedSeconds);
+    }
+
+    /** Two such queries gain nothing together, and shrink each other's exchange blocks. */
+    boolean competesWith(Entry ahead) {
+      return demand.isLimitedByExchanges()
+          && ahead.demand.isLimitedByExchanges()
+          && ahead.getRemainingSeconds() > OVERLAP_FRACTION * demand.predictedSeconds();
     }
   }
 
@@ -162,8 +174,8 @@ final class AdmissionTable {
             .count();
   }
 
-  ClusterLoad getLoad() {
-    return new ClusterLoad(
+  AdmissionSummary getSummary() {
+    return new AdmissionSummary(
         (int) streamRunningEntries().count(),
         (int) streamEntries().filter(entry -> !entry.isAdmitted).count(),
         getFreeMemoryFraction(),
@@ -174,25 +186,28 @@ final class AdmissionTable {
   private Set<String> admitQueries(List<Entry> ordered) {
     Set<String> changedIds = new HashSet<>();
     long runningCount = ordered.stream().filter(entry -> entry.isAdmitted).count();
-    int aheadCount = 0;
+    List<Entry> ahead = new ArrayList<>();
     for (Entry entry : ordered) {
       if (!entry.isAdmitted) {
-        if (runningCount >= MAX_RUNNING_COUNT || !canAdmit(entry.demand, aheadCount)) {
+        if (runningCount >= MAX_RUNNING_COUNT || !canAdmit(entry, ahead)) {
           break;
         }
         entry.isAdmitted = true;
         runningCount++;
         changedIds.add(entry.coordinatorId);
       }
-      aheadCount++;
+      ahead.add(entry);
     }
     return changedIds;
   }
 
-  private boolean canAdmit(Demand demand, int aheadCount) {
+  private boolean canAdmit(Entry entry, List<Entry> ahead) {
+    Demand demand = entry.demand;
     return demand.fitsInHeadroom()
         || (demand.memoryFraction() <= getFreeMemoryFraction()
-            && (demand.sharesFairly() || aheadCount < MAX_AHEAD_COUNT));
+            && (demand.sharesFairly()
+                || (ahead.size() < MAX_AHEAD_COUNT
+                    && ahead.stream().noneMatch(entry::competesWith))));
   }
 
   private double getFreeMemoryFraction() {

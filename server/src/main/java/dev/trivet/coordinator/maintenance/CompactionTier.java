@@ -1,11 +1,11 @@
 package dev.trivet.coordinator.maintenance;
 
-import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.table.StoredLoad;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * The loads that one {@link Compactor} merges, by the mean size of their sections. Only loads of
+ * The loads that one {@link Compactor} merges, by the mean size of their rowsets. Only loads of
  * similar size merge, so a row is rewritten a logarithmic number of times.
  */
 enum CompactionTier {
@@ -13,7 +13,7 @@ enum CompactionTier {
   SMALL(2 << 20),
 
   /**
-   * Merges that take minutes. In a larger section, a typical column is already ten times as long as
+   * Merges that take minutes. In a larger rowset, a typical column is already ten times as long as
    * what a rotating disk reads in the time of a seek.
    */
   LARGE(256 << 20);
@@ -21,24 +21,26 @@ enum CompactionTier {
   static final int MIN_SOURCE_COUNT = 8;
   private static final int MAX_SOURCE_COUNT = 256;
 
-  private final long maxSectionBytes;
+  private final long maxRowsetBytes;
 
-  CompactionTier(long maxSectionBytes) {
-    this.maxSectionBytes = maxSectionBytes;
+  CompactionTier(long maxRowsetBytes) {
+    this.maxRowsetBytes = maxRowsetBytes;
   }
 
   static CompactionTier findTier(StoredLoad load) {
-    return load.getSectionBytes() <= SMALL.maxSectionBytes ? SMALL : LARGE;
+    return load.getRowsetBytes() <= SMALL.maxRowsetBytes ? SMALL : LARGE;
   }
 
   /**
    * Returns the loads to merge: the smallest ones, if none of them outweighs all the others.
    * Otherwise, if the table {@code isQuiet}, all tiny ones.
+   *
+   * @param freeRowsetBytes the rowset size that would fill a worker's disks
    */
-  List<StoredLoad> chooseSources(List<StoredLoad> loads, boolean isQuiet) {
+  List<StoredLoad> chooseSources(List<StoredLoad> loads, boolean isQuiet, long freeRowsetBytes) {
     List<StoredLoad> candidates =
         loads.stream()
-            .filter(load -> findTier(load) == this && load.getSectionBytes() <= maxSectionBytes)
+            .filter(load -> findTier(load) == this && load.getRowsetBytes() <= maxRowsetBytes)
             .toList();
     List<StoredLoad> smallest =
         candidates.stream()
@@ -46,7 +48,7 @@ enum CompactionTier {
             .limit(MAX_SOURCE_COUNT)
             .toList();
     for (int count = smallest.size(); count >= MIN_SOURCE_COUNT; count--) {
-      if (canMerge(smallest.subList(0, count))) {
+      if (canMerge(smallest.subList(0, count), freeRowsetBytes)) {
         return smallest.subList(0, count);
       }
     }
@@ -55,11 +57,15 @@ enum CompactionTier {
     return isQuiet && tiny.size() > 1 ? tiny : List.of();
   }
 
-  /** The limit on the total size bounds the time and the temporary space of one merge. */
-  private boolean canMerge(List<StoredLoad> sources) {
+  /**
+   * The limits on the total size bound the time of one merge, and leave half of the free space to
+   * loads and spills. Small merges continue beside a full worker, on substitutes.
+   */
+  private boolean canMerge(List<StoredLoad> sources, long freeRowsetBytes) {
+    long rowsetBytes = sources.stream().mapToLong(StoredLoad::getRowsetBytes).sum();
     return 2 * sources.getLast().rowCount()
             <= sources.stream().mapToLong(StoredLoad::rowCount).sum()
-        && sources.stream().mapToLong(StoredLoad::getSectionBytes).sum()
-            <= MIN_SOURCE_COUNT * maxSectionBytes;
+        && rowsetBytes <= MIN_SOURCE_COUNT * maxRowsetBytes
+        && (this == SMALL || rowsetBytes <= freeRowsetBytes / 2);
   }
 }

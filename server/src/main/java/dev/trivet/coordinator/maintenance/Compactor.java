@@ -8,8 +8,8 @@ import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Transport;
-import dev.trivet.storage.StoredLoad;
+import dev.trivet.io.rpc.Transport;
+import dev.trivet.storage.table.StoredLoad;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -61,7 +61,7 @@ final class Compactor {
    * Compacts each table once. The snapshot's lease keeps the sources on disk, so the large tier
    * stops after one table, and goes on in the round that its commit causes.
    */
-  void compactTables(CatalogSnapshot snapshot, Set<Long> format1LoadIds) {
+  void compactTables(CatalogSnapshot snapshot, Set<Long> format1LoadIds, long freeRowsetBytes) {
     observations
         .keySet()
         .retainAll(snapshot.getTables().stream().map(Table::id).collect(Collectors.toSet()));
@@ -71,7 +71,7 @@ final class Compactor {
       long startNanos = clock.getNanoTime();
       try {
         if (!retryNanosByTable.containsKey(table.id())
-            && compactTable(snapshot, table, format1LoadIds)
+            && compactTable(snapshot, table, format1LoadIds, freeRowsetBytes)
             && tier == CompactionTier.LARGE) {
           break;
         }
@@ -94,7 +94,8 @@ final class Compactor {
    * For rows and for deletions, runs at most one merge and rewrites at most one outdated load.
    * Returns whether it did any.
    */
-  private boolean compactTable(CatalogSnapshot snapshot, Table table, Set<Long> format1LoadIds) {
+  private boolean compactTable(
+      CatalogSnapshot snapshot, Table table, Set<Long> format1LoadIds, long freeRowsetBytes) {
     boolean isQuiet = isQuiet(table);
     int bucketCount = snapshot.getPlacement().getBucketCount();
     Predicate<StoredLoad> isOutdated =
@@ -106,13 +107,13 @@ final class Compactor {
     boolean mergedRows =
         compactLoads(
             table.loads(),
-            tier.chooseSources(table.loads(), isQuiet),
+            tier.chooseSources(table.loads(), isQuiet, freeRowsetBytes),
             isOutdated,
             sources -> merger.mergeRows(table, sources));
     boolean mergedDeletions =
         compactLoads(
             table.deletionLoads(),
-            chooseDeletionSources(table, isQuiet),
+            chooseDeletionSources(table, isQuiet, freeRowsetBytes),
             isOutdated,
             sources -> merger.mergeDeletions(table, sources));
     return mergedRows || mergedDeletions;
@@ -139,7 +140,8 @@ final class Compactor {
    * Chooses among those of one load, so that a merge keeps no unrelated words for as long as that
    * lives.
    */
-  private List<StoredLoad> chooseDeletionSources(Table table, boolean isQuiet) {
+  private List<StoredLoad> chooseDeletionSources(
+      Table table, boolean isQuiet, long freeRowsetBytes) {
     return table.loads().stream()
         .map(load -> Set.copyOf(load.deletions().loadIds()))
         .filter(ids -> ids.size() > 1)
@@ -150,7 +152,8 @@ final class Compactor {
                     table.deletionLoads().stream()
                         .filter(load -> ids.contains(load.loadId()))
                         .toList(),
-                    isQuiet))
+                    isQuiet,
+                    freeRowsetBytes))
         .max(Comparator.comparingInt(List::size))
         .orElse(List.of());
   }

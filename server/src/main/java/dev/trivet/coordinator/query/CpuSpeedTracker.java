@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.query;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -17,6 +18,7 @@ final class CpuSpeedTracker {
 
   private static final double MAX_FACTOR = 4;
 
+  @GuardedBy("this")
   private final Deque<Double> samples =
       new ArrayDeque<>(Collections.nCopies(SAMPLE_COUNT / 2, 1.0));
 

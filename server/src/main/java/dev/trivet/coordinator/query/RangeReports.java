@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.query;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.node.QueryMessages.ReportRange;
 import dev.trivet.node.QueryMessages.StoredOutput;
 import java.util.BitSet;
@@ -13,7 +14,9 @@ final class RangeReports {
 
   private final List<String> taskNodeIds;
   private final List<String> mirrorNodeIds;
-  private final int[] blockCounts;
+  private final int[] blobCounts;
+
+  @GuardedBy("this")
   private final BitSet reportedTasks = new BitSet();
 
   RangeReports(long rangeId, BitSet buckets, List<String> taskNodeIds, List<String> mirrorNodeIds) {
@@ -21,20 +24,19 @@ final class RangeReports {
     this.buckets = buckets;
     this.taskNodeIds = taskNodeIds;
     this.mirrorNodeIds = mirrorNodeIds;
-    blockCounts = new int[taskNodeIds.size()];
+    blobCounts = new int[taskNodeIds.size()];
   }
 
   synchronized void acceptReport(ReportRange report) {
-    blockCounts[report.task()] = report.blockCount();
+    blobCounts[report.task()] = report.blobCount();
     reportedTasks.set(report.task());
   }
 
   /** Returns where the rows lie, if the range is committed. */
   synchronized Optional<CommittedOutput> findOutput() {
-    return reportedTasks.cardinality() < blockCounts.length
+    return reportedTasks.cardinality() < blobCounts.length
         ? Optional.empty()
         : Optional.of(
-            new CommittedOutput(
-                new StoredOutput(rangeId, taskNodeIds, blockCounts), mirrorNodeIds));
+            new CommittedOutput(new StoredOutput(rangeId, taskNodeIds, blobCounts), mirrorNodeIds));
   }
 }

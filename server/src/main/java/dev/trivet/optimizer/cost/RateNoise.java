@@ -1,7 +1,6 @@
 package dev.trivet.optimizer.cost;
 
-import dev.trivet.optimizer.ClusterResources;
-import dev.trivet.optimizer.ClusterResources.Worker;
+import dev.trivet.optimizer.cost.ClusterResources.Worker;
 import java.util.List;
 
 /**

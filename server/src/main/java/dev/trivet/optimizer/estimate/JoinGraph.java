@@ -2,7 +2,7 @@ package dev.trivet.optimizer.estimate;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.expression.evaluator.ExpressionProperties;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
@@ -70,8 +70,7 @@ public record JoinGraph(
         return equality;
       }
       return contains(mask, rightMask) && contains(otherMask, leftMask)
-          ? new Predicates.Equality(
-              /* left= */ equality.right(), /* right= */ equality.left(), equality.nullSafe())
+          ? equality.swapOperands()
           : null;
     }
   }

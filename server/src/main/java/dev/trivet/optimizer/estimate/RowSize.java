@@ -13,7 +13,6 @@ public record RowSize(
   private static final double STRING_ROW_OVERHEAD_BITS = Long.SIZE + 44;
 
   private static final double TABLE_OVERHEAD_BYTES_PER_ROW = 5;
-  private static final double SORT_OVERHEAD_BYTES_PER_ROW = 24;
 
   /** Returns the bytes of all rows in an exchange or a file. */
   public double getEncodedBytes() {
@@ -32,9 +31,9 @@ public record RowSize(
         * Math.ceil((packedBits + (stringCount > 0 ? STRING_ROW_OVERHEAD_BITS : 0)) / Long.SIZE);
   }
 
-  /** Returns the bytes of all rows in a sort, which keeps their columns unpacked. */
+  /** Returns the bytes of all rows in a sort, whose last merge holds them twice. */
   public double getSortBytes() {
-    return rowCount * (columnCount * Long.BYTES + stringBytes + SORT_OVERHEAD_BYTES_PER_ROW);
+    return 2 * getEncodedBytes();
   }
 
   public RowSize withRowCount(double newRowCount) {

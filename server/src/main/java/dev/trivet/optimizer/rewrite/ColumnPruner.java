@@ -1,6 +1,6 @@
 package dev.trivet.optimizer.rewrite;
 
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.scheduling.TimeSlice;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -17,6 +17,7 @@ import dev.trivet.plan.PlanNode.RankFilter;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
+import dev.trivet.plan.PlanNode.Series;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
@@ -24,6 +25,7 @@ import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.PlanNode.Window;
 import dev.trivet.plan.WindowCall;
+import dev.trivet.sql.planner.LogicalPlans;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -63,6 +65,11 @@ public final class ColumnPruner {
               filter, pruneNode(filter.input(), addColumns(outputs, filter.predicate())));
       case Project project -> pruneProject(project, outputs);
       case Expand expand -> pruneExpand(expand, outputs);
+      case Series series ->
+          series.withInput(
+              pruneExactly(
+                  series.input(),
+                  LogicalPlans.concatenate(outputs, PlanNodes.findColumns(series.arguments()))));
       case Join join -> pruneJoin(join, outputs);
       case Aggregate aggregate -> pruneAggregate(aggregate, required);
       case Window window -> pruneWindow(window, required);
@@ -70,11 +77,13 @@ public final class ColumnPruner {
           PlanNodes.replaceInput(
               sort,
               pruneExactly(
-                  sort.input(), PlanNodes.concat(outputs, PlanNodes.getSortColumns(sort.keys()))));
+                  sort.input(),
+                  LogicalPlans.concatenate(outputs, PlanNodes.getSortColumns(sort.keys()))));
       case TopFilter top ->
           PlanNodes.replaceInput(
               top,
-              pruneExactly(top.input(), PlanNodes.concat(outputs, List.of(top.key().column()))));
+              pruneExactly(
+                  top.input(), LogicalPlans.concatenate(outputs, List.of(top.key().column()))));
       case Union union -> pruneUnion(union, outputs);
       case Shared shared -> pruneShared(shared, outputs);
       case ReadOutput _, PerBucket _, RankFilter _, Exchange _ ->
@@ -87,7 +96,7 @@ public final class ColumnPruner {
   private PlanNode pruneExactly(PlanNode node, List<Column> columns) {
     Set<Column> required = Set.copyOf(columns);
     PlanNode pruned = pruneNode(node, required);
-    return PlanNodes.selectColumns(
+    return LogicalPlans.select(
         pruned, pruned.outputs().stream().filter(required::contains).toList());
   }
 
@@ -131,7 +140,7 @@ public final class ColumnPruner {
     if (join.mark() != null && !outputs.contains(join.mark())) {
       return pruneNode(join.left(), Set.copyOf(outputs));
     }
-    return PlanNodes.createJoin(
+    return LogicalPlans.createJoin(
         join.type(),
         pruneNode(join.left(), read),
         pruneNode(join.right(), read),
@@ -156,14 +165,8 @@ public final class ColumnPruner {
     if (calls.isEmpty()) {
       return pruneNode(window.input(), required);
     }
-    List<Column> read = PlanNodes.concat(required, window.partitionKeys());
-    read.addAll(PlanNodes.getSortColumns(window.order()));
-    for (WindowCall call : calls) {
-      read.addAll(call.arguments());
-      if (call.filter() != null) {
-        read.add(call.filter());
-      }
-    }
+    List<Column> read =
+        LogicalPlans.concatenate(required, PlanNodes.findInputColumns(window, calls));
     return new Window(
         pruneExactly(window.input(), read),
         window.partitionKeys(),
@@ -192,7 +195,7 @@ public final class ColumnPruner {
   }
 
   private PlanNode pruneInOrder(PlanNode node, List<Column> columns) {
-    return PlanNodes.selectColumns(pruneNode(node, Set.copyOf(columns)), columns);
+    return LogicalPlans.select(pruneNode(node, Set.copyOf(columns)), columns);
   }
 
   private static List<List<Expression>> selectFromRows(

@@ -1,6 +1,7 @@
 package dev.trivet.optimizer.rewrite;
 
-import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.expression.evaluator.ExpressionProperties;
+import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Project;
@@ -31,6 +32,11 @@ public final class SharedInputs {
                         || isCheapAndDeterministic(shared.input()))
                 ? shared.input()
                 : node);
+  }
+
+  /** Returns {@code input} in a form whose copies return the same rows, and cost little. */
+  public static PlanNode shareIfCostly(PlanNode input, ColumnAllocator allocator) {
+    return isCheapAndDeterministic(input) ? input : PlanNodes.createShared(input, allocator);
   }
 
   private static void countUses(PlanNode node, Map<Integer, Integer> useCounts) {

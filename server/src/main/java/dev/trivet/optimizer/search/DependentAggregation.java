@@ -145,8 +145,7 @@ public final class DependentAggregation {
     return !aggregate.keys().isEmpty()
         && aggregate.keys().stream().allMatch(key -> key.type().isCanonical())
         && (minReduction * estimator.estimate(aggregate).rowCount() <= rows.rowCount()
-            || (aggregate.keys().size() == 1
-                && rows.getColumn(aggregate.keys().getFirst()).getLargestFraction()
-                    >= MIN_HOT_KEY_FRACTION));
+            || rows.getColumn(aggregate.keys().getFirst()).getLargestFraction()
+                >= MIN_HOT_KEY_FRACTION);
   }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What one join must compute, with its probe and build sides decided.
  *
  * @param matchFraction the part of the probe rows whose keys have a match
+ * @param hasDerivedKeys whether the sides have {@link DerivedKeys}, which may repeat their rows
  */
 record JoinProblem(
     JoinType type,
@@ -26,7 +27,8 @@ record JoinProblem(
     double matchFraction,
     JoinEstimator estimator,
     long probeMask,
-    long buildMask) {
+    long buildMask,
+    boolean hasDerivedKeys) {
   /** One equality between the sides. */
   record Key(Operand probe, Operand build, boolean nullSafe, double matchFraction) {
     Operand getOperand(Side side) {
@@ -35,7 +37,11 @@ record JoinProblem(
   }
 
   /** One side of a key, with the ids of the columns that equal it, and its definition. */
-  record Operand(Column column, Expression definition, BitSet equalIds, ColumnEstimate estimate) {}
+  record Operand(Column column, Expression definition, BitSet equalIds, ColumnEstimate estimate) {
+    static Operand ofComputed(Column column, Expression definition, ColumnEstimate estimate) {
+      return new Operand(column, definition, Distribution.getIds(List.of(column)), estimate);
+    }
+  }
 
   /** An input of the join. */
   enum Side {
@@ -54,7 +60,8 @@ record JoinProblem(
         newMatchFraction,
         estimator,
         probeMask,
-        buildMask);
+        buildMask,
+        hasDerivedKeys);
   }
 
   /**

@@ -9,8 +9,10 @@ import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expressions;
+import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,11 +77,11 @@ final class SemiJoinPushdown {
           reducerKeys.add(copy.outputs().get(index));
           conjuncts.add(
               new Call(
-                  keys.get(index).nullSafe() ? "is_not_distinct_from" : "=",
+                  keys.get(index).nullSafe() ? Intrinsic.IS_NOT_DISTINCT_FROM : Intrinsic.EQUAL,
                   List.of(column, reducerKeys.getLast()),
                   DataType.BOOLEAN));
         });
-    return PlanNodes.createJoin(
+    return LogicalPlans.createJoin(
         JoinType.SEMI, node, copy, Expressions.combineConjuncts(conjuncts), node.outputs(), null);
   }
 }

@@ -6,7 +6,6 @@ import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.estimate.JoinTrees;
 import dev.trivet.optimizer.rewrite.PlanNodes;
-import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
@@ -16,6 +15,8 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
+import dev.trivet.sql.planner.Conditions;
+import dev.trivet.sql.planner.LogicalPlans;
 import dev.trivet.sql.planner.PlanProperties;
 import java.util.Comparator;
 import java.util.List;
@@ -66,7 +67,7 @@ public final class TopRejoin {
     }
     PlanNode joined = JoinTrees.joinInputs(graph, null, 0, graph.getFullMask());
     List<Column> narrowColumns =
-        PlanNodes.concat(List.of(key), sortColumns).stream().distinct().toList();
+        LogicalPlans.concatenate(List.of(key), sortColumns).stream().distinct().toList();
     Sort copy =
         (Sort)
             PlanNodes.copyPlan(
@@ -81,11 +82,11 @@ public final class TopRejoin {
             keepsTies ? new TopFilter(copy.input(), copy.keys().getFirst(), (int) limit) : copy,
             allocator);
     PlanNode restricted =
-        PlanNodes.createJoin(
+        LogicalPlans.createJoin(
             JoinType.SEMI,
             joined,
             candidates,
-            Predicates.createEquality(key, candidates.outputs().getFirst()),
+            Conditions.isEqual(key, candidates.outputs().getFirst()),
             joined.outputs(),
             null);
     return PlanNodes.replaceInput(

@@ -2,10 +2,11 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.SetFunction;
 import dev.trivet.plan.SortKey;
 import dev.trivet.plan.WindowCall;
 import dev.trivet.sql.ast.WindowDefinition;
-import dev.trivet.sql.planner.Plans;
+import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -49,7 +50,7 @@ record BlockCalls(
 
   /** A resolved call whose operands are not yet columns. */
   record BoundCall(
-      String function,
+      SetFunction function,
       List<Expression> arguments,
       boolean distinct,
       @Nullable Expression filter,
@@ -88,14 +89,14 @@ record BlockCalls(
   /** The partitioning and order of a window. */
   record WindowKeys(List<Expression> partitionKeys, List<OrderKey> order) {
     List<Expression> getOperands() {
-      return Plans.concatenate(partitionKeys, OrderKey.getExpressions(order));
+      return LogicalPlans.concatenate(partitionKeys, OrderKey.getExpressions(order));
     }
   }
 
   /** A call with an OVER clause. */
   record BoundWindowCall(BoundCall call, WindowKeys keys, WindowCall.Frame frame) {
     List<Expression> getOperands() {
-      return Plans.concatenate(call.getOperands(), keys.getOperands());
+      return LogicalPlans.concatenate(call.getOperands(), keys.getOperands());
     }
   }
 }

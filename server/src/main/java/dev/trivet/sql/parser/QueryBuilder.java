@@ -69,9 +69,17 @@ final class QueryBuilder {
   }
 
   List<Query.CommonTable> buildCommonTables(QueryContext query) {
-    return query.withClause() == null
-        ? List.of()
-        : query.withClause().commonTable().stream().map(this::buildCommonTable).toList();
+    PostgresParser.WithClauseContext clause = query.withClause();
+    if (clause == null) {
+      return List.of();
+    }
+    if (clause.recursive == null) {
+      return clause.commonTable().stream().map(table -> buildCommonTable(table, false)).toList();
+    }
+    RecursiveClause references = new RecursiveClause(clause);
+    return references.sortTables().stream()
+        .map(table -> buildCommonTable(table, references.checkRecursion(table)))
+        .toList();
   }
 
   Query buildQuery(QueryContext query) {
@@ -141,11 +149,12 @@ final class QueryBuilder {
         outer.withTies() || inner.withTies());
   }
 
-  private Query.CommonTable buildCommonTable(CommonTableContext table) {
+  private Query.CommonTable buildCommonTable(CommonTableContext table, boolean recursive) {
     return new Query.CommonTable(
         Tokens.getTruncatedName(table.identifier()),
         getNames(table.nameList()),
         buildQuery(table.query()),
+        recursive,
         getPosition(table));
   }
 
@@ -204,7 +213,7 @@ final class QueryBuilder {
         && hasAll(first) == hasAll(second);
   }
 
-  private static boolean hasAll(ParserRuleContext operator) {
+  static boolean hasAll(ParserRuleContext operator) {
     QuantifierContext quantifier = operator.getRuleContext(QuantifierContext.class, 0);
     return quantifier != null && quantifier.all != null;
   }

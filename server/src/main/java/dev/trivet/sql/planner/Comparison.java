@@ -2,28 +2,30 @@ package dev.trivet.sql.planner;
 
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.Intrinsic;
+import dev.trivet.plan.ScalarFunction;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 
 /** {@code outer operator inner}, where each operand reads only its own side of a join. */
-record Comparison(String operator, Expression outer, Expression inner) {
-  private static final Map<String, String> COMMUTED_OPERATORS =
+record Comparison(ScalarFunction operator, Expression outer, Expression inner) {
+  private static final Map<ScalarFunction, ScalarFunction> COMMUTED_OPERATORS =
       Map.of(
-          "=", "=",
-          "<>", "<>",
-          "<", ">",
-          "<=", ">=",
-          ">", "<",
-          ">=", "<=",
-          "is_not_distinct_from", "is_not_distinct_from");
+          Intrinsic.EQUAL, Intrinsic.EQUAL,
+          Intrinsic.NOT_EQUAL, Intrinsic.NOT_EQUAL,
+          Intrinsic.LESS, Intrinsic.GREATER,
+          Intrinsic.LESS_OR_EQUAL, Intrinsic.GREATER_OR_EQUAL,
+          Intrinsic.GREATER, Intrinsic.LESS,
+          Intrinsic.GREATER_OR_EQUAL, Intrinsic.LESS_OR_EQUAL,
+          Intrinsic.IS_NOT_DISTINCT_FROM, Intrinsic.IS_NOT_DISTINCT_FROM);
 
   static Optional<Comparison> match(
       Expression predicate, Collection<Column> outerColumns, Collection<Column> innerColumns) {
     if (!(predicate instanceof Expression.Call call)) {
       return Optional.empty();
     }
-    String commuted = COMMUTED_OPERATORS.get(call.function());
+    ScalarFunction commuted = COMMUTED_OPERATORS.get(call.function());
     if (commuted == null) {
       return Optional.empty();
     }
@@ -40,7 +42,7 @@ record Comparison(String operator, Expression outer, Expression inner) {
   }
 
   boolean isEquality() {
-    return operator.equals("=") || operator.equals("is_not_distinct_from");
+    return operator == Intrinsic.EQUAL || operator == Intrinsic.IS_NOT_DISTINCT_FROM;
   }
 
   Expression compareWith(Expression newInner) {

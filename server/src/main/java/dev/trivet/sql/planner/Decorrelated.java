@@ -31,7 +31,7 @@ record Decorrelated(
    */
   Expression getConditionWith(Expression condition) {
     return Expressions.combineConjuncts(
-        Plans.concatenate(predicates, Expressions.splitConjuncts(condition)));
+        LogicalPlans.concatenate(predicates, Expressions.splitConjuncts(condition)));
   }
 
   Decorrelated withPlan(PlanNode newPlan) {

@@ -1,0 +1,2 @@
+/** Calendars, intervals and time zones, and their text forms. */
+package dev.trivet.expression.datetime;

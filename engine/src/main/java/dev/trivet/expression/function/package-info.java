@@ -1,0 +1,2 @@
+/** The built-in scalar functions and operators, each implemented for one row. */
+package dev.trivet.expression.function;

@@ -1,0 +1,2 @@
+/** The patterns of LIKE and SIMILAR TO. */
+package dev.trivet.expression.pattern;

@@ -1,0 +1,2 @@
+/** The text input and output of every type. */
+package dev.trivet.expression.text;

@@ -1,0 +1,2 @@
+/** The limits under which storage uses memory, disks and peers. */
+package dev.trivet.storage.resource;

@@ -1,0 +1,2 @@
+/** The mergeable statistics that loads collect for the optimizer. */
+package dev.trivet.storage.statistics;

@@ -1,0 +1,37 @@
+package dev.trivet.coordinator;
+
+import dev.trivet.catalog.Catalog;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.query.QueryRunner;
+import dev.trivet.coordinator.transaction.Transactions;
+import dev.trivet.io.Clock;
+import dev.trivet.io.rpc.Transport;
+import dev.trivet.node.NodeAddress;
+import java.util.List;
+
+/** The parts of a coordinator that sessions use. */
+public record Services(
+    Catalog catalog,
+    Transactions transactions,
+    QueryRunner queryRunner,
+    Membership membership,
+    Transport transport,
+    List<NodeAddress> coordinators) {
+  public Clock getClock() {
+    return transport.getClock();
+  }
+
+  /** Returns this coordinator's identifier number {@code sequence}, which no other one assigns. */
+  public long createUniqueId(long sequence) {
+    return sequence * coordinators.size() + getSortedIds().indexOf(transport.getNodeId());
+  }
+
+  /** Returns the coordinator whose {@link #createUniqueId} can return {@code id}. */
+  public String findOwnerId(long id) {
+    return getSortedIds().get(Math.floorMod(id, coordinators.size()));
+  }
+
+  private List<String> getSortedIds() {
+    return coordinators.stream().map(NodeAddress::nodeId).sorted().toList();
+  }
+}

@@ -1,0 +1,2 @@
+/** The results of statements, and the client that receives them. */
+package dev.trivet.session.result;

@@ -1,0 +1,71 @@
+package dev.trivet.session.statement;
+
+import dev.trivet.catalog.CatalogObject;
+import dev.trivet.catalog.Privilege;
+import dev.trivet.catalog.View;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.sql.Identifiers;
+import java.util.List;
+
+/**
+ * Keeps CREATE OR REPLACE VIEW from changing the meaning of the views that read {@code previous}.
+ */
+record ViewReplacement(StatementContext context, View previous) {
+  /**
+   * Checks that the new columns only extend the previous ones, and hides the added ones from
+   * readers.
+   */
+  void prepareReplacement(Transaction transaction, View view, List<DataType> types) {
+    requirePrivileges(view);
+    List<String> names = view.columnNames();
+    List<DataType> previousTypes =
+        context.withoutRelationChecks().createBinder().getViewTypes(previous);
+    if (types.size() < previousTypes.size()) {
+      throw createError("cannot drop columns from view");
+    }
+    for (int index = 0;
+        index < Math.min(previousTypes.size(), previous.columnNames().size());
+        index++) {
+      String name = previous.columnNames().get(index);
+      if (!Identifiers.truncateName(name).equals(Identifiers.truncateName(names.get(index)))) {
+        throw createError(
+            "cannot change name of view column \"%s\" to \"%s\"".formatted(name, names.get(index)));
+      }
+      if (!previousTypes.get(index).equals(types.get(index))) {
+        throw createError(
+            "cannot change data type of view column \"%s\" from %s to %s"
+                .formatted(name, previousTypes.get(index), types.get(index)));
+      }
+    }
+    if (types.size() > previousTypes.size()) {
+      context
+          .getSnapshot()
+          .findReaders(previous.name())
+          .forEach(
+              reader ->
+                  transaction.createView(
+                      reader.pinColumns(previous.name(), previousTypes.size()), true));
+    }
+  }
+
+  /**
+   * A view reads with its owner's privileges. A member of {@code pg_public_owner} can replace the
+   * view of any owner, and must not gain those.
+   */
+  private void requirePrivileges(View view) {
+    CatalogObject object = CatalogObject.ofRelation(view.name());
+    context.requireOwner(object);
+    if (!context.isMember(object.findAcl(context.getState()).orElseThrow().owner())) {
+      view.dependencies()
+          .forEach(
+              key -> context.requirePrivilege(CatalogObject.ofRelation(key), Privilege.SELECT));
+    }
+  }
+
+  private static TrivetException createError(String message) {
+    return new TrivetException(SqlState.INVALID_TABLE_DEFINITION, message);
+  }
+}

@@ -1,0 +1,41 @@
+-- DISTINCT calls under several grouping sets.
+CREATE TABLE t AS SELECT n AS id, nullif(n % 3, 2) AS a, 's' || n % 2 AS b, nullif(n % 17, 4) AS x, 'y' || nullif(n % 29, 5) AS y FROM generate_series(1, 90) n;
+SELECT a, b, count(DISTINCT x), count(*), avg(id) FROM t GROUP BY CUBE (a, b);
+--> 0|NULL|16|30|46.5000000000000000
+--> 0|s0|14|15|48.0000000000000000
+--> 0|s1|14|15|45.0000000000000000
+--> 1|NULL|16|30|44.5000000000000000
+--> 1|s0|14|15|46.0000000000000000
+--> 1|s1|14|15|43.0000000000000000
+--> NULL|NULL|16|30|45.5000000000000000
+--> NULL|NULL|16|90|45.5000000000000000
+--> NULL|s0|14|15|44.0000000000000000
+--> NULL|s0|16|45|46.0000000000000000
+--> NULL|s1|14|15|47.0000000000000000
+--> NULL|s1|16|45|45.0000000000000000
+SELECT a, b, grouping(a, b), count(DISTINCT x), count(DISTINCT y) FILTER (WHERE id < 40), sum(DISTINCT x), count(DISTINCT a), min(y), sum(id) FILTER (WHERE x > 3) FROM t GROUP BY ROLLUP (a, b);
+--> 0|NULL|1|16|13|132|1|y0|984
+--> 0|s0|0|14|6|121|1|y1|540
+--> 0|s1|0|14|7|110|1|y0|444
+--> 1|NULL|1|16|12|132|1|y0|890
+--> 1|s0|0|14|5|108|1|y0|442
+--> 1|s1|0|14|7|114|1|y1|448
+--> NULL|NULL|1|16|12|132|0|y0|886
+--> NULL|NULL|3|16|28|132|2|y0|2760
+--> NULL|s0|0|14|7|112|0|y10|446
+--> NULL|s1|0|14|5|106|0|y0|440
+SELECT a, b, count(DISTINCT (a, x)), string_agg(DISTINCT b, ','), round(stddev(id), 6) FROM t GROUP BY GROUPING SETS (a, b, a);
+--> 0|NULL|17|s0,s1|26.410225
+--> 0|NULL|17|s0,s1|26.410225
+--> 1|NULL|17|s0,s1|26.410225
+--> 1|NULL|17|s0,s1|26.410225
+--> NULL|NULL|17|s0,s1|26.410225
+--> NULL|NULL|17|s0,s1|26.410225
+--> NULL|s0|45|s0|26.267851
+--> NULL|s1|45|s1|26.267851
+SELECT a, count(DISTINCT x), count(DISTINCT y), count(*), sum(id) FROM t WHERE id * 2 = 1 GROUP BY ROLLUP (a);
+--> NULL|0|0|0|NULL
+SELECT count(DISTINCT x), count(*) FROM t GROUP BY GROUPING SETS ((), ());
+--> 16|90
+--> 16|90
+DROP TABLE t;
