@@ -17,9 +17,6 @@
     <module>engine</module>
     <module>server</module>
     <module>tools</module>
-    <module>test-cluster</module>
-    <module>benchmark</module>
-    <module>tests</module>
   </modules>
 
   <properties>
@@ -49,13 +46,6 @@
       <groupId>org.jspecify</groupId>
       <artifactId>jspecify</artifactId>
       <version>1.0.1</version>
-    </dependency>
-    <dependency>
-      <!-- @GuardedBy, which the lint profile checks. -->
-      <groupId>com.google.errorprone</groupId>
-      <artifactId>error_prone_annotations</artifactId>
-      <version>2.26.1</version>
-      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>

@@ -109,20 +109,3 @@ leaves six. This was not timed alone; sums and counts had been 34% of that query
 A 38-digit key is a byte string, so it is hashed, verified and exchanged as one: 14 CPU-seconds for 30M rows,
 where DuckDB, with 128-bit integers, needs 1.7. Faster arithmetic and copying took it only from 16. The
 next step is to give such a field two words in `RowLayout`.
-
-## Grouping each partition once
-
-Half of `count_distinct` was cache misses in slot tables, which every pass over the buffers loaded and grew again. A worker
-with much memory now only fills 256 buffers, and at the end groups each in one reused table. That took `count_distinct` from
-2.2 to 1.4 times DuckDB's time, and `group_many` from 1.8 to 1.4.
-
-It made `group_decimal38`, with 19 rows a group, slower: 3.3 times against 2.75. So rows are deferred only if the first
-131,072 groups had at most 1.1 rows each. With that, and with wide results passed on as words, it took 2.35 times.
-Eight buffered rows a group in place of two, and a bound on the high word, together gave 1.76.
-
-Two further attempts gained nothing in a standalone loop, in nanoseconds a row:
-
-| Kernel | As it is | Variant |
-|---|---|---|
-| A comparison filter that first collects a bit mask | 1.19 | 1.61 |
-| A sum that loads its group numbers two rows early | 1.29 | 1.38 |

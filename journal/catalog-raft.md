@@ -144,17 +144,3 @@ Reading Ratis 3.2.2 for this showed more:
 | `kill -9` of the leader, until an `INSERT` on a follower is acknowledged (load average over 100) | 3.1 s |
 | `kill -9` of all coordinators, until SQL works, six runs | 3.5 to 5.8 s |
 | A coordinator that is cut off refuses a login | 8.4 s |
-
-## Checksums for the term, the vote and the members
-
-Ratis stores them in `raft-meta` and `raft-meta.conf` without a checksum, and offers no hook to change
-that. One flipped bit turns `votedFor=coordinator-1` into another member's name.
-
-| Option | Result |
-|---|---|
-| Discard the vote at each start, and rely on `RestartGuard` | Unsafe once a peer is declared gone, because that peer may be the candidate. |
-| Copy `raft-meta` with a checksum after each change | The copy could give corrupt bytes a valid checksum. |
-| Write `member-state` from Ratis's memory before each reply, and rebuild Ratis's files at each start (chosen) | One more file sync for each change of term or vote. Not timed. |
-
-A data directory's `node.toml` has no checksum either. Its two values are compared with values that the
-node already knows, which detects more than a checksum would.

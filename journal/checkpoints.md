@@ -92,47 +92,6 @@ The target of 15% is far: the partners rebuild their whole tables, which takes a
 the last range is a third of the probe. Nothing was measured on 240 workers, on large nodes, in the random
 layout or under traffic.
 
-## The price of a range
-
-q02 on 60 workers, as medians of seven runs in shuffled order:
-
-| Ranges | Seconds | CPU-seconds | TCP segments |
-|---|---|---|---|
-| None | 5.84 | 43.1 | 116,000 |
-| 3 | 5.96 | 44.6 | 167,000 |
-| 8 | 7.03 | 53.3 | 225,000 |
-
-A range costs each stream of each exchange 0.1 to 0.2 ms. That is one of the model's messages, where it had
-assumed half of one. On 240 workers the error allowed two ranges, which cost 10 to 25%. The model still predicts
-only 3.8 to 4.9% for them, so its limit is 3%: they get none, and a fault there repeats the segment. The trials below
-ran with a limit of 5%, and were not repeated. A price of 1.3 messages left 60 workers only two ranges, and
-faults then cost 45 to 53%.
-
-| Attempt to make ranges cheaper, with 8 of them (three runs) | Seconds | TCP segments |
-|---|---|---|
-| None | 7.23 | 226,000 |
-| A range's first blocks are not staggered | 6.88 | 215,000 |
-| A range sends only after the previous one has released its windows | 9.34 | 182,000 |
-
-The wait saves the small blocks of the handover, but idles the cores. Neither was kept; the exchange's
-staggering was being changed as a whole.
-
-Commits also come late: with three ranges at 55% and 85% of the query, and with four at 55%, 70% and 88%.
-The wrong guess was that a later range takes the CPU from an earlier one. Strict CPU priority by range moved no
-commit by more than the noise, and was dropped. A range probably waits for its slowest worker.
-
-With three ranges, a resumed attempt of q02 takes 2.45 s: 0.8 s until the partners have their tables, 1.0 s of
-scanning, and 0.6 s to drain the exchanges.
-
-| Extra wait beyond detection, after a fault at 90% | q02 | q07 |
-|---|---|---|
-| Three trials each, with this price | 32 to 51% | 31 to 38% |
-| Six trials each at 26cccef4, whose exchanges are faster | 32 to 56% | 36 to 45% |
-| Cost without a fault at 26cccef4, four runs each | 0.2% | 10.7% |
-
-So both limits are still missed. At 80 queries an hour, in 20 trials on each of three seeds, the worst extra waits were
-61, 62 and 85 s projected, against a limit of 80 s.
-
 ## The fault check
 
 Its queries take milliseconds, so a kill seldom follows a commit. `KILL_DELAYED_WORKER` first delays the

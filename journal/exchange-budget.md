@@ -128,39 +128,3 @@ Alone, one run each of q02, q05, q07, q11 and q12, with no control run of `3be99
 | Credits, revert, threshold of 2 KB for all blocks, expiry; B, with less warm-up | 19.2, 4.8, 8.0, 11.2, 6.6 | 3.9 | 0.78 |
 
 q02's 19.2 s are unexplained.
-
-## On 240 workers
-
-The 60-worker trials hid two faults. Counting one worker's messages by exchange on `siltmark-240` showed both. The
-machine had 32 cores, and builds disturbed it, so the counts are more reliable than the times.
-
-**Last blocks.** A relay leased a window for every edge, 100 messages in all, from what the direct streams had left.
-Its messages were thus 3 KB, and each last block crossed both hops alone. First messages now lease only their own
-bytes. The first blocks also end between half full and full, not between empty and full. q06 went from 210,000 TCP
-segments to 65,000, and its event loops and disk threads from 17 CPU-seconds to 10. An exchange of under 256 KB for
-each receiver skips the second reduction, and its receivers charge their unread blocks to the pool.
-
-**The handover.** A query that started beside a long one got the unshared 8%, or half of what was left of it. Its blocks had
-300 to 1,500 bytes, and many waited for a grant, one round trip each. The long query was outranked, so it hardly
-advanced, and it needs three rounds of blocks to shrink. 80 arrivals at 40 an hour, cache off, one run each:
-
-| Version | Median (s) | 95th percentile | Longest |
-|---|---|---|---|
-| Small blocks until the other has shrunk | 3.04 | 19.5 | 42.0 |
-| The starved sender pauses for up to 3 s; CPU-bound queries queue behind each other | 3.66 | 30.0 | 52.6 |
-| **It reserves its share in the memory pool**; the same queueing | 2.72 | 11.3 | 22.3 |
-
-The pause lost: workers pause at different times, and any one of them stops all. The queueing rule was not measured
-by itself. The reservation made the unshared 8% unnecessary, so blocks are 8.3 KB again. Its price is that exchanges can
-hold up to twice their budget, of which the second half counts against `memory_bytes`, and that a worker whose pool is
-over 85% full still falls back to grants.
-
-Also tried, with no gain in time: pinning each worker to four cores; `SCHED_BATCH`, which saved 7% of the CPU time;
-two hops for last blocks of up to 8 KB, which overflowed the relays' first messages; C1 without branch profiles.
-
-## Outside the leases
-
-Oversized rows, granted blocks and the smallest buffers of an exchange without a lease used to be bounded only for each
-exchange. They are now working sets in the pool. The event loop cannot wait for memory, so a query that needs more than a
-batch of them on a full pool fails with 53200. Reserving their worst case when a fragment starts would have taken a
-fifth of a small worker's pool.

@@ -51,7 +51,7 @@ versions 541 and 1,020. Later ones at 271 and 419 ruled that out.
 
 ## Planted bugs
 
-Each is a patch in `tests/src/test/planted-bugs`, run with seed 0 and at most 6 faults.
+Each is a patch in `tools/src/test/planted-bugs`, run with seed 0 and at most 6 faults.
 
 | Bug | Faults | Reported |
 |---|---|---|
@@ -182,66 +182,8 @@ The checker reported four errors that were planted in a copy of the history.
 | 14 | After a power loss, `cluster up` ended with `NumberFormatException`. | The unsynced pid files were empty. | Such a file names no process. |
 | 15 | A query that was canceled after 263 ms returned its rows after 17.6 s. | A request between Parse and Execute was dropped, which the log's times suggest and a test reproduces. | It stays pending until the session is idle. |
 
-- **Fixed later:** a worker that restarted while another machine was cut off was admitted only after 26 s. Its
-  link calibration had chosen a peer on that machine, and waited 20 s for it. It now takes the first of
-  several peers that answers. The other 6 s are the wait for that machine to acknowledge the new address.
+- **Open:** a worker that restarted while another machine was cut off was admitted only after 26 s. Its
+  link calibration had chosen a peer on that machine.
 - **Missed:** the failure of range scans over deleted rows that 3be99e68 fixed. Queries had no date filter until then.
 - **A mistake in the check:** one self-join's key was not unique, so the first build's answers about the changing tables were discarded.
 - **Not checked:** copy counts, old or corrupt disks, labels, and files of format 1.
-
-## Overlapping faults, cursors, temporary tables and privileges, with a fourth client (model-labelled)
-
-A separately written client, with its own implementation of the wire protocol, ran against two packaged
-clusters with default node settings and TLS. Each had 3 coordinators. One had 20 throttled workers of 48 MB,
-the other 4 workers of 3 GB with 4 lanes. They shared five machines with 4 vCPUs, and the clients, 13 to 23
-for each cluster, had a sixth. A process fault began every 17 s on average, whether or not the last had ended.
-Partitions and power loss struck whole machines meanwhile. Only one worker and one coordinator lost disks.
-
-| Promise | Check |
-|---|---|
-| Exact rows | Four-table joins of 2M and 12M rows with a hot key, and a recursive tree, equal answers computed without a database. 30% of those joins force checkpoints, re-planning or mirrors. |
-| Acknowledged loads, labels, `DELETE`, `UPDATE` | Each version of a batch has its own count and checksum. An answer has every version that was acknowledged or seen before it began, and none that failed. Transfers between 8 accounts conflict, and balances equal their log. |
-| One snapshot | Answers are totally ordered and follow the order of commits. This includes a recursion that reads a third of each batch in each iteration, and `REPEATABLE READ`. |
-| Partial fetches | A portal or cursor pauses for up to 130 s, some after later writes of their transaction, and its rows form one answer. They have duplicates. |
-| Temporary tables | A copy is an answer, takes row changes, is private, and ends with its session. |
-| `REVOKE` | After the reply, a prepared statement on any coordinator gets `42501`, and an open write `40001`. |
-| No hang | A statement ends within 2 s of its timeout, unless its coordinator is frozen or gone. |
-
-On 15bed561 the history has 35,157 statements, 4,982 acknowledged commits, 1,938 answers about the changing
-tables and 416 large joins. There were 46 kills, 47 freezes, 11 shutdowns, 11 empty and 7 old disks, 3 partitions
-(2 one-way), and power loss on one machine and on all. None of the checks above failed, and no data file remained
-after `DROP TABLE`. Errors that were planted in a copy of the history were reported. Both bugs came from comparing
-the errors with the faults that they overlapped.
-
-| # | Symptom | Cause | Fix |
-|---|---|---|---|
-| 16 | With one machine of five cut off, queries failed for all 150 s: bucket 159 was stored only on two of its workers. | The greedy placement gives the last buckets to whichever workers still have capacity. Its test had only 40 workers on 2, 4 or 10 hosts. | Such a bucket swaps a replica with another one. An existing cluster is corrected at its next resizing or split. |
-| 17 | With one replica emptied and the other down, queries failed with `XX001` and named only the empty one. | A scan is told only of replicas on usable workers. | The error is `58000`, and names the others too. |
-
-- **Not explained for certain:** one join with forced mirrors, which otherwise took 6 to 10 s, reached its timeout
-  of 40 s after a kill on saturated machines. Six kills at chosen points of that plan cost at most 2.4 s each.
-- **Not checked:** copy counts, corrupt or full disks, resizing, `ALTER TABLE`, and cancel requests. Errors
-  during two overlapping faults were read, but not judged by a rule.
-
-## Earlier runs in one table
-
-| Run | Commit | Faults | Acknowledged loads | Answers | Violations |
-|---|---|---|---|---|---|
-| 155 schedules in one JVM, with truncations, corrupt temporary files and foreign directories | 18f648e | 620 | 16,376 | 40,407 | none |
-| 1,020 schedules in one JVM, seeds 0 to 1019 | 6183e96 | 4,080 | 124,961 | 282,186 | none |
-| `--profile small-5 --faults 12`, seeds 5080 to 5097 and 5100 to 5109 | 6183e96 | 334 | 24,671 | 20,078 | `RECOVERY` in seed 5101 |
-| With its fix: seed 5101, and 118 schedules in one JVM | 6183e96 and 105363f's change | 484 | 12,817 | 24,797 | none |
-| `--profile small-5 --faults 7`, seeds 6306 to 6337 | 6501e22 | 224 | 18,393 | not summed | none |
-| `--profile siltmark-240 --faults 20 --seed 240` | e73c0e7 | 20 | 743 | 921 | none |
-| `--url`, 7 machines: partitions and power loss | before 589c432 | 8 | 1,811 | 2,054 | none |
-
-`siltmark-240` ran on one machine with 32 cores, and the other profiles several at a time on machines
-with 8 vCPUs. Apart from seed 5101, the longest recovery of real processes took 58 s.
-
-## The fourth independent check, repeated
-
-The same model-labelled client ran again on new seeds after the fixes. At 7ada12c1, 27,704 statements met 126 process
-faults, 4 partitions and 4 power losses; at 54ceadaf, 5,195 statements met 31 faults. Neither had a wrong row, a lost
-commit or a hang. The longest time without an answer was 100 s, when a machine was cut off for 80 s just after a worker
-on another had lost its disk. XX001 appeared four times without corruption: on three commits, and on a fetch after its
-lease had expired. Copy counts, corrupt or full disks, resizing and cancel requests were not checked.

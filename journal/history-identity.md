@@ -53,22 +53,6 @@ Raft matches logs by term and index, which repeat across clusters and restores. 
 cannot derive its committed history, because commit indexes are not logged, so it saves the history
 in the workers' file format, and `RestartGuard` compares the saved ones.
 
-## The second before the evidence is recorded
-
-The leader's round recorded foreign workers in the catalog, and statements checked only that record. So a
-rolled-back catalog answered until the round had seen two workers, and for ever if one stayed down. A
-`TRUNCATE` left no evidence at all for a second, because it has no load.
-
-| Option | Verdict |
-|---|---|
-| Each worker compares its history with that of each query | A concurrent commit looks the same as a lost one. |
-| Admit a worker only after its comparison | The lost commit may be on workers that are still down. |
-| Each coordinator process refuses until fewer than two workers are newer or missing | Chosen, with every commit recorded on two workers. It costs one inventory for each start. |
-
-Ratis reads a log up to its first bad entry and truncates it there, which a torn write needs. Corruption at
-one entry on every coordinator thereby erased the later ones. The segments are now searched for intact frames
-first. A corrupt last entry still looks torn; the workers then reveal the loss.
-
 ## What stays undetectable
 
 Directories that only the old release has written have no history. An old load id above the

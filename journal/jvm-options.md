@@ -124,24 +124,3 @@ because it commits all memory of every worker of a development cluster.
 their CPU time since the start, lanes took 44%, event loops 23%, C2 13% and C1 11%. The event loop's profile is
 flat, and two thirds of it is Java code. Pausing it for up to 32 ms in place of 8 saved 6% of the queries' CPU
 time, but they took 14% longer. One trial each, and the second was partly profiled.
-
-## The first statement after a restart
-
-With 60 workers on 8 cores, the first q10 took 17 s and 133 CPU-seconds, against 0.6 s when warm. That is 2.2 CPU-seconds for each
-JVM. 43% of the samples were in the JVM's own code, and 29% of all in its compiler threads. No timeout is involved, so the wait
-follows the number of workers for each core.
-
-## Earlier compilation on small workers
-
-Wrong guess: that workers with one lane should keep the default thresholds. Code that runs once for each of 8 buckets
-was interpreted for 25 queries. 60 workers on 8 cores at scale factor 7.5; each figure is the third pass of a new
-start. The machine became faster between the two trials, so only a row's neighbors compare.
-
-| C1 after | Geometric mean (s) | q10 | CPU-seconds |
-|---|---|---|---|
-| 200 calls | 2.96, 2.58 | 1.08, 0.86 | 298, 247 |
-| 200 calls, without branch and type profiles | 2.96 | 1.12 | 307 |
-| **40 calls** | 2.33, 2.25 | 0.71, 0.58 | 229, 223 |
-
-On 240 workers and a disturbed machine, one trial showed no clear gain.
-Compiling with C2 after 100 calls in place of 600 changed nothing, and C2 without uncommon traps used 8% more CPU time.

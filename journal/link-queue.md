@@ -17,7 +17,7 @@ A delivery probe now overtakes queued data, so it blames a path only while no da
 
 ## Measurements
 
-`tests/src/test/shell/capped-links.sh`: network namespaces, `tc tbf` at 20 MB/s (19.1 MB/s of payload), throttles
+`tools/src/test/shell/capped-links.sh`: network namespaces, `tc tbf` at 20 MB/s (19.1 MB/s of payload), throttles
 off, on a heavily loaded host. One run each.
 
 | Version | Workers | Calibrated MB/s | Tracked at 20 | At 10 | At 40 | Short query alone; beside a long one (median, s) |
@@ -30,7 +30,8 @@ off, on a heavily loaded host. One run each.
 | The same, on 8 idle cores | 4 | 19.2 to 19.8 | 19.5 to 20.8 | 6.4 to 9.0, and one at 20.8 | 21 to 33 | 0.09; 0.63 |
 
 So calibration is accurate, but one query does not always track a changed cap: a worker that the plan gives little
-to send is never saturated. With four workers a short query passes a long one no faster than before.
+to send is never saturated. With four workers a short query passes a long one no faster than before. The cause is
+not known; retransmission timeouts after the shaper's drops, and the short query's small leases, are candidates.
 
 Two wrong rates were exact multiples. Half: two workers probe each other at once, and each one's replies waited
 behind its own probe data. The receiver now reports arrival times. Double: a worker's calls to itself passed through
@@ -38,32 +39,3 @@ a socket and counted as link throughput; only connections that carry exchanges c
 
 A backlog on one connection means a slow receiver, not a slow link. In a gather every sender would otherwise measure
 1/N of its rate, so a period counts only if most connections have one.
-
-## Why a short query did not pass
-
-Wrong guesses: retransmission timeouts (at most 4 in a run, on all workers) and small leases. There were two causes.
-
-1. **Unequal socket buffers.** Each was sized at its first frame, from the connections so far and a round trip that
-   was timed in cold code. Acknowledgments wait behind the peer's data, so each direction's rate is its buffer over
-   the common round trip. The end with the smaller buffer sent less, measured that as its link, and kept its buffer
-   small. Buffers now follow their target within an eighth, and the round trip is the shortest of many.
-2. **Queues outside the node.** A round trip took 18 ms under load, and each socket held up to 190 KB unsent. A query
-   waits for that at each of its steps, whatever its priority. The outranked queries are now paced below the measured
-   rate. A query that runs alone is not, so the rate can still correct itself, and paced periods are not measured.
-
-Four workers at 20 MB/s on 8 cores. The last two rows have 24 short queries beside three long ones; the others have five,
-in colder processes.
-
-| Version | Tracked MB/s | Short query alone; beside a long one (median, s) |
-|---|---|---|
-| Neither | 13.6 to 18.4 | 0.13; 0.74 |
-| Pacing | 9.2 to 19.9 | 0.13; 0.38 |
-| Equal buffers | 18.2 to 19.3 | 0.09; 0.30 |
-| Both (**chosen**) | 17.6 to 19.2 | 0.08; 0.12, and 0.33 at worst |
-
-The long query takes 7.6 s alone, and 7.9 to 8.3 s beside eight short ones. Loads and repair are not paced.
-
-On two separate machines behind an outside cap of 20 MB/s, 10 ms of buffer was too little: a round trip took 27 ms
-under two-way traffic, and both workers measured 12 MB/s. With 25 ms the long query took 9.2 s in place of 11.4 s, but
-samples of one second still ranged from 13 to 22 MB/s. Over 3 s they are 18.1 to 19.2. A short query takes 0.10 s alone
-and 0.16 s beside the long one. One of six long queries took 19 s, for a reason that is not known.

@@ -46,9 +46,3 @@ a warm one. With two workers the same data took 54 s before and 39 s now.
 
 Spills no longer hold a lock, and at first an append skipped a bucket that was already spilling. With one hot
 bucket and two disks, staged rows then had no bound. `LoadTest` now stalls a spill to check that.
-
-## The loader's heap with 240 workers
-
-Three tables at once exhausted 3 GB on 32 cores. Each load sized its threads against the whole heap, and a thread
-held 310 MB against an estimate of about 210, which left out its messages to each worker. The loads of a process now
-share one budget, and the estimate follows the bucket and worker counts.

@@ -57,9 +57,7 @@ queue behind the same attempt's read-ahead of sales, and the disks idle during t
 
 In a trial, the scans under a broadcast got an account with the next better rank. q01 then took 2.14 s against 3.38 s
 (1.58 times), in a separate session on the same machines; q06 and q08 took 1.28 s and 1.97 s, against 1.15 s and 1.87 s
-before. Now every scan for a hash table precedes the read-ahead of the probe that waits for it. On 60 workers
-that took q01 from 2.33 to 2.21 s (medians of seven runs). Those workers, once warm, already gained 1.63 times on q01 and
-1.60 on q08 without it; in their first minutes they gained 1.18 and 1.39.
+before. The change is not in the product yet.
 
 q06 cannot show the failure any more: it reads 355 MB, is bound by CPU, and so gets equal shares on purpose.
 
@@ -68,19 +66,6 @@ q06 cannot show the failure any more: it reads 355 MB, is bound by CPU, and so g
 q01 stayed at 1.56 times its allowed time. The cause was not established. A guess: a worker that also waits for its
 disks is not always saturated, so only some of the confined workers are found, and their probe, without the others
 competing, clears them again. Probing the whole host of a slow worker would test that.
-
-A later trial on one host confined 12 of 60 workers to one of 8 cores, beside 15 busy loops. It found two causes. All
-workers of a host got its median CPU rate, so on one machine none could look slow. And the planner kept the slow workers for
-their disks, although each needs a fixed CPU time for any query. Seconds from the third query on:
-
-| | q01 | q05 |
-|---|---|---|
-| Not confined | 2.0 | 2.6 |
-| Slow workers keep their own rate | 3.3 to 4.7 | 4.1 to 5.2 |
-| Their fixed time is priced too | 2.7 to 3.1 | 3.4 to 3.5 |
-
-With 93% of the CPU left, that is still about 1.5 and 1.25 times the allowed time. A plan without the slow workers leaves their
-disks idle; reading a share of the buckets from them over the network is untried.
 
 ## Not done
 

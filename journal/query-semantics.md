@@ -13,5 +13,6 @@ so that a query without the construct keeps its plan.
 | Type resolution rewrote `day + INTERVAL '1 day' < DATE ...` and `NOT NOT`, so the grouping key was no longer a subexpression (`grouping_keys.sql`). | Those rewrites run after binding (`OperandRewrites`). | Matching keys on the syntax tree, which must resolve names a second time. |
 | A subquery's column raised an error in a `CASE` branch that no row took (`deferred_errors.sql`). | After a value error, the statement runs again with such expressions moved up (`ErrorDeferral`). A statement whose error is real can thus run twice. | Always moving them: a filter such as `a + b > 0` could no longer run in a scan. |
 
-Still open: a view that an older version had already changed by a
+Still open: a join key that can fail is computed on all rows of its input, because deferring it
+would turn a hash join into a nested loop. A view that an older version had already changed by a
 replacement keeps the changed meaning, since the original column counts were never stored.

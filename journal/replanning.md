@@ -91,20 +91,3 @@ unique key. Single runs of q01, q04 and q05:
 Polls see nothing of a `HAVING` until its aggregate has ended, and a restart then repeats that aggregate. Such a build side
 now ends a fragment if it takes over a second and fits in memory. Streaming inputs get no boundary, for the reasons in the
 table of options. Only a plan test covers this; its gain was not measured.
-
-## Corrections that one form kept to itself
-
-On 60 workers, 80 changed plans of all twelve queries had a median of 1.09, but q11 took up to 3.62 times as long. A correction
-named its scans with their columns. q11 has three logical forms that scan different columns, so each revision moved to a form
-that still believed the wrong estimate, until the four revisions were used up. A `JoinSignature` now names tables, filters and
-join conditions. Single runs of q11, over the informed plan:
-
-| Estimate × 0.01 | Before | Signatures | Also no futile search |
-|---|---|---|---|
-| sales, baskets | 2.06 | 1.29 | 1.43 |
-| sales, lots | 1.60 | 1.32 | 1.43 |
-| sales, store_prices | 3.62 | 1.51 | 1.37 |
-
-A search takes over a second on a saturated host, and no poll runs meanwhile. So it is skipped if more rows cannot have made
-another plan clearly faster. In two more runs each, q11 with the wrong store_prices estimate took 9.9 and 10.7 s with that
-rule, and 12.1 and 12.4 s without. q07 with the same error took 7.0 to 8.8 s either way, against 5.2 s: it still misses 1.5 times.

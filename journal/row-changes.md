@@ -37,34 +37,6 @@ other changes too. With the scattered 1% deleted, each query run just after the 
 A second pass of q01 to q10 gave 1.02 to 1.17, with q03 at 1.16 and q10 at 1.17. q10 loses 0.25 s,
 probably in the seeks to each bucket's words.
 
-### On 60 small workers
-
-`trivet benchmark deletions` on 8 cores, with a quarter of siltmark-240's workers at scale factor 7.5. The
-figures are ratios of the median times with and without the scattered 1% deleted. All answers were verified.
-
-| Code and options | q01 | q02 | q03 | q04 | q05 | q06 | q07 | q08 | q09 | q10 | q11 | q12 | Geometric mean |
-|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
-| Unchanged, `--warmups 2 --runs 3` | 1.015 | 0.965 | 0.936 | 1.020 | 1.003 | 1.102 | 1.048 | 1.024 | 1.006 | 1.097 | 1.079 | 0.995 | 1.023 |
-| Both changes below, the same options | 1.059 | 1.054 | 1.042 | 1.057 | 1.046 | 1.104 | 1.086 | 1.055 | 0.956 | 1.141 | 1.099 | 0.987 | 1.056 |
-| Both changes, `--warmups 20 --runs 10` | | | | | | 1.028 | | | | 1.117 | | | |
-
-In the first two rows the intact table always ran first, and later rows include unrelated commits.
-
-Two changes showed no gain together, and were reverted: reading the words of all of a scan's buckets at once
-(10580571), and gathering NULL flags without a branch (bcecb225). Neither was timed alone. So the seeks are
-probably not what slows q10. It takes 0.63 s instead of 0.56 s, and 4.4 CPU-seconds instead of 3.8. It has not
-been profiled. One candidate is that it reads all 2.1 MB of words beside its 23 MB of data, although it needs
-one quarter of three years.
-
-| Statement on `sales` (582 MB) | Rows | Seconds | Change in stored bytes |
-|---|---|---|---|
-| Delete a scattered 1%, on cold workers | 762,769 | 10.1 | +2,131,336 |
-| Then delete 30 days | 2,081,366 | 1.0 | +150,696 |
-| Withdraw a load that was not merged | 5,080,711 | 1.7 | -39,413,060 |
-| Delete the rest of the first year | 23,216,295 | 4.4 | +902,590 |
-
-63 s later, compaction had freed 199 MB of the table.
-
 ## Compaction
 
 A merge changes addresses. Translating them would need the sort's permutation, so the merge yields instead:

@@ -52,10 +52,3 @@ text code. The limit now follows memory, and all lanes fill a filter of over a m
 The gaps were measured with 2M keys on 240 tasks; the second option was not built. A task's hashes lie in
 its own ranges, so their gaps are as small as those of all hashes together, without the sender knowing the
 partitioning. By calculation, 50M keys then take under 0.1 s of a real link.
-
-## Keys on one task
-
-Each task could send an equal share of a global filter's keys. On 240 small workers in the random layout, a plan for q10
-gathered its 50,000 build rows on one task, whose share was 8,300. The filter was abandoned, 32M probe rows went to
-that worker, and the query took 14 s against a prediction of 2. Only the tasks that can hold build rows now share the limit.
-Skewed keys can still exceed one task's share.

@@ -64,18 +64,3 @@ plans before and after them: q02 took 117 to 128 s, and then 39 and 42 s. No nod
 logged, the measured rates were right, and the CPUs were idle when sampled. The period ended before a thread
 dump was taken, so it is not known whether the machines' network or Trivet caused it. It did not recur on any other
 cluster. The worst runs of q07 with other profiles' plans, 58 and 88 s, fall into it.
-
-## A replicated table beside its filter's keys
-
-In the random layout on 10 workers with a quarter of `dense-40`'s data, q09 replicated 2.4 million lots (2.6 million in
-fact), for a predicted 35.9 MB of the 36 MB limit. The join's runtime filter buffers 8 bytes a key in the same memory grant
-while the table grows, which the search did not count, so the join spilled 200 MB. The search now subtracts that buffer
-from a replicated table's capacity. Medians of three runs, with the builds alternating:
-
-| | Default plan, s | `right_deep`, s |
-|---|---|---|
-| Before | 4.28, 5.19, 4.06 | 1.49, 1.47, 1.46 |
-| After | 1.51, 1.56, 1.51 | 1.78, 1.75, 1.47 |
-
-Of 1,232 plans on synthetic statistics (77 queries, 8 clusters, both layouts), 6 changed, and none on 40 or 240 workers.
-The buffers of a partitioned join's filters are still not counted.

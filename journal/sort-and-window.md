@@ -48,18 +48,3 @@ one constant partition: 1.33, 1.20 and 1.39 s against 2.73, 4.10 and 2.36 s. It 
 
 A key whose rows crowd into one range gains nothing. [skewed-operators.md](skewed-operators.md) extends the rewrite to
 partitions, other functions and keys without a known range.
-
-## Bounded buffers
-
-One buffer of up to 1 GB reserved about 100 bytes for a row of five longs. `window_sliding` on 76M rows therefore spilled
-1.5 GB on two workers of 6 GB, and copying the arrays paused them for 222 ms. Full buffers are now sorted and kept
-in memory as bit-packed runs, which the range merger combines. Times are over DuckDB's, on 8 cores whose speed varied by 40%.
-
-| Version | `window_sliding` | `window_rank` | `window_global` |
-|---|---|---|---|
-| One buffer | 3.3 | 0.80 | 1.9 |
-| Runs of 128K rows, and a radix sort of the prefixes | 1.35 | 1.03 | 2.7 |
-| **Runs of 1M rows, and peers found a batch at a time** | 1.8 | 0.71 | 1.9 |
-
-Wrong guess: that runs which fit the cache pay for their merge. The merge sorts every row again. The radix sort and
-the packing of several keys into one prefix were not timed alone.

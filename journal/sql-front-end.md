@@ -47,14 +47,3 @@ a binder that takes all typing from the `expression` package.
   stream (prediction looks across them before any rule runs), rule depth in the parser
   (`NOT NOT ...` has no parentheses), and tree depth in the builder (the parser reads `a + a + ...`
   in a loop, but the tree is deep).
-
-## SQLite's sqllogictest
-
-`trivet benchmark sqllogictest` gave:
-
-| Files | Queries | Failures |
-|---|---|---|
-| `select1.test` to `select5.test`, the default, with joins of up to 64 tables | 8,884 | 0 |
-| `random/aggregates/slt_good_1.test` | 9,129 | 0 |
-
-The suite's other files have not been run.

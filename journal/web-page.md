@@ -35,19 +35,3 @@ added many dependencies for them.
   the slowdown. Fragments now report the throttle's busy time: with one of three links at 100 KB/s, 15.45 s of
   a 15.82 s execution, against a median of 0.01 s. An unthrottled link that slows down is still not seen, nor
   is a fragment that has not finished.
-
-## The cost of monitoring and of TLS
-
-Neither monitoring nor TLS changes query times by more than they vary between rounds. The figures are
-the geometric mean, in seconds, of `trivet benchmark queries --url URL --profile unthrottled-8
---scale-factor 3` in four alternating rounds at commit 86146bc. The cluster was three machines with 4
-vCPUs over a tunneled network, each with a coordinator and an unthrottled worker.
-
-| Configuration | Round 1 | Round 2 | Round 3 | Round 4 | Mean |
-|---|---|---|---|---|---|
-| No TLS and no HTTP requests | 0.482 | 0.533 | 0.475 | 0.503 | 0.498 |
-| TLS on every connection | 0.544 | 0.523 | 0.499 | 0.490 | 0.514 |
-| `/metrics` scraped every second | 0.522 | 0.516 | 0.499 | 0.504 | 0.510 |
-| The page's three requests every second | 0.476 | 0.481 | 0.528 | 0.491 | 0.494 |
-
-These queries send at most about 100 MB each, so TLS may cost more where the network is the bottleneck.

@@ -81,24 +81,6 @@
           </execution>
         </executions>
       </plugin>
-      <plugin>
-        <!-- Lists the libraries on a coordinator's class path. -->
-        <artifactId>maven-dependency-plugin</artifactId>
-        <executions>
-          <execution>
-            <phase>generate-resources</phase>
-            <goals>
-              <goal>build-classpath</goal>
-            </goals>
-            <configuration>
-              <includeScope>runtime</includeScope>
-              <excludeGroupIds>dev.trivet</excludeGroupIds>
-              <prefix>lib</prefix>
-              <outputFile>${project.build.outputDirectory}/dev/trivet/server/libraries.txt</outputFile>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
     </plugins>
   </build>
 </project>

@@ -1,4 +1,4 @@
--- Partial query: s/(?s)WITH brand_revenue AS \(|\)\s+SELECT \* FROM.*//
+-- The partial query omits: (?s)WITH brand_revenue AS \(|\)\s+SELECT \* FROM.*
 SELECT region, fiscal_year, fiscal_quarter, brand, revenue,
        rank() OVER (PARTITION BY region, fiscal_year, fiscal_quarter ORDER BY revenue DESC) AS revenue_rank
 FROM (SELECT region, fiscal_year, fiscal_quarter, brand, sum(revenue) AS revenue FROM partials GROUP BY ALL)

@@ -35,34 +35,6 @@ public final class BytesVectorBuilder extends VectorBuilder {
     offsets[rowCount] = offsets[rowCount + 1];
   }
 
-  /** Appends the concatenation of each of {@code count} pairs, or NULL if either row is NULL. */
-  public void appendPairs(ByteStringVector left, ByteStringVector right, int count) {
-    reserveOffsets(rowCount + count);
-    for (int row = 0, end = offsets[rowCount]; row < count; row++) {
-      if (left.isNull(row) || right.isNull(row)) {
-        markNull(rowCount + row);
-      } else {
-        end = Math.addExact(end, left.getEnd(row) - left.getStart(row));
-        end = Math.addExact(end, right.getEnd(row) - right.getStart(row));
-      }
-      offsets[rowCount + row + 1] = end;
-    }
-    reserveData(offsets[rowCount + count]);
-    for (int row = 0; row < count; row++, rowCount++) {
-      if (offsets[rowCount] < offsets[rowCount + 1]) {
-        copyRow(right, row, copyRow(left, row, offsets[rowCount]));
-      }
-    }
-  }
-
-  /** Returns the offset after the copy. */
-  private int copyRow(ByteStringVector source, int row, int offset) {
-    int start = source.getStart(row);
-    int length = source.getEnd(row) - start;
-    ByteRanges.copyWithOverrun(source.data(), start, data, offset, length);
-    return offset + length;
-  }
-
   /** Appends the bytes of {@code BigInteger.valueOf(value).toByteArray()} as one row. */
   public void appendTwosComplement(long value) {
     int length = getTwosComplementLength(value);
@@ -71,8 +43,14 @@ public final class BytesVectorBuilder extends VectorBuilder {
 
   /** Like {@link #appendTwosComplement(long)}, for a 128-bit value. */
   public void appendTwosComplement(long high, long low) {
-    int offset = addRow(2 * Long.BYTES);
-    offsets[rowCount] = WideIntegers.writeValue(high, low, data, offset);
+    if (high == low >> 63) {
+      appendTwosComplement(low);
+      return;
+    }
+    int highLength = getTwosComplementLength(high);
+    int offset = addRow(highLength + Long.BYTES);
+    writeLowBytes(high, highLength, offset);
+    ByteRanges.writeWord(data, offset + highLength, low);
   }
 
   /** Appends the NUMERIC form of a value whose {@code scale} is from 0 to 255. */
@@ -83,7 +61,7 @@ public final class BytesVectorBuilder extends VectorBuilder {
     writeLowBytes(unscaled, length, offset + 1);
   }
 
-  static int getTwosComplementLength(long value) {
+  private static int getTwosComplementLength(long value) {
     return (Long.SIZE - Long.numberOfLeadingZeros(value ^ (value >> 63))) / Byte.SIZE + 1;
   }
 

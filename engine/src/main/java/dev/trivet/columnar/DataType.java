@@ -23,7 +23,6 @@ public record DataType(Kind kind, int precision, int scale) {
   public static final DataType VARCHAR = of(Kind.VARCHAR);
   public static final DataType TEXT = of(Kind.TEXT);
   public static final DataType DATE = of(Kind.DATE);
-  public static final DataType TIME = of(Kind.TIME);
   public static final DataType TIMESTAMP = of(Kind.TIMESTAMP);
   public static final DataType TIMESTAMPTZ = of(Kind.TIMESTAMPTZ);
   public static final DataType INTERVAL = of(Kind.INTERVAL);
@@ -61,8 +60,6 @@ public record DataType(Kind kind, int precision, int scale) {
     TEXT,
     /** A long: days since 1970-01-01. */
     DATE,
-    /** A long: microseconds since midnight, up to and including 24:00. */
-    TIME,
     /** A long: microseconds since 1970-01-01 00:00. */
     TIMESTAMP,
     /** A long: microseconds since 1970-01-01 00:00 UTC. */
@@ -151,7 +148,6 @@ public record DataType(Kind kind, int precision, int scale) {
       case DOUBLE -> "double precision";
       case CHAR -> "character" + length;
       case VARCHAR -> "character varying" + length;
-      case TIME -> "time without time zone";
       case TIMESTAMP -> "timestamp without time zone";
       case TIMESTAMPTZ -> "timestamp with time zone";
       default -> kind.name().toLowerCase(Locale.ROOT);

@@ -45,7 +45,7 @@ public final class DictionaryEncoder {
     return codes;
   }
 
-  static void translate(long[] input, long[] translation, long[] output, int rowCount) {
+  private static void translate(long[] input, long[] translation, long[] output, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       output[row] = translation[(int) input[row]];
     }

@@ -1,6 +1,5 @@
 package dev.trivet.columnar;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
@@ -35,11 +34,7 @@ public final class HeapAccount {
   private final Consumer<TrivetException> onFailure;
   private final AtomicLong unsampledBytes = new AtomicLong();
   private final ReferenceQueue<Object> collectedSamples = new ReferenceQueue<>();
-
-  @GuardedBy("this")
   private final Set<Sample> samples = new HashSet<>();
-
-  @GuardedBy("this")
   private long heldBytes;
 
   /** {@code onFailure} may be called from any thread, and must end the statement's work. */
@@ -102,11 +97,6 @@ public final class HeapAccount {
   /** Runs {@code task} with this as the current thread's account. */
   public void runTask(Runnable task) {
     ScopedValue.where(CURRENT, this).run(task);
-  }
-
-  /** Like {@link #runTask}, for a task with a result. */
-  public <T> T callTask(Supplier<T> task) {
-    return ScopedValue.where(CURRENT, this).call(task::get);
   }
 
   /** Returns the bytes of the buffers whose collection has not been reported yet. */

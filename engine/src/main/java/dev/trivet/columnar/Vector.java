@@ -1,6 +1,5 @@
 package dev.trivet.columnar;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,13 +14,5 @@ public sealed interface Vector permits LongVector, ByteStringVector {
   default boolean isNull(int row) {
     boolean[] nulls = nulls();
     return nulls != null && nulls[row];
-  }
-
-  static Vector createNulls(DataType type, int rowCount) {
-    boolean[] nulls = new boolean[rowCount];
-    Arrays.fill(nulls, true);
-    return type.isLong()
-        ? new LongVector(new long[rowCount], nulls)
-        : new BytesVector(new byte[0], new int[rowCount + 1], nulls);
   }
 }

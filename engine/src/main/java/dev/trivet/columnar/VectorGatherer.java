@@ -2,11 +2,9 @@ package dev.trivet.columnar;
 
 import org.jspecify.annotations.Nullable;
 
-/**
- * Copies selected rows of a vector into reused arrays, and keeps dictionary encoding and packing.
- */
+/** Copies selected rows of a vector into reused arrays, and keeps dictionary encoding. */
 public final class VectorGatherer {
-  private long[][] words = {new long[0]};
+  private long[] values = new long[0];
   private boolean[] nulls = new boolean[0];
   private @Nullable BytesVectorBuilder strings;
 
@@ -15,18 +13,13 @@ public final class VectorGatherer {
     return switch (source) {
       case LongVector longs ->
           new LongVector(
-              gatherLongs(0, longs.values(), rows, count), gatherNulls(source, rows, count));
+              gatherLongs(longs.values(), rows, count), gatherNulls(source, rows, count));
       case DictionaryVector coded ->
           new DictionaryVector(
-              gatherLongs(0, coded.codes(), rows, count),
+              gatherLongs(coded.codes(), rows, count),
               coded.dictionary(),
               gatherNulls(source, rows, count));
       case BytesVector flat -> {
-        PackedStrings packed = flat.getPacked();
-        if (packed != null) {
-          yield new BytesVector(
-              gatherPacked(packed, rows, count), gatherNulls(source, rows, count));
-        }
         if (strings == null) {
           strings = new BytesVectorBuilder();
         }
@@ -37,22 +30,11 @@ public final class VectorGatherer {
     };
   }
 
-  private PackedStrings gatherPacked(PackedStrings source, int[] rows, int count) {
-    long[][] output = new long[source.words().length][];
-    if (words.length < output.length) {
-      words = new long[output.length][0];
+  private long[] gatherLongs(long[] input, int[] rows, int count) {
+    if (values.length < count) {
+      values = HeapAccount.allocateLongs(Math.max(count, values.length * 2));
     }
-    for (int word = 0; word < output.length; word++) {
-      output[word] = gatherLongs(word, source.words()[word], rows, count);
-    }
-    return new PackedStrings(source.layout(), output, count);
-  }
-
-  private long[] gatherLongs(int word, long[] input, int[] rows, int count) {
-    if (words[word].length < count) {
-      words[word] = HeapAccount.allocateLongs(Math.max(count, words[word].length * 2));
-    }
-    long[] output = words[word];
+    long[] output = values;
     for (int i = 0; i < count; i++) {
       output[i] = input[rows[i]];
     }

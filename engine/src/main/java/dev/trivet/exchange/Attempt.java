@@ -1,11 +1,10 @@
 package dev.trivet.exchange;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.io.scheduling.IoAccount;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Transport;
 import dev.trivet.plan.TaskLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +16,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,16 +30,12 @@ final class Attempt {
   private final Budgets budgets;
   private final ExchangeOptions options;
   private final IoAccount account;
-  private final OverflowMemory overflow;
   private final List<String> workerIds;
   private final int[] taskWorkers;
   private final int localWorker;
   private final int[] localTasks;
   private final Queue<Signal> signals = new ConcurrentLinkedQueue<>();
-
-  @GuardedBy("this")
   private final List<BufferBudget.Lease> leases = new ArrayList<>();
-
   private final Signal completionSignal = createSignal();
   private final AtomicInteger openWideSenderCount = new AtomicInteger();
   private final AtomicInteger linkQueueLength = new AtomicInteger();
@@ -53,9 +47,7 @@ final class Attempt {
       TaskLayout layout,
       Budgets budgets,
       ExchangeOptions options,
-      IoAccount account,
-      LongPredicate overflowReservation) {
-    overflow = new OverflowMemory(overflowReservation, this::fail);
+      IoAccount account) {
     this.transport = transport;
     this.id = id;
     this.layout = layout;
@@ -84,22 +76,17 @@ final class Attempt {
     return budgets;
   }
 
-  /** Returns a lease that ends at the latest with {@link #releaseMemory}. */
+  /** Returns a lease that ends at the latest with {@link #closeLeases}. */
   synchronized BufferBudget.Lease createLease(BufferBudget budget) {
     BufferBudget.Lease lease = budget.createLease();
     leases.add(lease);
-    if (hasFailed()) {
+    if (failure.get() != null) {
       lease.close();
     }
     return lease;
   }
 
-  OverflowMemory.Share createOverflowShare() {
-    return overflow.createShare();
-  }
-
-  synchronized void releaseMemory() {
-    overflow.close();
+  synchronized void closeLeases() {
     leases.forEach(BufferBudget.Lease::close);
   }
 
@@ -187,7 +174,7 @@ final class Attempt {
   }
 
   void sendMessage(int worker, Header header, byte[] payload) {
-    if (hasFailed()) {
+    if (failure.get() != null) {
       return;
     }
     linkQueueLength.incrementAndGet();
@@ -207,10 +194,6 @@ final class Attempt {
   void fail(TrivetException error) {
     failure.compareAndSet(null, error);
     signals.forEach(Signal::wakeAll);
-  }
-
-  boolean hasFailed() {
-    return failure.get() != null;
   }
 
   void checkFailure() {

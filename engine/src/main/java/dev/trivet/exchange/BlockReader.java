@@ -117,7 +117,7 @@ final class BlockReader implements BatchReader {
       firstBit += bitCount;
     }
     if (strings.length > 0) {
-      int nextStringEnd = StringRegion.readRows(payloadBytes, stringEnd, count, strings);
+      int nextStringEnd = StringSection.readRows(payloadBytes, stringEnd, count, strings);
       batchStringBytes += stringEnd - nextStringEnd;
       stringEnd = nextStringEnd;
     }

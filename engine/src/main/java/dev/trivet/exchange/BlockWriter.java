@@ -22,13 +22,13 @@ final class BlockWriter {
   private static final int OVERHEAD_BYTES = Blocks.HEADER_BYTES + Blocks.PADDING_BYTES;
 
   /** Separates a full region's rows from its strings, because the stores of both overrun. */
-  private static final int GAP_BYTES = Math.max(Long.BYTES, StringRegion.OVERRUN_BYTES);
+  private static final int GAP_BYTES = Math.max(Long.BYTES, StringSection.OVERRUN_BYTES);
 
   interface Output {
     /** Returns the block size that the writer may use if it asks for {@code requestedBytes}. */
     int acquireBlockBytes(int requestedBytes);
 
-    /** Reports that no block is larger than {@code blockBytes}: first, and after each request. */
+    /** Follows each {@link #acquireBlockBytes}, once no block is larger than {@code blockBytes}. */
     default void confirmBlockBytes(int blockBytes) {}
 
     void emitBlock(int target, byte[] block, boolean isLast);
@@ -39,7 +39,7 @@ final class BlockWriter {
   private final int origin;
   private final Output output;
   private final WordCompactor compactor;
-  private final StringRegion strings;
+  private final StringSection strings;
 
   /** For each target, the offset in {@link #regions} at which its next row starts. */
   private final int[] cursors;
@@ -61,7 +61,7 @@ final class BlockWriter {
     hasStrings = layout.getStringCount() > 0;
     rowBytes = Blocks.getRowBytes(layout);
     compactor = new WordCompactor(layout);
-    strings = new StringRegion(layout);
+    strings = new StringSection(layout);
     cursors = new int[targetCount];
     limits = new int[targetCount];
     stringStarts = new int[targetCount];
@@ -72,7 +72,6 @@ final class BlockWriter {
     int rowCount = packed.rowCount();
     if (blockBytes == 0) {
       resizeRegions(MIN_BLOCK_BYTES);
-      output.confirmBlockBytes(blockBytes);
     }
     if (positions.length < rowCount) {
       positions = new int[Math.max(rowCount, positions.length * 2)];
@@ -92,7 +91,7 @@ final class BlockWriter {
     }
   }
 
-  /** Emits the remaining rows. Writers start at different targets, to use all links evenly. */
+  /** Emits the remaining rows. Writers start at different targets, to load all links evenly. */
   void finish() {
     for (int i = 0; i < cursors.length; i++) {
       int target = (getFirstTarget() + i) % cursors.length;
@@ -185,14 +184,14 @@ final class BlockWriter {
   }
 
   /**
-   * Ends the next blocks between half full and full. Uniform keys would otherwise fill all blocks
-   * at the same moment, and leave the link idle until then.
+   * Ends the next blocks at evenly spread sizes. Uniform keys would otherwise fill all blocks at
+   * the same moment, and leave the link idle until then.
    */
   private void staggerLimits() {
     for (int i = 0; i < cursors.length; i++) {
       int target = (getFirstTarget() + i) % cursors.length;
       long freeBytes = (long) limits[target] - cursors[target];
-      limits[target] -= (int) (freeBytes / 2 * (cursors.length - 1 - i) / cursors.length);
+      limits[target] = cursors[target] + (int) (freeBytes * (i + 1) / cursors.length);
     }
   }
 

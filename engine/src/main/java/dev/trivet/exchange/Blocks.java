@@ -13,8 +13,8 @@ import java.nio.ByteOrder;
  *   <li>its length, its row count, and its address, as ints. The address is the worker that wrote
  *       it in a broadcast, and its receiving task otherwise;
  *   <li>for each row, the used bits of its words, rounded up to whole bytes;
- *   <li>padding, so that a reader may read a long at any byte of a row;
- *   <li>the {@link StringRegion}, which has the first row's strings at its end.
+ *   <li>padding, so that a reader may load a long at any byte of a row;
+ *   <li>the {@link StringSection}, which has the first row's strings at its end.
  * </ol>
  *
  * <p>A negative row count marks the form of {@link BlockCompression}.

@@ -7,16 +7,9 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 
-/**
- * Sends every task's rows to every worker, over a tree or an all-gather {@link ForwardingGraph}.
- */
-final class BroadcastExchange implements Exchange, Forwarder.Distributor {
-  private static final int RADIX = 4;
-  private static final int MIN_WINDOW = 4;
-  private static final int MAX_WINDOW = 32;
-
-  /** Windows beyond the minimum take at most this part of the budget. */
-  private static final int BUDGET_DIVISOR = 16;
+/** Sends every task's rows to every worker, over a tree or an all-gather {@link RelayGraph}. */
+final class BroadcastExchange implements Exchange, Relay.Distributor {
+  static final int WINDOW = 4;
 
   /** The size up to which a tree's inner workers send their copies in a negligible time. */
   private static final long MAX_TREE_BYTES = 16 << 10;
@@ -26,51 +19,34 @@ final class BroadcastExchange implements Exchange, Forwarder.Distributor {
   private final RowLayout layout;
   private final boolean usesTree;
   private final Inbox inbox;
-  private final Forwarder forwarder;
+  private final Relay relay;
   private long deliveredCount;
 
-  BroadcastExchange(
-      Attempt attempt, MessageSender messageSender, ExchangeSpec spec, long estimatedBytes) {
+  BroadcastExchange(Attempt attempt, Messenger messenger, ExchangeSpec spec, long estimatedBytes) {
     this.attempt = attempt;
     exchangeId = spec.id();
     layout = new RowLayout(spec.fields());
     usesTree = estimatedBytes <= MAX_TREE_BYTES;
     int workerCount = attempt.getWorkerIds().size();
-    long budgetBytes = attempt.getBudgets().windows().getTotalBytes();
-    ForwardingGraph graph =
+    RelayGraph graph =
         usesTree
-            ? ForwardingGraph.createTree(workerCount, attempt.getLocalWorker())
-            : ForwardingGraph.createAllGather(
-                workerCount, attempt.getLocalWorker(), attempt.getOptions().broadcastRadix());
+            ? RelayGraph.createTree(workerCount, attempt.getLocalWorker())
+            : RelayGraph.createAllGather(workerCount, attempt.getLocalWorker());
     inbox = new Inbox(attempt.createSignal(), 1, () -> {});
-    int window = getWindow(budgetBytes, graph.outputs().size());
-    forwarder = new Forwarder(attempt, messageSender, exchangeId, graph, window, this);
-  }
-
-  /** All edges are direct if the budget has their windows, since three may not fill a link. */
-  static int getRadix(long budgetBytes, int workerCount) {
-    return getWindow(budgetBytes, workerCount) > MIN_WINDOW ? Math.max(RADIX, workerCount) : RADIX;
-  }
-
-  /** Returns the messages in flight on an edge. */
-  static int getWindow(long budgetBytes, int edgeCount) {
-    return Math.clamp(
-        budgetBytes / BUDGET_DIVISOR / Math.max(1, edgeCount) / BlockWriter.MAX_BLOCK_BYTES,
-        MIN_WINDOW,
-        MAX_WINDOW);
+    relay = new Relay(attempt, messenger, exchangeId, graph, WINDOW, this);
   }
 
   @Override
   public List<BatchSink> openSenders(int task) {
-    return attempt.createLanes(lane -> openSender(forwarder.getLaneInput(task, lane)));
+    return attempt.createLanes(lane -> openSender(relay.getLaneInput(task, lane)));
   }
 
-  private BatchSink openSender(Forwarder.LaneInput input) {
+  private BatchSink openSender(Relay.LaneInput input) {
     BlockWriter.Output output =
         new BlockWriter.Output() {
           @Override
           public int acquireBlockBytes(int requestedBytes) {
-            return Math.min(requestedBytes, forwarder.acquireMessageBytes());
+            return Math.min(requestedBytes, relay.acquireMessageBytes());
           }
 
           @Override
@@ -90,7 +66,7 @@ final class BroadcastExchange implements Exchange, Forwarder.Distributor {
 
   @Override
   public Map<Integer, Channel> getChannels() {
-    return Map.of(exchangeId, forwarder);
+    return Map.of(exchangeId, relay);
   }
 
   @Override
@@ -100,22 +76,22 @@ final class BroadcastExchange implements Exchange, Forwarder.Distributor {
 
   @Override
   public boolean isComplete() {
-    return forwarder.isComplete();
+    return relay.isComplete();
   }
 
   @Override
-  public void distributeBlocks(byte[] payload, List<ForwardingGraph.Edge> edges) {
+  public void distributeBlocks(byte[] payload, List<RelayGraph.Edge> edges) {
     ByteBuffer blocks = Blocks.wrap(payload);
     for (int offset = 0; offset < payload.length; offset += Blocks.getLength(blocks, offset)) {
-      for (ForwardingGraph.Edge edge : edges) {
+      for (RelayGraph.Edge edge : edges) {
         if (usesTree || isBeforeOrigin(edge.worker(), Blocks.getAddress(blocks, offset))) {
-          forwarder.forwardBlocks(edge.worker(), payload, offset, Blocks.getLength(blocks, offset));
+          relay.forwardBlocks(edge.worker(), payload, offset, Blocks.getLength(blocks, offset));
         }
       }
     }
     if (payload.length > 0) {
       deliveredCount++;
-      forwarder.deliverBlocks(inbox, payload);
+      relay.deliverBlocks(inbox, payload);
     }
   }
 

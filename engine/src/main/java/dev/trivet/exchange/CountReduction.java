@@ -1,6 +1,5 @@
 package dev.trivet.exchange;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -11,24 +10,22 @@ import java.util.function.Consumer;
 final class CountReduction {
   private static final int FAN_OUT = 16;
 
-  private final MessageSender messageSender;
-  private final MessageSender.Stream stream;
+  private final Messenger messenger;
+  private final Messenger.Stream stream;
   private final int worker;
   private final WorkerTree tree;
   private final int[] children;
   private int[] sums = new int[0];
   private final Consumer<int[]> onTotals;
-
-  @GuardedBy("this")
   private int missingCount;
 
   CountReduction(
       Attempt attempt,
-      MessageSender messageSender,
-      MessageSender.Stream stream,
+      Messenger messenger,
+      Messenger.Stream stream,
       int localSourceCount,
       Consumer<int[]> onTotals) {
-    this.messageSender = messageSender;
+    this.messenger = messenger;
     this.stream = stream;
     this.onTotals = onTotals;
     worker = attempt.getLocalWorker();
@@ -52,7 +49,7 @@ final class CountReduction {
     if (worker == 0) {
       publishTotals(message);
     } else {
-      messageSender.sendControl(tree.getParent(worker), Header.Kind.COUNTS, stream, message);
+      messenger.sendControl(tree.getParent(worker), Header.Kind.COUNTS, stream, message);
     }
   }
 
@@ -66,7 +63,7 @@ final class CountReduction {
 
   private void publishTotals(int[] totals) {
     for (int child : children) {
-      messageSender.sendControl(child, Header.Kind.COUNTS, stream, totals);
+      messenger.sendControl(child, Header.Kind.COUNTS, stream, totals);
     }
     onTotals.accept(totals);
   }

@@ -11,14 +11,12 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Takes a partitioned exchange's blocks to their tasks in one hop, over one stream from every task
  * to every task that can receive rows. A task's lanes share its streams.
  *
- * <p>A first {@link CountReduction} ends the streams. After a large exchange, a second tells the
- * senders that all receivers are empty, so that they can release their windows. After a small one
- * they release them at once, and the receivers charge what they have not read to their pools.
+ * <p>A first {@link CountReduction} ends the streams. If they carried more than a reserve, a second
+ * tells the senders that all receivers are empty, so that they can release their windows.
  */
 final class DirectRoute implements Channel {
   private static final int END_ROUND = 0;
   private static final int DRAIN_ROUND = 1;
-  private static final int MAX_UNDRAINED_BYTES_PER_TARGET = 2 * BufferBudget.RESERVE_BYTES;
 
   /** The blocks of one local lane. Only that lane's thread sends. */
   final class LaneOutput {
@@ -26,7 +24,7 @@ final class DirectRoute implements Channel {
     private final int writer;
     private final Signal grantSignal = attempt.createSignal();
 
-    /** The messages for each target, and last their bytes, up to the largest int. */
+    /** The messages for each target, and last their bytes, up to just above a reserve. */
     private final int[] sentCounts = new int[targetCount + 1];
 
     private Admission admission = Admission.BLOCKED;
@@ -72,14 +70,14 @@ final class DirectRoute implements Channel {
           () -> (admission = windows.admitBlock(streamIndex, block.length)) != Admission.BLOCKED);
       sentCounts[target]++;
       sentCounts[targetCount] =
-          (int) Math.min((long) sentCounts[targetCount] + block.length, Integer.MAX_VALUE);
-      MessageSender.Stream stream = new MessageSender.Stream(channelId, task, target);
+          Math.min(sentCounts[targetCount] + block.length, BufferBudget.RESERVE_BYTES + 1);
+      Messenger.Stream stream = new Messenger.Stream(channelId, task, target);
       if (admission == Admission.UNCOVERED) {
         sendWithGrant(stream, block);
       } else if (attempt.isLocalTask(target)) {
         getInbox(target).add(block, () -> windows.addCredit(streamIndex, block.length));
       } else {
-        messageSender.sendRows(attempt.getTaskWorker(target), stream, 0, creditBatchSize, block);
+        messenger.sendRows(attempt.getTaskWorker(target), stream, 0, creditBatchSize, block);
       }
     }
 
@@ -89,7 +87,7 @@ final class DirectRoute implements Channel {
       endReduction.addCounts(sentCounts);
     }
 
-    private void sendWithGrant(MessageSender.Stream stream, byte[] block) {
+    private void sendWithGrant(Messenger.Stream stream, byte[] block) {
       int worker = attempt.getTaskWorker(stream.target());
       granted = false;
       if (worker == attempt.getLocalWorker()) {
@@ -97,10 +95,10 @@ final class DirectRoute implements Channel {
         grantSignal.await(() -> granted);
         addGrantedBlock(stream.target(), block);
       } else {
-        messageSender.sendControl(
+        messenger.sendControl(
             worker, Header.Kind.REQUEST, stream, new int[] {writer, block.length});
         grantSignal.await(() -> granted);
-        messageSender.sendRows(worker, stream, 0, Header.GRANTED, block);
+        messenger.sendRows(worker, stream, 0, Header.GRANTED, block);
       }
     }
 
@@ -111,14 +109,13 @@ final class DirectRoute implements Channel {
   }
 
   private final Attempt attempt;
-  private final MessageSender messageSender;
+  private final Messenger messenger;
   private final int channelId;
   private final int targetCount;
   private final Map<Integer, Inbox> inboxes;
   private final Signal signal;
   private final StreamWindows windows;
-  private final ReceiveReserve reserve;
-  private final OverflowMemory.Share unreadOverflow;
+  private final ReceiveReserve reserve = new ReceiveReserve();
   private final LaneOutput[] outputs;
   private final AtomicInteger openLaneCount;
   private final CountReduction endReduction;
@@ -128,18 +125,16 @@ final class DirectRoute implements Channel {
 
   DirectRoute(
       Attempt attempt,
-      MessageSender messageSender,
+      Messenger messenger,
       int channelId,
       int targetCount,
       Map<Integer, Inbox> inboxes) {
     this.attempt = attempt;
-    this.messageSender = messageSender;
+    this.messenger = messenger;
     this.channelId = channelId;
     this.targetCount = targetCount;
     this.inboxes = inboxes;
     signal = attempt.createSignal();
-    reserve = new ReceiveReserve(attempt.createOverflowShare());
-    unreadOverflow = attempt.createOverflowShare();
     int[] localTasks = attempt.getLocalTasks();
     outputs = new LaneOutput[localTasks.length * attempt.getLaneCount()];
     for (int writer = 0; writer < outputs.length; writer++) {
@@ -154,15 +149,15 @@ final class DirectRoute implements Channel {
     endReduction =
         new CountReduction(
             attempt,
-            messageSender,
-            new MessageSender.Stream(channelId, attempt.getLocalWorker(), END_ROUND),
+            messenger,
+            new Messenger.Stream(channelId, attempt.getLocalWorker(), END_ROUND),
             outputs.length,
             this::onTotals);
     drainReduction =
         new CountReduction(
             attempt,
-            messageSender,
-            new MessageSender.Stream(channelId, attempt.getLocalWorker(), DRAIN_ROUND),
+            messenger,
+            new Messenger.Stream(channelId, attempt.getLocalWorker(), DRAIN_ROUND),
             1,
             _ -> releaseWindows());
   }
@@ -190,7 +185,6 @@ final class DirectRoute implements Channel {
 
   /** Call when one of the inboxes has ended. */
   void checkCompletion() {
-    chargeUnreadBlocks();
     if (hasReceivedAll()) {
       if (mustReportDrain.getAndSet(false)) {
         drainReduction.addCounts(new int[0]);
@@ -215,16 +209,7 @@ final class DirectRoute implements Channel {
     } else {
       int worker = attempt.getTaskWorker(header.source());
       getInbox(header.target())
-          .add(payload, () -> messageSender.returnCredit(worker, header, payload.length));
-      chargeUnreadBlocks();
-    }
-  }
-
-  private void chargeUnreadBlocks() {
-    if (released) {
-      synchronized (unreadOverflow) {
-        unreadOverflow.setBytes(inboxes.values().stream().mapToLong(Inbox::getQueuedBytes).sum());
-      }
+          .add(payload, () -> messenger.returnCredit(worker, header, payload.length));
     }
   }
 
@@ -233,15 +218,15 @@ final class DirectRoute implements Channel {
   }
 
   private void sendGrant(Header request) {
-    messageSender.sendControl(
+    messenger.sendControl(
         attempt.getTaskWorker(request.source()),
         Header.Kind.GRANT,
-        new MessageSender.Stream(channelId, request.source(), request.target()),
+        new Messenger.Stream(channelId, request.source(), request.target()),
         request.values());
   }
 
   private void onTotals(int[] totals) {
-    if (totals.length > 0 && totals[targetCount] / targetCount > MAX_UNDRAINED_BYTES_PER_TARGET) {
+    if (totals.length > 0 && totals[targetCount] > BufferBudget.RESERVE_BYTES) {
       mustReportDrain.set(true);
     } else {
       releaseWindows();

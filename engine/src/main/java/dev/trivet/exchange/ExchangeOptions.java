@@ -7,12 +7,7 @@ package dev.trivet.exchange;
  * @param batchRowCount the size of the batches that receivers return
  * @param minDirectBlockBytes smaller blocks travel in two hops; 0 for one hop only
  * @param compressesBlocks whether senders spend CPU time to save link time
- * @param broadcastRadix the radix of every all-gather
  * @param laneCount the senders and the receivers of each of this worker's tasks
  */
 public record ExchangeOptions(
-    int batchRowCount,
-    int minDirectBlockBytes,
-    boolean compressesBlocks,
-    int broadcastRadix,
-    int laneCount) {}
+    int batchRowCount, int minDirectBlockBytes, boolean compressesBlocks, int laneCount) {}

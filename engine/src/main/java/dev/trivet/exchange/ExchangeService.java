@@ -1,10 +1,10 @@
 package dev.trivet.exchange;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
+import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.io.scheduling.IoAccount;
+import dev.trivet.io.Transport;
 import dev.trivet.plan.TaskLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,8 +14,6 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.DoubleFunction;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's end of all exchanges: routes each incoming message to its fragment attempt. */
@@ -23,66 +21,24 @@ public final class ExchangeService {
   private static final int MAX_CLOSED_ATTEMPT_COUNT = 4096;
   private static final long EARLY_MESSAGE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
-  /** Leases may fill the memory pool up to here. Operators need the rest in order to spill. */
-  private static final double MAX_BORROWED_POOL_FRACTION = 0.85;
-
   private record EarlyMessage(String sourceNodeId, byte[] header, byte[] payload) {}
 
   /** What arrived before its attempt was opened here. The senders' credits bound it. */
-  private final class EarlyArrivals {
-    final IoAccount account = new IoAccount();
-    final List<EarlyMessage> messages = new ArrayList<>();
-    @Nullable TrivetException failure;
-    final OverflowMemory overflow =
-        new OverflowMemory(createReservation.apply(1), error -> failure = error);
-
-    void addMessage(EarlyMessage message) {
-      if (failure == null) {
-        messages.add(message);
-        if (message.payload.length > BlockWriter.MAX_BLOCK_BYTES) {
-          overflow.addBytes(message.payload.length);
-        }
-      }
-    }
-  }
+  private record EarlyArrivals(IoAccount account, List<EarlyMessage> messages) {}
 
   private final Transport transport;
   private final Budgets budgets;
-  private final DoubleFunction<LongPredicate> createReservation;
   private final Map<Long, FragmentExchanges> openAttempts = new ConcurrentHashMap<>();
-
-  @GuardedBy("this")
   private final Map<Long, EarlyArrivals> earlyArrivals = new HashMap<>();
-
-  @GuardedBy("this")
   private final SequencedSet<Long> closedAttemptIds = new LinkedHashSet<>();
 
-  /**
-   * Creates the service. {@code createReservation} returns a function that resizes a new working
-   * set in the memory pool without blocking, and tells whether it fits the given fraction of the
-   * pool.
-   */
-  public ExchangeService(
-      Transport transport, Sizing sizing, DoubleFunction<LongPredicate> createReservation) {
-    this(
-        transport,
-        sizing.getExchangeBlockBudgetBytes(),
-        sizing.getExchangeWindowBudgetBytes(),
-        createReservation);
+  public ExchangeService(Transport transport, Sizing sizing) {
+    this(transport, sizing.getExchangeBlockBudgetBytes(), sizing.getExchangeWindowBudgetBytes());
   }
 
-  ExchangeService(
-      Transport transport,
-      long blockBudgetBytes,
-      long windowBudgetBytes,
-      DoubleFunction<LongPredicate> createReservation) {
-    this.createReservation = createReservation;
+  ExchangeService(Transport transport, long blockBudgetBytes, long windowBudgetBytes) {
     this.transport = transport;
-    budgets =
-        new Budgets(
-            new BufferBudget(blockBudgetBytes, createReservation.apply(MAX_BORROWED_POOL_FRACTION)),
-            new BufferBudget(
-                windowBudgetBytes, createReservation.apply(MAX_BORROWED_POOL_FRACTION)));
+    budgets = new Budgets(new BufferBudget(blockBudgetBytes), new BufferBudget(windowBudgetBytes));
     transport.addDisconnectListener(this::failAttempts);
     transport.setMessageHandler(
         new Transport.MessageHandler() {
@@ -109,9 +65,7 @@ public final class ExchangeService {
       List<ExchangeSpec> specs,
       ExchangeOptions options,
       IoAccount account) {
-    Attempt attempt =
-        new Attempt(
-            transport, attemptId, layout, budgets, options, account, createReservation.apply(1));
+    Attempt attempt = new Attempt(transport, attemptId, layout, budgets, options, account);
     FragmentExchanges exchanges =
         new FragmentExchanges(attempt, specs, () -> closeAttempt(attemptId));
     EarlyArrivals arrivals;
@@ -123,10 +77,6 @@ public final class ExchangeService {
       arrivals = earlyArrivals.remove(attemptId);
     }
     if (arrivals != null) {
-      arrivals.overflow.close();
-      if (arrivals.failure != null) {
-        attempt.fail(arrivals.failure);
-      }
       arrivals.account.mergeInto(account);
       arrivals.messages.forEach(message -> deliverMessage(exchanges, message));
     }
@@ -167,7 +117,7 @@ public final class ExchangeService {
       synchronized (this) {
         EarlyArrivals arrivals = findEarlyArrivals(attemptId);
         if (arrivals != null) {
-          arrivals.addMessage(message);
+          arrivals.messages.add(message);
         }
         exchanges = openAttempts.get(attemptId);
       }
@@ -189,18 +139,15 @@ public final class ExchangeService {
     return earlyArrivals.computeIfAbsent(
         attemptId,
         _ -> {
-          transport
-              .getClock()
+          Clock.getSystemClock()
               .schedule(EARLY_MESSAGE_TIMEOUT_NANOS, () -> expireEarlyArrivals(attemptId));
-          return new EarlyArrivals();
+          return new EarlyArrivals(new IoAccount(), new ArrayList<>());
         });
   }
 
   /** Closes the attempt too, so that a late {@link #open} fails and does not miss rows. */
   private synchronized void expireEarlyArrivals(long attemptId) {
-    EarlyArrivals arrivals = earlyArrivals.remove(attemptId);
-    if (arrivals != null) {
-      arrivals.overflow.close();
+    if (earlyArrivals.remove(attemptId) != null) {
       closeAttempt(attemptId);
     }
   }

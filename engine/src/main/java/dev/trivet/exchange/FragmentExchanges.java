@@ -6,7 +6,7 @@ import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.scheduling.IoAccount;
+import dev.trivet.io.IoAccount;
 import dev.trivet.plan.Routing;
 import java.util.HashMap;
 import java.util.List;
@@ -27,13 +27,13 @@ public final class FragmentExchanges implements AutoCloseable {
   FragmentExchanges(Attempt attempt, List<ExchangeSpec> specs, Runnable onClose) {
     this.attempt = attempt;
     this.onClose = onClose;
-    MessageSender messageSender = new MessageSender(attempt);
+    Messenger messenger = new Messenger(attempt);
     for (ExchangeSpec spec : specs) {
       exchanges.put(
           spec.id(),
           spec.routing() instanceof Routing.Broadcast broadcast
-              ? new BroadcastExchange(attempt, messageSender, spec, broadcast.estimatedBytes())
-              : new PartitionedExchange(attempt, messageSender, spec));
+              ? new BroadcastExchange(attempt, messenger, spec, broadcast.estimatedBytes())
+              : new PartitionedExchange(attempt, messenger, spec));
     }
     exchanges.values().forEach(exchange -> channels.putAll(exchange.getChannels()));
   }
@@ -56,7 +56,7 @@ public final class FragmentExchanges implements AutoCloseable {
 
   /**
    * Ends normally, after all local senders have finished: discards unread rows, and waits until no
-   * other worker depends on this one for rows, credits or forwarding.
+   * other worker depends on this one for rows, credits or relaying.
    */
   public void finish() {
     exchanges.values().forEach(Exchange::discardInput);
@@ -73,7 +73,7 @@ public final class FragmentExchanges implements AutoCloseable {
   public void close() {
     onClose.run();
     attempt.fail(new TrivetException(SqlState.QUERY_CANCELED, "the fragment was aborted"));
-    attempt.releaseMemory();
+    attempt.closeLeases();
   }
 
   IoAccount getAccount() {
@@ -81,14 +81,11 @@ public final class FragmentExchanges implements AutoCloseable {
   }
 
   void onMessage(String sourceNodeId, byte[] encodedHeader, byte[] payload) {
-    if (attempt.hasFailed()) {
-      return;
-    }
     try {
       Header header = Header.decode(encodedHeader);
       int[] values = header.values();
       if (header.hasCredits()) {
-        for (int i = 0; i < values.length; i += MessageSender.CREDIT_LENGTH) {
+        for (int i = 0; i < values.length; i += Messenger.CREDIT_LENGTH) {
           getChannel(values[i]).onCredit(values[i + 1], values[i + 2], values[i + 3]);
         }
       }

@@ -10,34 +10,33 @@ import java.util.Map;
  * Takes a partitioned exchange's small blocks to their tasks over a {@link WorkerGrid}. They cross
  * two links, but share their messages with the blocks of other tasks.
  */
-final class GridRoute implements Forwarder.Distributor {
+final class GridRoute implements Relay.Distributor {
   private final Attempt attempt;
   private final WorkerGrid grid;
   private final Map<Integer, Inbox> inboxes;
   private final Map<Integer, Integer> deliveredCounts = new HashMap<>();
-  private final Forwarder forwarder;
+  private final Relay relay;
 
-  GridRoute(
-      Attempt attempt, MessageSender messageSender, int channelId, Map<Integer, Inbox> inboxes) {
+  GridRoute(Attempt attempt, Messenger messenger, int channelId, Map<Integer, Inbox> inboxes) {
     this.attempt = attempt;
     this.inboxes = inboxes;
     grid = new WorkerGrid(attempt.getWorkerIds().size());
-    forwarder =
-        new Forwarder(
+    relay =
+        new Relay(
             attempt,
-            messageSender,
+            messenger,
             channelId,
             grid.createGraph(attempt.getLocalWorker()),
-            MessageSender.MIN_WINDOW,
+            Messenger.MIN_WINDOW,
             this);
   }
 
-  Forwarder getForwarder() {
-    return forwarder;
+  Relay getRelay() {
+    return relay;
   }
 
   @Override
-  public void distributeBlocks(byte[] payload, List<ForwardingGraph.Edge> edges) {
+  public void distributeBlocks(byte[] payload, List<RelayGraph.Edge> edges) {
     ByteBuffer blocks = Blocks.wrap(payload);
     for (int start = 0, end = 0; start < payload.length; start = end) {
       int task = Blocks.getAddress(blocks, start);
@@ -47,10 +46,10 @@ final class GridRoute implements Forwarder.Distributor {
       Inbox inbox = inboxes.get(task);
       if (inbox == null) {
         int worker = grid.getNextWorker(attempt.getLocalWorker(), attempt.getTaskWorker(task));
-        forwarder.forwardBlocks(worker, payload, start, end - start);
+        relay.forwardBlocks(worker, payload, start, end - start);
       } else {
         deliveredCounts.merge(task, 1, Integer::sum);
-        forwarder.deliverBlocks(
+        relay.deliverBlocks(
             inbox,
             end - start == payload.length ? payload : Arrays.copyOfRange(payload, start, end));
       }

@@ -5,11 +5,9 @@ import java.nio.ByteBuffer;
 /**
  * The header of an exchange message.
  *
- * @param source the sending task, or for a forwarder or counts the sending worker
- * @param target the receiving task, or for a forwarder the receiving worker, or for counts their
- *     round
- * @param finalCount on the last message of a forwarder's edge, the edge's message count; otherwise
- *     0
+ * @param source the sending task, or for a relay or counts the sending worker
+ * @param target the receiving task, or for a relay the receiving worker, or for counts their round
+ * @param finalCount on the last message of a relay's edge, the edge's message count; otherwise 0
  * @param creditBatchSize how many of the stream's credits may wait for a message to ride on; or
  *     {@link #NO_CREDIT} or {@link #GRANTED}
  * @param values see {@link Kind}
@@ -32,7 +30,7 @@ record Header(
   private static final int FIXED_BYTES = 2 + 4 * Integer.BYTES;
 
   enum Kind {
-    /** Blocks. The values are credits (see {@link MessageSender}). */
+    /** Blocks. The values are credits (see {@link Messenger}). */
     ROWS,
     CREDITS,
     /** The values are the sums of a {@link CountReduction}. */

@@ -1,6 +1,5 @@
 package dev.trivet.exchange;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -11,22 +10,10 @@ final class Inbox {
 
   private final Signal signal;
   private final Runnable onEnd;
-
-  @GuardedBy("this")
   private final Queue<Entry> entries = new ArrayDeque<>();
-
-  @GuardedBy("this")
-  private long queuedBytes;
-
-  @GuardedBy("this")
   private long addedCount;
-
-  @GuardedBy("this")
   private long totalCount;
-
-  @GuardedBy("this")
   private int openSourceCount;
-
   private volatile boolean discarding;
 
   /** Creates an inbox. {@code onEnd} runs at least once after its last payload is released. */
@@ -44,7 +31,6 @@ final class Inbox {
       queued = !discarding;
       if (queued) {
         entries.add(new Entry(payload, onRelease));
-        queuedBytes += payload.length;
       }
     }
     if (queued) {
@@ -82,10 +68,6 @@ final class Inbox {
     }
   }
 
-  synchronized long getQueuedBytes() {
-    return queuedBytes;
-  }
-
   boolean isDiscarding() {
     return discarding;
   }
@@ -110,7 +92,6 @@ final class Inbox {
     Entry entry;
     synchronized (this) {
       entry = entries.poll();
-      queuedBytes -= entry == null ? 0 : entry.payload.length;
     }
     if (entry != null) {
       entry.onRelease.run();

@@ -14,8 +14,9 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Repartitions rows among the lanes of one task. Equal keys, NULLs too, reach one lane. One
- * sender's rows keep their order. Senders and receivers block, so they need different threads.
+ * Repartitions rows among the lanes of one task. Equal keys, NULLs too, reach one lane, and without
+ * keys all rows reach lane 0. One sender's rows keep their order. Senders and receivers block, so
+ * they need different threads.
  */
 public final class LocalExchange {
   /** A sender's blocks together stay in its core's cache. */
@@ -40,11 +41,11 @@ public final class LocalExchange {
     this.keyIndexes = keyIndexes;
     this.batchRowCount = batchRowCount;
     layout = new RowLayout(fields);
-
-    blockBytes = Math.min(MAX_BLOCK_BYTES, SENDER_BUFFER_BYTES / laneCount);
-    inboxes = new Inbox[laneCount];
+    int targetCount = keyIndexes.length == 0 ? 1 : laneCount;
+    blockBytes = Math.min(MAX_BLOCK_BYTES, SENDER_BUFFER_BYTES / targetCount);
+    inboxes = new Inbox[targetCount];
     Arrays.setAll(inboxes, _ -> new Inbox(new Signal(() -> {}), laneCount, () -> {}));
-    freeBlockCounts = new Semaphore[laneCount];
+    freeBlockCounts = new Semaphore[targetCount];
     Arrays.setAll(freeBlockCounts, _ -> new Semaphore(2 * SENDER_BUFFER_BYTES / blockBytes));
   }
 
@@ -55,7 +56,9 @@ public final class LocalExchange {
 
   /** Opens one lane's output. Closing it early discards its remaining rows. */
   public BatchReader openReceiver(int lane) {
-    return BlockReader.openReaders(layout, batchRowCount, inboxes[lane], 1).getFirst();
+    return lane < inboxes.length
+        ? BlockReader.openReaders(layout, batchRowCount, inboxes[lane], 1).getFirst()
+        : () -> null;
   }
 
   private final class LaneSender implements BatchSink, BlockWriter.Output {
@@ -74,7 +77,9 @@ public final class LocalExchange {
       if (targets.length < batch.rowCount()) {
         targets = new int[Math.max(batch.rowCount(), targets.length * 2)];
       }
-      assignLanes(hasher.hash(batch), inboxes.length, targets, batch.rowCount());
+      if (inboxes.length > 1) {
+        assignLanes(hasher.hash(batch), inboxes.length, targets, batch.rowCount());
+      }
       writer.appendRows(packer.pack(batch), targets);
     }
 

@@ -17,9 +17,8 @@ final class PartitionedExchange implements Exchange {
   /** Sizes one lane's blocks by both budgets, and chooses the route of each. */
   private final class LaneOutput implements BlockWriter.Output {
     private final BufferBudget.Lease lease = attempt.createLease(attempt.getBudgets().blocks());
-    private final OverflowMemory.Share overflow = attempt.createOverflowShare();
     private final DirectRoute.LaneOutput directOutput;
-    private final Forwarder.@Nullable LaneInput gridInput;
+    private final Relay.@Nullable LaneInput gridInput;
     private long emittedCount;
     private int blockBytes = BlockWriter.MIN_BLOCK_BYTES;
 
@@ -28,7 +27,7 @@ final class PartitionedExchange implements Exchange {
 
     LaneOutput(int task, int lane) {
       directOutput = directRoute.getLaneOutput(task, lane);
-      gridInput = gridForwarder == null ? null : gridForwarder.getLaneInput(task, lane);
+      gridInput = gridRelay == null ? null : gridRelay.getLaneInput(task, lane);
     }
 
     @Override
@@ -45,8 +44,7 @@ final class PartitionedExchange implements Exchange {
     public void confirmBlockBytes(int newBlockBytes) {
       boolean leavesDirectRoute = isSmall(newBlockBytes) && !isSmall(blockBytes);
       blockBytes = newBlockBytes;
-      long bytes = (long) blockBytes * targetCount;
-      overflow.setBytes(bytes - lease.trimBytes(bytes));
+      var _ = lease.trimBytes((long) blockBytes * targetCount);
       if (leavesDirectRoute) {
         directOutput.requestCredits();
       }
@@ -59,7 +57,6 @@ final class PartitionedExchange implements Exchange {
       emittedCount++;
       if (isLast) {
         setDirect(false, LAST_BLOCKS_BUDGET_FRACTION);
-        lease.close(); // The last blocks take their memory along, to the grid or the windows.
       }
       // Only the direct route limits the number of oversized rows.
       if (gridInput != null
@@ -74,7 +71,6 @@ final class PartitionedExchange implements Exchange {
 
     void finish() {
       lease.close();
-      overflow.setBytes(0);
       countWideSenders(-1);
       directOutput.finish();
       if (gridInput != null) {
@@ -95,7 +91,8 @@ final class PartitionedExchange implements Exchange {
               attempt.getOpenWideSenderCount().get(),
               1,
               MAX_START_SHARER_COUNT * attempt.getLocalTasks().length * attempt.getLaneCount());
-      return attempt.getBudgets().blocks().getTotalBytes() / senderCount;
+      return (long) (attempt.getBudgets().blocks().getTotalBytes() * BufferBudget.SHARED_FRACTION)
+          / senderCount;
     }
 
     private int useGrid(int allowedBytes) {
@@ -110,8 +107,8 @@ final class PartitionedExchange implements Exchange {
     }
 
     private void setDirect(boolean direct, double gridBudgetFraction) {
-      if (gridForwarder != null && direct != isDirect) {
-        gridForwarder.limitLease(gridBudgetFraction);
+      if (gridRelay != null && direct != isDirect) {
+        gridRelay.limitLease(gridBudgetFraction);
       }
       isDirect = direct;
     }
@@ -137,19 +134,19 @@ final class PartitionedExchange implements Exchange {
   private final int sharedBlockBytes;
   private final Map<Integer, Inbox> inboxes = new HashMap<>();
   private final DirectRoute directRoute;
-  private final @Nullable Forwarder gridForwarder;
+  private final @Nullable Relay gridRelay;
 
-  PartitionedExchange(Attempt attempt, MessageSender messageSender, ExchangeSpec spec) {
+  PartitionedExchange(Attempt attempt, Messenger messenger, ExchangeSpec spec) {
     this.attempt = attempt;
     this.spec = spec;
     layout = new RowLayout(spec.fields());
-    targetCount = spec.routing().countTargets(attempt.getLayout().getTaskCount());
+    targetCount = Router.getTargetCount(spec.routing(), attempt.getLayout());
     minDirectBlockBytes =
         Routing.hasFullMesh(attempt.getWorkerIds().size(), attempt.getLaneCount())
             ? attempt.getOptions().minDirectBlockBytes()
             : Integer.MAX_VALUE;
     sharedBlockBytes = spec.sharerCount() == 0 ? 0 : computeSharedBlockBytes();
-    directRoute = new DirectRoute(attempt, messageSender, spec.id(), targetCount, inboxes);
+    directRoute = new DirectRoute(attempt, messenger, spec.id(), targetCount, inboxes);
     boolean usesGrid =
         attempt.getOptions().minDirectBlockBytes() > 0
             && new WorkerGrid(attempt.getWorkerIds().size())
@@ -161,8 +158,7 @@ final class PartitionedExchange implements Exchange {
             new Inbox(attempt.createSignal(), usesGrid ? 2 : 1, directRoute::checkCompletion));
       }
     }
-    gridForwarder =
-        usesGrid ? new GridRoute(attempt, messageSender, ~spec.id(), inboxes).getForwarder() : null;
+    gridRelay = usesGrid ? new GridRoute(attempt, messenger, ~spec.id(), inboxes).getRelay() : null;
   }
 
   /**
@@ -189,9 +185,9 @@ final class PartitionedExchange implements Exchange {
 
   @Override
   public Map<Integer, Channel> getChannels() {
-    return gridForwarder == null
+    return gridRelay == null
         ? Map.of(spec.id(), directRoute)
-        : Map.of(spec.id(), directRoute, ~spec.id(), gridForwarder);
+        : Map.of(spec.id(), directRoute, ~spec.id(), gridRelay);
   }
 
   @Override
@@ -201,7 +197,7 @@ final class PartitionedExchange implements Exchange {
 
   @Override
   public boolean isComplete() {
-    return directRoute.isComplete() && (gridForwarder == null || gridForwarder.isComplete());
+    return directRoute.isComplete() && (gridRelay == null || gridRelay.isComplete());
   }
 
   private void countWideSenders(int delta) {
@@ -214,7 +210,7 @@ final class PartitionedExchange implements Exchange {
     Budgets budgets = attempt.getBudgets();
     long blockCount = (long) attempt.getLocalTasks().length * attempt.getLaneCount() * targetCount;
     long messageCount =
-        (long) MessageSender.MIN_WINDOW
+        (long) Messenger.MIN_WINDOW
             * attempt.getLayout().getTaskCount()
             * attempt.countMaxTasksPerWorker(targetCount);
     long bytes =
@@ -222,7 +218,9 @@ final class PartitionedExchange implements Exchange {
             budgets.blocks().getTotalBytes() / blockCount,
             budgets.windows().getTotalBytes() / messageCount);
     return Math.clamp(
-        bytes / spec.sharerCount(), BlockWriter.MIN_BLOCK_BYTES, BlockWriter.MAX_BLOCK_BYTES);
+        (long) (bytes * BufferBudget.SHARED_FRACTION / spec.sharerCount()),
+        BlockWriter.MIN_BLOCK_BYTES,
+        BlockWriter.MAX_BLOCK_BYTES);
   }
 
   private BatchSink openSender(int task, int lane) {

@@ -1,6 +1,5 @@
 package dev.trivet.exchange;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -15,17 +14,8 @@ final class ReceiveReserve {
 
   private record Request(int bytes, Runnable onGrant) {}
 
-  @GuardedBy("this")
   private final Queue<Request> requests = new ArrayDeque<>(0);
-
-  private final OverflowMemory.Share overflow;
-
-  @GuardedBy("this")
   private long grantedBytes;
-
-  ReceiveReserve(OverflowMemory.Share overflow) {
-    this.overflow = overflow;
-  }
 
   synchronized void requestBytes(int bytes, Runnable onGrant) {
     requests.add(new Request(Math.max(bytes, MIN_GRANT_BYTES), onGrant));
@@ -37,16 +27,13 @@ final class ReceiveReserve {
     grantRequests();
   }
 
-  @GuardedBy("this")
   private void grantRequests() {
     while (!requests.isEmpty()
         && (grantedBytes == 0
             || grantedBytes + requests.element().bytes <= BufferBudget.RESERVE_BYTES)) {
       Request request = requests.remove();
       grantedBytes += request.bytes;
-      overflow.setBytes(grantedBytes);
       request.onGrant.run();
     }
-    overflow.setBytes(grantedBytes);
   }
 }

@@ -8,7 +8,7 @@ import dev.trivet.plan.Routing;
  * pipeline's input and output exchange share the budgets.
  */
 public record RoutePrediction(int messageBytes, int hopCount) {
-  private static final double BUDGET_SHARE = 0.5;
+  private static final double BUDGET_SHARE = BufferBudget.SHARED_FRACTION / 2;
 
   /** Predicts a repartition from {@code workerCount} workers of {@code sizing}. */
   public static RoutePrediction predictRepartition(
@@ -17,7 +17,7 @@ public record RoutePrediction(int messageBytes, int hopCount) {
         Math.min(
             divideBudget(sizing.getExchangeBlockBudgetBytes(), sizing.laneCount() * targetCount),
             divideBudget(
-                sizing.getExchangeWindowBudgetBytes(), MessageSender.MIN_WINDOW * workerCount));
+                sizing.getExchangeWindowBudgetBytes(), Messenger.MIN_WINDOW * workerCount));
     WorkerGrid grid = new WorkerGrid(workerCount);
     boolean isDirect =
         blockBytes >= PartitionedExchange.getMinFullBlockBytes(minDirectBlockBytes)
@@ -25,29 +25,21 @@ public record RoutePrediction(int messageBytes, int hopCount) {
     return isDirect || !grid.isWorthwhile((long) workerCount * targetCount)
         ? new RoutePrediction(blockBytes, 1)
         : new RoutePrediction(
-            predictForwardingBytes(sizing, grid.getEdgeCount(), MessageSender.MIN_WINDOW), 2);
+            predictRelayBytes(sizing, grid.getEdgeCount(), Messenger.MIN_WINDOW), 2);
   }
 
   /** Predicts an all-gather, in which every link carries one copy. */
   public static RoutePrediction predictBroadcast(Sizing sizing, int workerCount) {
-    long budgetBytes = sizing.getExchangeWindowBudgetBytes();
-    int radix = getBroadcastRadix(sizing, workerCount);
-    int edgeCount = ForwardingGraph.createAllGather(workerCount, 0, radix).outputs().size();
-    int window = BroadcastExchange.getWindow(budgetBytes, edgeCount);
-    return new RoutePrediction(predictForwardingBytes(sizing, edgeCount, window), 1);
+    int edgeCount = RelayGraph.createAllGather(workerCount, 0).outputs().size();
+    return new RoutePrediction(predictRelayBytes(sizing, edgeCount, BroadcastExchange.WINDOW), 1);
   }
 
-  /** Returns the radix of an all-gather among {@code workerCount} workers of {@code sizing}. */
-  public static int getBroadcastRadix(Sizing sizing, int workerCount) {
-    return BroadcastExchange.getRadix(sizing.getExchangeWindowBudgetBytes(), workerCount);
-  }
-
-  private static int predictForwardingBytes(Sizing sizing, int edgeCount, int window) {
+  private static int predictRelayBytes(Sizing sizing, int edgeCount, int window) {
     long budgetBytes = sizing.getExchangeWindowBudgetBytes();
     return Math.min(
-        Forwarder.getMaxMessageBytes(budgetBytes),
+        Relay.getMaxMessageBytes(budgetBytes),
         divideBudget(
-            budgetBytes, Forwarder.getLeasedMessageCount(edgeCount, window, sizing.laneCount())));
+            budgetBytes, Relay.getLeasedMessageCount(edgeCount, window, sizing.laneCount())));
   }
 
   private static int divideBudget(long budgetBytes, int blockCount) {

@@ -40,6 +40,17 @@ final class Router {
         Arrays.stream(keyIndexes).mapToObj(index -> fields.get(index).type()).toList(), keyIndexes);
   }
 
+  /** Returns the number of tasks, from task 0 on, that can receive rows. */
+  static int getTargetCount(Routing routing, TaskLayout layout) {
+    if (!(routing instanceof Routing.Hash hash)) {
+      return 1;
+    }
+    boolean hasLocalRows = hash.nullKeysLocal() || !hash.hotKeyHashes().isEmpty();
+    return hash.owners() == Routing.Owners.FIRST_TASKS && !hasLocalRows
+        ? Math.min(hash.taskCount(), layout.getTaskCount())
+        : layout.getTaskCount();
+  }
+
   /** Fills {@code targets}. A row with a hot key targets the sender's own task. */
   void routeRows(Batch batch, int[] targets) {
     int rowCount = batch.rowCount();

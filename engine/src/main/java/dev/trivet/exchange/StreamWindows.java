@@ -1,7 +1,5 @@
 package dev.trivet.exchange;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
-
 /**
  * The flow control of the direct streams that leave one worker in one exchange.
  *
@@ -32,11 +30,7 @@ final class StreamWindows {
   private final int[] inFlightCounts;
   private final int[] inFlightBytes;
   private final boolean[] awaitedStreams;
-
-  @GuardedBy("this")
   private long requestedStreamBytes;
-
-  @GuardedBy("this")
   private long heldStreamBytes;
 
   StreamWindows(
@@ -55,7 +49,7 @@ final class StreamWindows {
                 / LONG_WINDOW_DIVISOR
                 / inboundStreamCount
                 / BlockWriter.MAX_BLOCK_BYTES,
-            MessageSender.MIN_WINDOW,
+            Messenger.MIN_WINDOW,
             MAX_WINDOW);
     writerBlockBytes = new int[writerCount];
     inFlightCounts = new int[outboundStreamCount];
@@ -64,7 +58,7 @@ final class StreamWindows {
   }
 
   int getCreditBatchSize() {
-    return Math.max(MessageSender.MIN_WINDOW, window / 2);
+    return Math.max(Messenger.MIN_WINDOW, window / 2);
   }
 
   /** See {@link BlockWriter.Output#acquireBlockBytes}. */
@@ -132,7 +126,6 @@ final class StreamWindows {
     lease.close();
   }
 
-  @GuardedBy("this")
   private long requestStreamBytes(long bytes) {
     requestedStreamBytes = Math.max(requestedStreamBytes, bytes);
     long allowedBytes =

@@ -39,15 +39,15 @@ record WorkerGrid(int workerCount, int columnCount) {
         : column % (workerCount / columnCount) * columnCount + targetColumn;
   }
 
-  ForwardingGraph createGraph(int worker) {
+  RelayGraph createGraph(int worker) {
     int column = worker % columnCount;
     int lastRowStart = (workerCount - 1) / columnCount * columnCount;
     int[] rowStarts = IntStream.of(worker - column, lastRowStart).distinct().toArray();
     List<Integer> rowInputs = new ArrayList<>();
-    List<ForwardingGraph.Edge> outputs = new ArrayList<>();
+    List<RelayGraph.Edge> outputs = new ArrayList<>();
     for (int otherColumn = 0; otherColumn < columnCount; otherColumn++) {
       if (otherColumn != column) {
-        outputs.add(new ForwardingGraph.Edge(getNextWorker(worker, otherColumn), List.of()));
+        outputs.add(new RelayGraph.Edge(getNextWorker(worker, otherColumn), List.of()));
         for (int rowStart : rowStarts) {
           int source = rowStart + otherColumn;
           if (source < workerCount && getNextWorker(source, worker) == worker) {
@@ -60,9 +60,9 @@ record WorkerGrid(int workerCount, int columnCount) {
     for (int neighbor = column; neighbor < workerCount; neighbor += columnCount) {
       if (neighbor != worker) {
         inputs.add(neighbor);
-        outputs.add(new ForwardingGraph.Edge(neighbor, rowInputs));
+        outputs.add(new RelayGraph.Edge(neighbor, rowInputs));
       }
     }
-    return new ForwardingGraph(inputs, outputs);
+    return new RelayGraph(inputs, outputs);
   }
 }

@@ -7,12 +7,12 @@
  *
  * <ul>
  *   <li>Blocks are as large as the node's {@link dev.trivet.exchange.BufferBudget} allows.
- *   <li>Credits ride on data that flows the other way ({@link dev.trivet.exchange.MessageSender}).
+ *   <li>Credits ride on data that flows the other way ({@link dev.trivet.exchange.Messenger}).
  *   <li>A {@link dev.trivet.exchange.PartitionedExchange} ends by summing message counts over a
  *       tree, with 2N messages in place of N squared end markers.
  *   <li>Its small blocks take two hops over a {@link dev.trivet.exchange.WorkerGrid}, in shared
  *       messages.
- *   <li>A {@link dev.trivet.exchange.BroadcastExchange} forwards encoded blocks over a tree or an
+ *   <li>A {@link dev.trivet.exchange.BroadcastExchange} relays encoded blocks over a tree or an
  *       all-gather graph, so that no link sends N copies.
  * </ul>
  *

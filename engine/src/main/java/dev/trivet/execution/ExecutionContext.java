@@ -1,10 +1,10 @@
 package dev.trivet.execution;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
-import dev.trivet.io.scheduling.CpuScheduler;
-import dev.trivet.io.scheduling.IoAccount;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,7 +16,7 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
   private final TemporarySpace space;
   private final IoAccount account;
   private final int batchRowCount;
-  private final Set<BlobStore> openStores = ConcurrentHashMap.newKeySet();
+  private final Set<BlockStore> openStores = ConcurrentHashMap.newKeySet();
   private final AtomicLong spilledBytes = new AtomicLong();
   private final CpuScheduler.Group threads;
 
@@ -50,11 +50,6 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
   }
 
   @Override
-  public long getInputBufferBytes() {
-    return Sizing.getInputBufferBytes(grant.getLimitBytes());
-  }
-
-  @Override
   public int getSpillRequestBytes() {
     return space.buffers.getRequestBytes();
   }
@@ -65,8 +60,8 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
   }
 
   @Override
-  public SpillFile createSpillFile(List<DataType> types, boolean isResident) {
-    BlobStore store = new BlobStore(space, createReservation(), isResident ? 1 : 0);
+  public SpillFile createSpillFile(List<DataType> types) {
+    BlockStore store = new BlockStore(space, createReservation(), 0);
     openStores.add(store);
     return new StoredSpillFile(types, store, account, spilledBytes, () -> openStores.remove(store));
   }
@@ -85,7 +80,7 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
   @Override
   public void close() {
     threads.close();
-    openStores.forEach(BlobStore::close);
+    openStores.forEach(BlockStore::close);
     grant.releaseAll();
   }
 }

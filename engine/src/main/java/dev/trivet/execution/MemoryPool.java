@@ -6,7 +6,6 @@ import dev.trivet.io.Clock;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,20 +72,6 @@ public final class MemoryPool {
 
   public MemoryReservation createReservation() {
     return new Reservation();
-  }
-
-  /**
-   * Returns a function that resizes a new working set of a query, and tells whether it fits {@code
-   * poolFraction} of the pool. It is {@link MemoryReservation#resize} for a thread that cannot
-   * wait.
-   */
-  public LongPredicate createNonBlockingReservation(double poolFraction) {
-    Reservation reservation = createGrant(0).new Reservation();
-    return bytes -> {
-      long maxBytes =
-          Math.min((long) (limitBytes * poolFraction), reservation.getWorkingSetLimitBytes(bytes));
-      return reservation.resizeWithin(bytes, maxBytes, maxBytes);
-    };
   }
 
   /**
@@ -167,9 +152,11 @@ public final class MemoryPool {
 
     @Override
     public void resize(long newBytes) {
-      long maxBytes = getWorkingSetLimitBytes(newBytes);
+      long keptBytes = isGrant() ? (long) (limitBytes * SMALL_QUERY_FRACTION) : 0;
+      boolean isSmall = getUsedBytes() - bytes + newBytes <= 2 * keptBytes;
+      long maxBytes = isSmall ? limitBytes : limitBytes - keptBytes;
       // A small query outwaits the large ones, which release their memory when they fail.
-      int maxPollCount = WORKING_SET_POLL_COUNT * (isSmallQuery(newBytes) ? 5 : 1);
+      int maxPollCount = WORKING_SET_POLL_COUNT * (isSmall ? 5 : 1);
       for (int pollCount = 0; !resizeWithin(newBytes, maxBytes, maxBytes); pollCount++) {
         if (newBytes > maxBytes || pollCount == maxPollCount) {
           throw new TrivetException(
@@ -189,18 +176,6 @@ public final class MemoryPool {
     @Override
     public void close() {
       resize(0);
-    }
-
-    private boolean isSmallQuery(long newBytes) {
-      return getUsedBytes() - bytes + newBytes <= 2 * getKeptBytes();
-    }
-
-    private long getWorkingSetLimitBytes(long newBytes) {
-      return isSmallQuery(newBytes) ? limitBytes : limitBytes - getKeptBytes();
-    }
-
-    private long getKeptBytes() {
-      return isGrant() ? (long) (limitBytes * SMALL_QUERY_FRACTION) : 0;
     }
 
     private boolean resizeWithin(long newBytes, long grantBytes, long rootBytes) {

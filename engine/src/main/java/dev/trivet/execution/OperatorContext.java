@@ -19,20 +19,12 @@ public interface OperatorContext {
   /** Returns the most keys of a runtime filter. */
   long getMaxFilterKeyCount();
 
-  /** Returns the input that a sort or large aggregate may hold before it processes any. */
-  long getInputBufferBytes();
-
   MemoryReservation createReservation();
 
   /** Returns the buffer that a spill file needs for seeks to take little of the disk's time. */
   int getSpillRequestBytes();
 
-  default SpillFile createSpillFile(List<DataType> types) {
-    return createSpillFile(types, /* isResident= */ false);
-  }
-
-  /** If {@code isResident}, the file writes only the blocks for which there is no memory. */
-  SpillFile createSpillFile(List<DataType> types, boolean isResident);
+  SpillFile createSpillFile(List<DataType> types);
 
   /**
    * Throws if the query was canceled, and lets other threads run. Call it about once per batch in

@@ -1,8 +1,7 @@
 package dev.trivet.execution;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.trivet.io.Disk;
 import dev.trivet.io.Sizing;
-import dev.trivet.io.disk.Disk;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -41,8 +40,6 @@ final class SpillBuffers {
   /** One stream's share. Its owner accounts for the first {@link SpillFile#BUFFER_BYTES}. */
   final class Buffer {
     private final MemoryReservation memory = pool.createReservation();
-
-    @GuardedBy("this")
     private boolean isClosed;
 
     /**

@@ -23,7 +23,7 @@ public interface SpillFile extends BatchSink, AutoCloseable {
 
   long getRowCount();
 
-  /** Returns the encoded size of the rows on disk. */
+  /** Returns the encoded size of the rows. */
   long getBytes();
 
   /** Returns readers, each for one thread, that together emit every row once. */

@@ -1,6 +1,5 @@
 package dev.trivet.execution;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.BatchSink;
@@ -18,23 +17,16 @@ public final class SpillPartitions implements AutoCloseable {
   public static final int RESIDENT = -1;
 
   private final OperatorContext context;
-  private final StoredRowFormat format;
+  private final List<DataType> types;
   private final long seed;
   private final @Nullable SpillFile[] files;
-
-  @GuardedBy("this")
   private final List<Writer> writers = new ArrayList<>();
 
   /** {@code depth} is the level of recursion, and selects the hash function. */
   public SpillPartitions(
       OperatorContext context, List<DataType> types, int partitionCount, int depth) {
-    this(context, StoredRowFormat.ofTypes(types), partitionCount, depth);
-  }
-
-  public SpillPartitions(
-      OperatorContext context, StoredRowFormat format, int partitionCount, int depth) {
     this.context = context;
-    this.format = format;
+    this.types = types;
     seed = KeyHasher.mix(depth + 1L);
     files = new SpillFile[partitionCount];
   }
@@ -67,7 +59,7 @@ public final class SpillPartitions implements AutoCloseable {
   private synchronized SpillFile openFile(int partition) {
     SpillFile file = files[partition];
     if (file == null) {
-      file = format.createSpillFile(context, /* isResident= */ false);
+      file = context.createSpillFile(types);
       files[partition] = file;
     }
     return file;
@@ -76,7 +68,7 @@ public final class SpillPartitions implements AutoCloseable {
   /** One lane's access to the files. */
   public final class Writer {
     private final MemoryReservation bufferMemory = context.createReservation();
-    private final BatchGatherer gatherer = new BatchGatherer(format.rowTypes().size());
+    private final BatchGatherer gatherer = new BatchGatherer(types.size());
     private final @Nullable BatchSink[] sinks = new BatchSink[files.length];
     private int[] partitions = new int[0];
     private int[] nextRows = new int[0];

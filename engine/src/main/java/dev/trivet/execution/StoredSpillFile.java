@@ -1,37 +1,35 @@
 package dev.trivet.execution;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVectorBuilder;
-import dev.trivet.io.scheduling.IoAccount;
+import dev.trivet.io.IoAccount;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A spill file in a {@link BlobStore}. Writers and readers share it a blob at a time. */
+/** A spill file in a {@link BlockStore}. Writers and readers share it a block at a time. */
 final class StoredSpillFile implements SpillFile {
   private final List<DataType> types;
-  private final BlobStore store;
+  private final BlockStore store;
   private final IoAccount account;
   private final AtomicLong spilledBytes;
   private final Runnable onClose;
   private final BatchSink ownWriter;
 
-  /** The number of rows before each blob. */
+  /** The number of rows before each block. */
   private final LongVectorBuilder firstRows = new LongVectorBuilder();
 
-  @GuardedBy("this")
   private long rowCount;
 
   /** Creates a file that owns {@code store}, and adds its final size to {@code spilledBytes}. */
   StoredSpillFile(
       List<DataType> types,
-      BlobStore store,
+      BlockStore store,
       IoAccount account,
       AtomicLong spilledBytes,
       Runnable onClose) {
@@ -45,7 +43,7 @@ final class StoredSpillFile implements SpillFile {
 
   @Override
   public BatchSink openWriter() {
-    return new BlobEncoder(types, 0, this::appendBlob);
+    return new BlockEncoder(types, 0, this::appendBlock);
   }
 
   @Override
@@ -73,7 +71,7 @@ final class StoredSpillFile implements SpillFile {
   @Override
   public List<Reader> openReaders(int readerCount) {
     ReadPass pass = new ReadPass(readerCount);
-    return Stream.<Reader>generate(() -> new BlobReader(pass)).limit(readerCount).toList();
+    return Stream.<Reader>generate(() -> new BlockReader(pass)).limit(readerCount).toList();
   }
 
   @Override
@@ -82,36 +80,32 @@ final class StoredSpillFile implements SpillFile {
     onClose.run();
   }
 
-  private synchronized void appendBlob(byte[] blob, int blobRowCount) {
+  private synchronized void appendBlock(byte[] block, int blockRowCount) {
     firstRows.append(rowCount);
-    rowCount += blobRowCount;
-    store.append(blob, account);
+    rowCount += blockRowCount;
+    store.append(block, account);
   }
 
-  private record PendingBlob(long firstRow, CompletableFuture<byte[]> data) {}
+  private record PendingBlock(long firstRow, CompletableFuture<byte[]> data) {}
 
-  /** Hands out each blob once, in order. */
+  /** Hands out each block once, in order. */
   private final class ReadPass {
-    private final long[] blobFirstRows = firstRows.build().values();
-    private final int blobCount = store.getBlobCount();
-    private final BlobReadAhead readAhead = store.openPass(account);
-
-    @GuardedBy("this")
+    private final long[] blockFirstRows = firstRows.build().values();
+    private final int blockCount = store.getBlockCount();
+    private final BlockReadAhead readAhead = store.openPass(account);
     private int readerCount;
-
-    @GuardedBy("this")
     private int nextIndex;
 
     ReadPass(int readerCount) {
       this.readerCount = readerCount;
     }
 
-    synchronized @Nullable PendingBlob takeBlob() {
-      if (nextIndex == blobCount) {
+    synchronized @Nullable PendingBlock takeBlock() {
+      if (nextIndex == blockCount) {
         return null;
       }
       int index = nextIndex++;
-      return new PendingBlob(blobFirstRows[index], store.continuePass(readAhead, index, account));
+      return new PendingBlock(blockFirstRows[index], store.continuePass(readAhead, index, account));
     }
 
     synchronized void removeReader() {
@@ -121,14 +115,14 @@ final class StoredSpillFile implements SpillFile {
     }
   }
 
-  private final class BlobReader implements Reader {
+  private final class BlockReader implements Reader {
     private final ReadPass pass;
     private BatchReader decoder = () -> null;
     private long firstRow;
     private long nextRow;
     private boolean isClosed;
 
-    BlobReader(ReadPass pass) {
+    BlockReader(ReadPass pass) {
       this.pass = pass;
     }
 
@@ -136,13 +130,13 @@ final class StoredSpillFile implements SpillFile {
     public @Nullable Batch read() {
       Batch batch;
       while ((batch = decoder.read()) == null) {
-        PendingBlob blob = isClosed ? null : pass.takeBlob();
-        if (blob == null) {
+        PendingBlock block = isClosed ? null : pass.takeBlock();
+        if (block == null) {
           close();
           return null;
         }
-        decoder = new BlobDecoder(types, 1, 0, _ -> blob.data);
-        nextRow = blob.firstRow;
+        decoder = new BlockDecoder(types, 1, 0, _ -> block.data);
+        nextRow = block.firstRow;
       }
       firstRow = nextRow;
       nextRow += batch.rowCount();

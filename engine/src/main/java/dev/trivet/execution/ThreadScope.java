@@ -1,6 +1,5 @@
 package dev.trivet.execution;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
@@ -11,13 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Virtual threads that fail together: the first error interrupts all the others. */
 public final class ThreadScope {
-  @GuardedBy("this")
   private final Set<Thread> threads = new HashSet<>();
-
   private final HeapAccount heapAccount = new HeapAccount(this::fail);
   private volatile CompletableFuture<Void> completion = new CompletableFuture<>();
-
-  @GuardedBy("this")
   private @Nullable TrivetException failure;
 
   /**

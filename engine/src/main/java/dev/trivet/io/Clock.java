@@ -1,7 +1,6 @@
 package dev.trivet.io;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 
 /** Time and timers. Tests inject a clock that they advance themselves. */
@@ -16,10 +15,6 @@ public interface Clock {
 
   /** Returns milliseconds since the Unix epoch. */
   long getEpochMillis();
-
-  default Instant getInstant() {
-    return Instant.ofEpochMilli(getEpochMillis());
-  }
 
   /** Runs {@code task}, which must not block, after at least {@code delayNanos}. */
   void schedule(long delayNanos, Runnable task);

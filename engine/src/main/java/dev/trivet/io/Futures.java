@@ -118,7 +118,7 @@ public final class Futures {
     return new TrivetException(SqlState.QUERY_CANCELED, "canceling statement", cause);
   }
 
-  public static void failIfPresent(CompletableFuture<?> future, @Nullable Throwable error) {
+  static void failIfPresent(CompletableFuture<?> future, @Nullable Throwable error) {
     if (error != null) {
       future.completeExceptionally(error);
     }

@@ -88,11 +88,6 @@ public record Sizing(long memoryBytes, int laneCount) {
     return Integer.highestOneBit(Math.clamp(memoryBytes / 32, 8 << 20, 32 << 20));
   }
 
-  /** Returns the input that one lane's sort or large aggregate may hold before it processes any. */
-  public static long getInputBufferBytes(long memoryBytes) {
-    return Math.min(memoryBytes / 16, 512 << 20);
-  }
-
   /** Returns the part of the pool in which temporary files are written behind and read ahead. */
   public static long getSpillBufferBytes(long memoryBytes) {
     return memoryBytes / 16;

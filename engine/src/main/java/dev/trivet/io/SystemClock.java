@@ -1,7 +1,6 @@
 package dev.trivet.io;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -9,7 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The operating system's clock, with timers on {@code timer}. */
-public record SystemClock(ScheduledExecutorService timer) implements Clock {
+record SystemClock(ScheduledExecutorService timer) implements Clock {
   private static final Logger LOG = LoggerFactory.getLogger(SystemClock.class);
 
   static final SystemClock INSTANCE =
@@ -25,11 +24,6 @@ public record SystemClock(ScheduledExecutorService timer) implements Clock {
   @Override
   public long getEpochMillis() {
     return System.currentTimeMillis();
-  }
-
-  @Override
-  public Instant getInstant() {
-    return Instant.now();
   }
 
   @Override

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.exchange.ExchangeService;
 import dev.trivet.io.Futures;
-import dev.trivet.io.calibration.NodeRates;
-import dev.trivet.io.rpc.Transport;
+import dev.trivet.io.NodeRates;
+import dev.trivet.io.Transport;
 import dev.trivet.node.NodeMessages.AnnounceShutdown;
 import dev.trivet.node.NodeMessages.CalibrateWorker;
 import dev.trivet.node.NodeMessages.Heartbeat;
@@ -15,7 +15,7 @@ import dev.trivet.node.NodeMessages.SetAddresses;
 import dev.trivet.node.NodeMessages.SetCaughtUp;
 import dev.trivet.node.NodeMessages.WorkerDescription;
 import dev.trivet.plan.Routing;
-import dev.trivet.storage.file.HistoryFile;
+import dev.trivet.storage.HistoryFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -173,7 +173,7 @@ public final class MembershipAgent implements AutoCloseable {
 
   private synchronized NodeRates calibrateWorker(CalibrateWorker request) {
     if (!isCalibrated || request.repeat()) {
-      rateService.calibrate(request.peerNodeIds());
+      rateService.calibrate(request.peerNodeId());
       isCalibrated = true;
       triggerHeartbeats();
       // After calibration, whose CPU measurement the handshakes would disturb.

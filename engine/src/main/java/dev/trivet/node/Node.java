@@ -2,21 +2,18 @@ package dev.trivet.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
-import com.sun.management.OperatingSystemMXBean;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
-import dev.trivet.io.control.IoControl;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.io.disk.DiskFault;
-import dev.trivet.io.network.Credential;
-import dev.trivet.io.network.Link;
-import dev.trivet.io.network.TransportConfig;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.io.scheduling.IoAccount;
+import dev.trivet.io.Credential;
+import dev.trivet.io.Disk;
+import dev.trivet.io.DiskFault;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.IoControl;
+import dev.trivet.io.Link;
+import dev.trivet.io.Transport;
+import dev.trivet.io.TransportConfig;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -42,17 +39,13 @@ public final class Node implements AutoCloseable {
   private static final int LANES_PER_EVENT_LOOP = 4;
 
   private final NodeConfig config;
-  private final Clock clock;
-
-  @GuardedBy("this")
+  private final Clock clock = Clock.getSystemClock();
   private final Deque<AutoCloseable> services = new ArrayDeque<>();
-
   private final List<Disk> disks;
   private final Transport transport;
   private volatile Runnable drainAction = () -> {};
 
-  private Node(NodeConfig config, Clock clock) {
-    this.clock = clock;
+  private Node(NodeConfig config) {
     this.config = config;
     try {
       disks = openDisks();
@@ -67,8 +60,8 @@ public final class Node implements AutoCloseable {
   }
 
   /** Opens a node and builds its services with {@code assembler}, closing it if that fails. */
-  public static <T> T assemble(NodeConfig config, Clock clock, Function<Node, T> assembler) {
-    Node node = new Node(config, clock);
+  public static <T> T assemble(NodeConfig config, Function<Node, T> assembler) {
+    Node node = new Node(config);
     try {
       return assembler.apply(node);
     } catch (RuntimeException e) {
@@ -152,7 +145,7 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** A worker starts without a disk that has failed; repair restores its rowsets on the rest. */
+  /** A worker starts without a disk that has failed; repair restores its sections on the rest. */
   private List<Disk> openDisks() {
     List<Disk> opened = new ArrayList<>();
     List<Path> directories = config.dataDirectories();
@@ -175,13 +168,6 @@ public final class Node implements AutoCloseable {
   private Disk openDisk(Path directory) {
     NodeConfig.Throttles throttles = config.throttles();
     Disk disk = new Disk(directory, clock, throttles.diskBytesPerSecond(), throttles.seekBytes());
-    // A page cache smaller than the worker's own gains little, and the pages that it happens to
-    // keep cut a sequential read into many requests.
-    if (config.memoryBytes()
-        > ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-            / 2) {
-      disk.bypassPageCache();
-    }
     lockDirectory(directory);
     if (disk.exists(OWNER_FILE_NAME)) {
       checkOwner(TomlTable.read(directory.resolve(OWNER_FILE_NAME)));
@@ -233,7 +219,6 @@ public final class Node implements AutoCloseable {
             new Link(clock, config.throttles().linkBytesPerSecond()));
     opened.setProbeInterval(
         config.timing().failureTimeout().dividedBy(PROBE_TICKS_PER_FAILURE_TIMEOUT));
-    opened.setCallTimeout(config.timing().callTimeout());
     opened.registerOnEventLoop(NodeMessages.Ping.class, _ -> true);
     config.coordinators().forEach(peer -> opened.setAddress(peer.nodeId(), peer.toSocketAddress()));
     return opened;

@@ -1,8 +1,7 @@
 package dev.trivet.node;
 
 import dev.trivet.io.Sizing;
-import dev.trivet.io.network.Tls;
-import dev.trivet.io.rpc.CallKind;
+import dev.trivet.io.Tls;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -17,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param address what other nodes connect to; a worker's port may be 0, for an ephemeral one
  * @param dataDirectories one for each disk; a coordinator uses the first
  * @param memoryBytes the limit for hash tables, aggregates, sorts and caches
- * @param faultInjection whether the node obeys requests to inject faults and change throttles, with
- *     which tests exercise recovery. Off, because any holder of the cluster secret could then
- *     disable the node. Turn it on only in test clusters (journal/fault-check.md).
  * @param tls the certificate for all of the node's ports, or null for no TLS
  * @param coordinatorOptions null on a worker
  */
@@ -64,23 +60,20 @@ public record NodeConfig(
    * @param replacementDelay how long a worker may stay away before its buckets are copied elsewhere
    * @param leaseTimeout how long the snapshots and open loads of an unreachable coordinator are
    *     kept
-   * @param callTimeout the longest timeout of a {@link CallKind}
    */
   public record Timing(
       Duration heartbeatInterval,
       Duration failureTimeout,
       Duration maintenanceInterval,
       Duration replacementDelay,
-      Duration leaseTimeout,
-      Duration callTimeout) {
+      Duration leaseTimeout) {
     public static final Timing DEFAULT =
         new Timing(
             Duration.ofSeconds(1),
             Duration.ofSeconds(6),
             Duration.ofSeconds(1),
             Duration.ofSeconds(60),
-            Duration.ofSeconds(60),
-            CallKind.DEFAULT_CALL_TIMEOUT);
+            Duration.ofSeconds(60));
 
     private static Timing read(TomlTable table) {
       Timing timing =
@@ -89,8 +82,7 @@ public record NodeConfig(
               getMillis(table, "failure_timeout_millis", DEFAULT.failureTimeout),
               getMillis(table, "maintenance_interval_millis", DEFAULT.maintenanceInterval),
               getMillis(table, "replacement_delay_millis", DEFAULT.replacementDelay),
-              getMillis(table, "lease_timeout_millis", DEFAULT.leaseTimeout),
-              getMillis(table, "call_timeout_millis", DEFAULT.callTimeout));
+              getMillis(table, "lease_timeout_millis", DEFAULT.leaseTimeout));
       if (timing.failureTimeout.compareTo(timing.heartbeatInterval.multipliedBy(3)) < 0) {
         throw table.createError("failure_timeout_millis", "at least 3 heartbeat intervals");
       }

@@ -1,8 +1,8 @@
 package dev.trivet.node;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.io.rpc.Request;
+import dev.trivet.io.Disk;
+import dev.trivet.io.Request;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;

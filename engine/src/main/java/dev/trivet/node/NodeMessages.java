@@ -1,7 +1,7 @@
 package dev.trivet.node;
 
-import dev.trivet.io.calibration.NodeRates;
-import dev.trivet.io.rpc.Request;
+import dev.trivet.io.NodeRates;
+import dev.trivet.io.Request;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -54,13 +54,8 @@ public final class NodeMessages {
   public record SetAddresses(List<NodeAddress> addresses, long minWindowBudgetBytes)
       implements Request<Void> {}
 
-  /**
-   * Has a worker measure its rates: only once, unless {@code repeat} is set.
-   *
-   * @param peerNodeIds the workers against which it may measure its link, in order of preference
-   */
-  public record CalibrateWorker(List<String> peerNodeIds, boolean repeat)
-      implements Request<NodeRates> {}
+  /** Has a worker measure its rates: only once, unless {@code repeat} is set. */
+  public record CalibrateWorker(String peerNodeId, boolean repeat) implements Request<NodeRates> {}
 
   /**
    * Has a worker measure some of its rates again.
@@ -70,7 +65,7 @@ public final class NodeMessages {
   public record ProbeRates(boolean cpu, boolean disks, @Nullable String linkPeerId)
       implements Request<Void> {}
 
-  /** The catalog leader's verdict on whether a worker has every rowset that it should. */
+  /** The catalog leader's verdict on whether a worker has every section that it should. */
   public record SetCaughtUp(long incarnation, boolean caughtUp) implements Request<Void> {}
 
   /** Asks any coordinator to have all workers measure their rates again, at the same time. */
@@ -79,12 +74,8 @@ public final class NodeMessages {
   /** Asks a worker what it holds for queries and loads. */
   public record GetWorkerUsage() implements Request<WorkerUsage> {}
 
-  /**
-   * {@code reservedBytes} leaves out the buffer cache. It includes {@code indexBytes}, which is all
-   * that an idle worker holds.
-   */
-  public record WorkerUsage(
-      int queryCount, long temporaryBytes, long reservedBytes, long indexBytes) {}
+  /** All zero on an idle worker. {@code reservedBytes} leaves out the buffer cache. */
+  public record WorkerUsage(int queryCount, long temporaryBytes, long reservedBytes) {}
 
   /** Asks a coordinator for its own view of the cluster. It answers without a quorum. */
   public record GetStatus() implements Request<ClusterStatus> {}

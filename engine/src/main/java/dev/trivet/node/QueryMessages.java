@@ -4,17 +4,17 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.pipeline.TopThreshold;
-import dev.trivet.io.rpc.Deduplicator;
-import dev.trivet.io.rpc.Request;
-import dev.trivet.io.scheduling.Priority;
+import dev.trivet.io.Deduplicator;
+import dev.trivet.io.Priority;
+import dev.trivet.io.Request;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.ProbeRanges;
 import dev.trivet.plan.TaskLayout;
-import dev.trivet.storage.load.LoadTarget;
-import dev.trivet.storage.load.WriteSummary;
-import dev.trivet.storage.table.TableVersion;
+import dev.trivet.storage.LoadTarget;
+import dev.trivet.storage.TableVersion;
+import dev.trivet.storage.WriteSummary;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +33,9 @@ public final class QueryMessages {
    *
    * @param inputs the committed outputs that the fragment reads, by fragment identifier
    * @param mirrorNodeIds for each task, where its output is copied; empty for no copies
-   * @param firstBlobRowCount the rows of each output's first blob; 0 for the usual size
+   * @param firstBlockRowCount the rows of each output's first block; 0 for the usual size
    * @param isResult whether the coordinator reads the outputs
    * @param releasedAttemptIds attempts whose outputs are no longer needed
-   * @param broadcastRadix the radix of every all-gather. Workers must agree on it, and their own
-   *     window budgets differ while a worker joins.
    */
   public record RunFragment(
       long queryId,
@@ -52,12 +50,11 @@ public final class QueryMessages {
       Map<Integer, StoredOutput> inputs,
       List<String> mirrorNodeIds,
       @Nullable CheckpointSpec checkpoints,
-      int firstBlobRowCount,
+      int firstBlockRowCount,
       boolean isResult,
       List<Long> releasedAttemptIds,
       Priority priority,
       boolean compressesExchanges,
-      int broadcastRadix,
       ExecutionOptions options)
       implements Request<FragmentOutcome> {}
 
@@ -78,13 +75,13 @@ public final class QueryMessages {
       List<StoredOutput> committedRanges) {}
 
   /** Tells the coordinator that a task's rows of a range are on its worker and on its mirror. */
-  public record ReportRange(long rangeId, int task, int blobCount) implements Request<Void> {}
+  public record ReportRange(long rangeId, int task, int blockCount) implements Request<Void> {}
 
   /** For each task, a node that holds its output of a committed attempt, and the output's size. */
-  public record StoredOutput(long attemptId, List<String> nodeIds, int[] blobCounts) {
+  public record StoredOutput(long attemptId, List<String> nodeIds, int[] blockCounts) {
 
     public boolean hasRows(int task) {
-      return blobCounts[task] > 0;
+      return blockCounts[task] > 0;
     }
   }
 
@@ -93,15 +90,15 @@ public final class QueryMessages {
   public sealed interface FragmentOutcome {}
 
   /**
-   * Success, with the output's blob count for each of the worker's tasks.
+   * Success, with the output's block count for each of the worker's tasks.
    *
-   * @param firstBlobs by task, the first blob of a result if it is small, which saves a {@link
-   *     ReadBlob}
+   * @param firstBlocks by task, the first block of a result if it is small, which saves a {@link
+   *     ReadBlock}
    */
   public record Completed(
       FragmentStatistics statistics,
-      Map<Integer, Integer> blobCounts,
-      Map<Integer, byte[]> firstBlobs,
+      Map<Integer, Integer> blockCounts,
+      Map<Integer, byte[]> firstBlocks,
       int reusedTableCount)
       implements FragmentOutcome {}
 
@@ -142,8 +139,8 @@ public final class QueryMessages {
   /** Has a worker whose disks lag read the rest of an attempt's scans from the other replicas. */
   public record ReadFromReplicas(long queryId, long attemptId) implements Request<Void> {}
 
-  /** Returns one blob of a task's output as the payload. */
-  public record ReadBlob(long queryId, long attemptId, int task, int index)
+  /** Returns one block of a task's output as the payload. */
+  public record ReadBlock(long queryId, long attemptId, int task, int index)
       implements Request<Void> {}
 
   /**
@@ -167,7 +164,7 @@ public final class QueryMessages {
   }
 
   /** Appends the payload to the mirror of a task's output. */
-  public record MirrorBlob(
+  public record MirrorBlock(
       long queryId, long attemptId, int task, double residentFraction, String coordinatorId)
       implements Request<Void> {}
 

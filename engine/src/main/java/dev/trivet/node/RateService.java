@@ -1,11 +1,9 @@
 package dev.trivet.node;
 
-import dev.trivet.io.calibration.CpuMeter;
-import dev.trivet.io.calibration.NodeRates;
-import dev.trivet.io.calibration.RateCalibrator;
+import dev.trivet.io.CpuMeter;
+import dev.trivet.io.NodeRates;
+import dev.trivet.io.RateCalibrator;
 import dev.trivet.node.NodeMessages.ProbeRates;
-import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's rates: calibrated, then tracked from real work, and probed on request. */
@@ -15,7 +13,6 @@ public final class RateService {
   private final RateCalibrator calibrator;
   private final CpuMeter cpuMeter;
   private volatile @Nullable RateTracker tracker;
-  private List<String> calibrationPeerIds = List.of();
 
   /**
    * Creates the service. Unless {@code fixedRates} is null, it reports them and measures nothing.
@@ -41,12 +38,11 @@ public final class RateService {
     return rates;
   }
 
-  synchronized void calibrate(List<String> peerNodeIds) {
-    calibrationPeerIds = peerNodeIds;
+  synchronized void calibrate(String peerNodeId) {
     if (fixedRates == null) {
       tracker =
           new RateTracker(
-              calibrator.measureRates(peerNodeIds),
+              calibrator.measureRates(peerNodeId),
               node.getDisks(),
               node.getTransport().getLink()::sampleBusyUsage,
               cpuMeter::read);
@@ -63,12 +59,10 @@ public final class RateService {
       current.setCoreCount(calibrator.measureCoreCount());
     }
     if (request.disks()) {
-      calibrator.probeDisks();
+      calibrator.calibrateDisks();
     }
     if (request.linkPeerId() != null) {
-      Stream<String> peerIds =
-          Stream.concat(Stream.of(request.linkPeerId()), calibrationPeerIds.stream());
-      current.setLinkRate(calibrator.measureLinkRate(peerIds.distinct().toList()));
+      current.setLinkRate(calibrator.measureLinkRate(request.linkPeerId()));
     }
   }
 }

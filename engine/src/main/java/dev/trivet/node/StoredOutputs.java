@@ -1,11 +1,11 @@
 package dev.trivet.node;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.execution.BlobDecoder;
-import dev.trivet.io.rpc.Reply;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.io.scheduling.IoAccount;
-import dev.trivet.node.QueryMessages.ReadBlob;
+import dev.trivet.execution.BlockDecoder;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Reply;
+import dev.trivet.io.Transport;
+import dev.trivet.node.QueryMessages.ReadBlock;
 import dev.trivet.node.QueryMessages.StoredOutput;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,30 +14,30 @@ import org.jspecify.annotations.Nullable;
 /** Reads the outputs of one query's fragments from the workers that hold them. */
 public record StoredOutputs(Transport transport, long queryId, IoAccount account) {
   /**
-   * Starts reading one task's output, with up to {@code maxReadAhead} blobs in flight.
+   * Starts reading one task's output, with up to {@code maxReadAhead} blocks in flight.
    *
-   * @param firstBlob the output's first blob, if the caller already has it
+   * @param firstBlock the output's first block, if the caller already has it
    */
-  public BlobDecoder openReader(
+  public BlockDecoder openReader(
       StoredOutput output,
       int task,
       List<DataType> types,
       int maxReadAhead,
-      byte @Nullable [] firstBlob) {
-    return new BlobDecoder(
+      byte @Nullable [] firstBlock) {
+    return new BlockDecoder(
         types,
-        output.blobCounts()[task],
+        output.blockCounts()[task],
         maxReadAhead,
         index ->
-            index == 0 && firstBlob != null
-                ? CompletableFuture.completedFuture(firstBlob)
-                : readBlob(output, task, index));
+            index == 0 && firstBlock != null
+                ? CompletableFuture.completedFuture(firstBlock)
+                : readBlock(output, task, index));
   }
 
-  /** Starts reading one encoded blob. */
-  public CompletableFuture<byte[]> readBlob(StoredOutput output, int task, int index) {
+  /** Starts reading one encoded block. */
+  public CompletableFuture<byte[]> readBlock(StoredOutput output, int task, int index) {
     String nodeId = output.nodeIds().get(task);
-    ReadBlob request = new ReadBlob(queryId, output.attemptId(), task, index);
+    ReadBlock request = new ReadBlock(queryId, output.attemptId(), task, index);
     return PeerDiskFailure.attributeErrors(
             nodeId, transport.call(nodeId, request, Reply.NO_PAYLOAD, account))
         .thenApply(Reply::payload);

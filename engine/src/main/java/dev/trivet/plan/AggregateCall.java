@@ -7,14 +7,14 @@ import org.jspecify.annotations.Nullable;
  * One aggregate function of an {@link PlanNode.Aggregate}. The result has the type of {@code
  * output}.
  *
- * @param function {@code COUNT} without arguments is {@code count(*)}
+ * @param function a lower-case SQL name; {@code count} without arguments is {@code count(*)}
  * @param distinct the optimizer rewrites DISTINCT into grouping, so workers never see true
  * @param filter a BOOLEAN column; only rows where it is true are aggregated
  * @param order the order within the group, for ordered aggregates such as {@code string_agg}
  */
 public record AggregateCall(
     Column output,
-    SetFunction function,
+    String function,
     List<Column> arguments,
     boolean distinct,
     @Nullable Column filter,

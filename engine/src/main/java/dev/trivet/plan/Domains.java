@@ -2,7 +2,6 @@ package dev.trivet.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
@@ -12,7 +11,6 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.plan.PlanNode.Series;
 import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
@@ -29,7 +27,6 @@ import java.util.function.Function;
  * deterministic, so all workers agree on every packed row layout. An instance caches its results.
  */
 public final class Domains {
-  @GuardedBy("this")
   private final IdentityHashMap<PlanNode, List<Field>> cache = new IdentityHashMap<>();
 
   /** Returns the type and domain of each output of {@code node}. */
@@ -93,11 +90,6 @@ public final class Domains {
       case Project project ->
           putProjections(domains, project.outputs(), List.of(project.expressions()));
       case Expand expand -> putProjections(domains, expand.outputs(), expand.projections());
-      case Series series ->
-          List.of(series.value(), series.ordinal())
-              .forEach(
-                  column ->
-                      domains.put(column.id(), getTypeDomain(column.type()).withNullable(false)));
       case Aggregate aggregate -> {
         for (AggregateCall call : aggregate.calls()) {
           putCall(domains, call.output(), call.function(), call.arguments());
@@ -113,9 +105,9 @@ public final class Domains {
   }
 
   private static void putCall(
-      Map<Integer, Domain> domains, Column output, SetFunction function, List<Column> arguments) {
+      Map<Integer, Domain> domains, Column output, String function, List<Column> arguments) {
     boolean returnsArgument =
-        (function == AggregateKind.MIN || function == AggregateKind.MAX)
+        (function.equals("min") || function.equals("max"))
             && arguments.getFirst().type().equals(output.type());
     domains.put(
         output.id(),

@@ -43,9 +43,12 @@ public sealed interface Expression
     }
   }
 
-  /** A resolved function or operator. A comparison's arguments have key-compatible types. */
-  record Call(ScalarFunction function, List<Expression> arguments, DataType type)
-      implements Expression {}
+  /**
+   * A resolved function or operator. {@code function} is a lower-case SQL name or an operator
+   * symbol. Planners inspect these: {@code = <> < <= > >= + - * / %}, {@code not}, {@code is_null}
+   * and {@code is_not_distinct_from}. A comparison's arguments have key-compatible types.
+   */
+  record Call(String function, List<Expression> arguments, DataType type) implements Expression {}
 
   /** A conversion with the semantics of an explicit CAST. */
   record Cast(Expression argument, DataType type) implements Expression {}

@@ -10,7 +10,6 @@ import dev.trivet.plan.Expression.Cast;
 import dev.trivet.plan.Expression.Coalesce;
 import dev.trivet.plan.Expression.Constant;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Interval arithmetic over expressions. What it cannot bound gets its type's whole domain. */
 final class ExpressionDomains {
-  private static final Set<ScalarFunction> ARITHMETIC =
-      Set.of(Intrinsic.ADD, Intrinsic.SUBTRACT, Intrinsic.MULTIPLY);
+  private static final Set<String> ARITHMETIC = Set.of("+", "-", "*");
 
   private final Function<Column, Domain> columnDomains;
 
@@ -36,16 +34,13 @@ final class ExpressionDomains {
       case Constant constant -> inferConstant(constant);
       case Cast cast -> inferCast(cast);
       case Call call when ARITHMETIC.contains(call.function()) -> inferArithmetic(call);
-      case Call call
-          when call.function() == Intrinsic.CONCATENATE && call.type().equals(DataType.TEXT) ->
+      case Call call when call.function().equals("||") && call.type().equals(DataType.TEXT) ->
           inferConcatenation(call);
-      case Call(ScalarFunction function, List<Expression> arguments, DataType _)
-          when function == Intrinsic.PHYSICAL_VALUE ->
+      case Call(String function, List<Expression> arguments, DataType _)
+          when function.equals(Expressions.PHYSICAL_VALUE_FUNCTION) ->
           infer(arguments.getFirst());
-      case Call call when call.function() == Intrinsic.DIVIDE && call.type().isInteger() ->
+      case Call call when call.function().equals("/") && call.type().isInteger() ->
           inferQuotient(call);
-      case Call call when call.function() == Intrinsic.DECIMAL_HIGH_WORD ->
-          inferHighWord(call.arguments().getFirst());
       case Case choice -> {
         List<Expression> results = new ArrayList<>(choice.results());
         results.add(choice.otherwise());
@@ -82,24 +77,7 @@ final class ExpressionDomains {
       Bytes value = constant.bytesValue();
       return Domain.ofValues(value == null, value == null ? List.of() : List.of(value));
     }
-    Bytes bytes = constant.bytesValue();
-    return bytes != null && constant.type().kind() == Kind.DECIMAL
-        ? toDomain(
-            constant.type(),
-            false,
-            List.of(new BigDecimal(new BigInteger(bytes.data()), constant.type().scale())))
-        : Domain.ANY.withNullable(constant.isNull());
-  }
-
-  private Domain inferHighWord(Expression decimal) {
-    Domain input = infer(decimal);
-    Domain.Digits digits = input.digits();
-    int precision = decimal.type().precision();
-    if (digits != null) {
-      precision = Math.min(precision, digits.integerDigits() + decimal.type().scale());
-    }
-    long limit = BigInteger.TEN.pow(precision).shiftRight(Long.SIZE).longValueExact();
-    return Domain.ofRange(input.nullable(), ~limit, limit);
+    return Domain.ANY.withNullable(constant.isNull());
   }
 
   private Domain inferCast(Cast cast) {
@@ -162,8 +140,8 @@ final class ExpressionDomains {
       for (BigDecimal b : rightBounds) {
         corners.add(
             switch (call.function()) {
-              case Intrinsic.ADD -> a.add(b);
-              case Intrinsic.SUBTRACT -> a.subtract(b);
+              case "+" -> a.add(b);
+              case "-" -> a.subtract(b);
               default -> a.multiply(b);
             });
       }
@@ -173,12 +151,7 @@ final class ExpressionDomains {
 
   private static @Nullable List<BigDecimal> getBounds(DataType type, Domain domain) {
     if (!isExactLong(type)) {
-      Domain.Digits digits = domain.digits();
-      if (digits == null || type.kind() != Kind.DECIMAL) {
-        return null;
-      }
-      BigDecimal limit = BigDecimal.TEN.pow(digits.integerDigits());
-      return List.of(limit.negate(), limit);
+      return null;
     }
     return List.of(
         BigDecimal.valueOf(domain.minimum(), type.scale()),
@@ -189,12 +162,6 @@ final class ExpressionDomains {
   private static Domain toDomain(
       DataType type, boolean nullable, @Nullable List<BigDecimal> bounds) {
     Domain limits = Domains.getTypeDomain(type).withNullable(nullable);
-    if (bounds != null && type.kind() == Kind.DECIMAL && !type.isLong()) {
-      BigDecimal magnitude = Collections.max(bounds).max(Collections.min(bounds).negate());
-      int integerDigits =
-          Math.min(magnitude.setScale(0, RoundingMode.CEILING).precision(), type.precision());
-      return limits.withDigits(new Domain.Digits(integerDigits, type.scale(), type.scale()));
-    }
     if (bounds == null || !isExactLong(type)) {
       return limits;
     }

@@ -4,7 +4,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.scheduling.TimeSlice;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Expression.And;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Case;
@@ -30,10 +30,13 @@ public final class Expressions {
   /** Every traversal charges this for a term, which makes all rewrites preemptible. */
   private static final int OPERATIONS_PER_TERM = 64;
 
+  /** Reads a long of any type as a BIGINT. Only the optimizer creates calls of it. */
+  public static final String PHYSICAL_VALUE_FUNCTION = "physical_value";
+
   private Expressions() {}
 
   public static Expression getPhysicalValue(Expression value) {
-    return new Call(Intrinsic.PHYSICAL_VALUE, List.of(value), DataType.BIGINT);
+    return new Call(PHYSICAL_VALUE_FUNCTION, List.of(value), DataType.BIGINT);
   }
 
   public static List<Expression> getChildren(Expression expression) {

@@ -1,7 +1,5 @@
 package dev.trivet.plan;
 
-import dev.trivet.columnar.Domain;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -13,16 +11,9 @@ import java.util.Optional;
  *     memory boundary, 0 for a disk boundary, and between them for a hybrid one
  * @param mirrored whether each task's output is also written to another worker's disk
  * @param usesThreshold whether rows that cannot reach a limited sort's output are dropped early
- * @param outputDomains what the stored rows are packed by; empty for the result, which is not
- *     packed
  */
 public record Fragment(
-    int id,
-    PlanNode root,
-    double residentFraction,
-    boolean mirrored,
-    boolean usesThreshold,
-    List<Domain> outputDomains) {
+    int id, PlanNode root, double residentFraction, boolean mirrored, boolean usesThreshold) {
   public Optional<TopBounds> findTopBounds() {
     return usesThreshold ? TopBounds.find(root) : Optional.empty();
   }

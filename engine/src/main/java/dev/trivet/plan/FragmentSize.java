@@ -5,7 +5,6 @@ import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.plan.PlanNode.Series;
 import dev.trivet.plan.PlanNode.Values;
 import java.util.List;
 
@@ -57,7 +56,6 @@ public final class FragmentSize {
       case Filter filter -> List.of(List.of(filter.predicate()));
       case Join join -> List.of(List.of(join.residual()));
       case Project project -> List.of(project.expressions());
-      case Series series -> List.of(series.arguments());
       case Expand expand -> expand.projections();
       case Values values -> values.rows();
       default -> List.of();

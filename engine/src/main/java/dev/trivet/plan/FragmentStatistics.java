@@ -8,7 +8,6 @@ import java.util.Map;
  * @param diskBytes bytes read plus bytes written
  * @param diskBusySeconds the busy time of the worker's busiest disk
  * @param networkBusySeconds the busy time of the link's busier direction; 0 without a throttle
- * @param cpuSeconds the CPU time of the whole process, without JIT compilation
  * @param rowCounts the output rows of each join and exchange, by identifier
  * @param finishSeconds when each join and exchange last finished, from the fragment's start
  */

@@ -83,12 +83,12 @@ final class KeyBounder {
   private @Nullable Interval expandCall(Call call) {
     Interval left = findInterval(call.arguments().getFirst());
     Interval right = findInterval(call.arguments().getLast());
-    if (call.function() == Intrinsic.SUBTRACT) {
+    if (call.function().equals("-")) {
       return new Interval(
           applyCall(call, left.lower, right.upper), applyCall(call, left.upper, right.lower));
     }
     boolean isMonotonic =
-        call.function() == Intrinsic.ADD
+        call.function().equals("+")
             || (left.isExact() && right.isExact())
             || call.arguments().stream().allMatch(factor -> inferDomain(factor).minimum() >= 0);
     return isMonotonic

@@ -3,7 +3,6 @@ package dev.trivet.plan;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.trivet.columnar.Domain;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,30 +74,6 @@ public sealed interface PlanNode {
   /** Emits each input row once per projection, for grouping sets and distinct aggregates. */
   record Expand(PlanNode input, List<Column> outputs, List<List<Expression>> projections)
       implements Unary {}
-
-  /**
-   * Emits each input row once for each value of its {@code generate_series}, followed by that value
-   * and its number from 1.
-   *
-   * @param arguments the start, the stop and the step
-   * @param zoneId the time zone in which a step is added to a TIMESTAMPTZ
-   */
-  record Series(
-      PlanNode input, List<Expression> arguments, String zoneId, Column value, Column ordinal)
-      implements Unary {
-    @Override
-    public List<Column> outputs() {
-      return Stream.concat(input.outputs().stream(), Stream.of(value, ordinal)).toList();
-    }
-
-    public Series withInput(PlanNode newInput) {
-      return new Series(newInput, arguments, zoneId, value, ordinal);
-    }
-
-    public Series mapArguments(UnaryOperator<Expression> mapper) {
-      return new Series(input, arguments.stream().map(mapper).toList(), zoneId, value, ordinal);
-    }
-  }
 
   /**
    * A hash join, or a nested loop if there are no keys. The binder puts the whole condition in

@@ -56,17 +56,4 @@ public sealed interface Routing {
     /** The bucket modulo {@link Hash#taskCount}, which keeps a small exchange on few tasks. */
     FIRST_TASKS
   }
-
-  /** Returns how many of {@code taskCount} tasks, from task 0 on, can receive rows. */
-  default int countTargets(int taskCount) {
-    return switch (this) {
-      case Gather _ -> 1;
-      case Hash hash
-          when hash.owners() == Owners.FIRST_TASKS
-              && !hash.nullKeysLocal()
-              && hash.hotKeyHashes().isEmpty() ->
-          Math.min(hash.taskCount(), taskCount);
-      default -> taskCount;
-    };
-  }
 }

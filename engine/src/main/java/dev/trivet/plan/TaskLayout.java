@@ -18,21 +18,13 @@ public record TaskLayout(List<String> taskNodeIds, int[] scanTasks, int[] hashTa
   }
 
   public int[] findScanBuckets(int task) {
-    return findBuckets(scanTasks, task);
-  }
-
-  public int[] findHashBuckets(int task) {
-    return findBuckets(hashTasks, task);
+    return IntStream.range(0, scanTasks.length)
+        .filter(bucket -> scanTasks[bucket] == task)
+        .toArray();
   }
 
   /** Returns this layout with each bucket's repartitioned rows on the task that scans it. */
   public TaskLayout withHashingOnScanTasks() {
     return new TaskLayout(taskNodeIds, scanTasks, scanTasks);
-  }
-
-  private static int[] findBuckets(int[] bucketTasks, int task) {
-    return IntStream.range(0, bucketTasks.length)
-        .filter(bucket -> bucketTasks[bucket] == task)
-        .toArray();
   }
 }

@@ -4,18 +4,21 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
-import dev.trivet.execution.BlobEncoder;
+import dev.trivet.execution.BlockEncoder;
+import dev.trivet.execution.BlockStore;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.join.BuildSide;
 import dev.trivet.execution.pipeline.Checkpoints;
 import dev.trivet.execution.pipeline.LaneSinks;
 import dev.trivet.node.QueryMessages.CheckpointSpec;
+import dev.trivet.node.QueryMessages.MirrorBlock;
 import dev.trivet.node.QueryMessages.ReportRange;
 import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.plan.Column;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -59,7 +62,7 @@ final class AttemptCheckpoints implements Checkpoints {
     int taskCount = attempt.request.layout().getTaskCount();
     for (StoredOutput range : spec.committedRanges()) {
       // An earlier attempt may have had more tasks. Gathered rows stay on task 0.
-      for (int oldTask = task; oldTask < range.blobCounts().length; oldTask += taskCount) {
+      for (int oldTask = task; oldTask < range.blockCounts().length; oldTask += taskCount) {
         readers.add(attempt.openStoredOutput(range, oldTask, types));
       }
     }
@@ -94,17 +97,17 @@ final class AttemptCheckpoints implements Checkpoints {
   private final class RangeWriter {
     private final long rangeId;
     private final int task;
-    private final MirroredStore store;
+    private CompletableFuture<?> mirrorCall = CompletableFuture.completedFuture(null);
+    private int blockCount;
     private volatile boolean isAbandoned = spec.mirrorNodeIds().isEmpty();
 
     RangeWriter(long rangeId, int task) {
       this.rangeId = rangeId;
       this.task = task;
-      store = new MirroredStore(attempt, rangeId, task, 1, spec.mirrorNodeIds(), 1);
     }
 
     BatchSink openLane() {
-      BlobEncoder encoder = new BlobEncoder(types, 0, this::storeBlob);
+      BlockEncoder encoder = new BlockEncoder(types, 0, this::storeBlock);
       return new BatchSink() {
         @Override
         public void accept(Batch batch) {
@@ -120,24 +123,34 @@ final class AttemptCheckpoints implements Checkpoints {
       };
     }
 
-    void reportRange() {
+    synchronized void reportRange() {
       if (!isAbandoned) {
-
-        ReportRange report = new ReportRange(rangeId, task, store.getBlobCount());
+        openStore().flush();
+        ReportRange report = new ReportRange(rangeId, task, blockCount);
         var _ =
-            store
-                .flushBlobs()
-                .thenCompose(
-                    _ -> attempt.worker.transport.call(attempt.query.coordinatorId, report));
+            mirrorCall.thenCompose(
+                _ -> attempt.worker.transport.call(attempt.query.coordinatorId, report));
       }
     }
 
-    private void storeBlob(byte[] blob) {
-      if (isAbandoned || storedBytes.addAndGet(blob.length) > spec.maxBytes()) {
+    /** Each call to the mirror follows the previous reply, so both copies have one order. */
+    private synchronized void storeBlock(byte[] block) {
+      if (isAbandoned || storedBytes.addAndGet(block.length) > spec.maxBytes()) {
         isAbandoned = true;
-      } else {
-        store.appendBlob(blob);
+        return;
       }
+      openStore().append(block, attempt.account);
+      blockCount++;
+      MirrorBlock call =
+          new MirrorBlock(attempt.request.queryId(), rangeId, task, 1, attempt.query.coordinatorId);
+      String mirrorId = spec.mirrorNodeIds().get(task);
+      mirrorCall =
+          mirrorCall.thenCompose(
+              _ -> attempt.worker.transport.call(mirrorId, call, block, attempt.account));
+    }
+
+    private BlockStore openStore() {
+      return attempt.query.openOutput(rangeId, task, 1);
     }
   }
 }

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.trivet.execution.pipeline.ProgressCounters;
 import dev.trivet.execution.pipeline.TopThreshold;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.io.scheduling.IoAccount;
+import dev.trivet.io.Disk;
+import dev.trivet.io.IoAccount;
 import dev.trivet.node.QueryMessages.WorkerProgress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

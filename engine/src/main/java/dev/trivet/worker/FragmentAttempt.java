@@ -2,17 +2,17 @@ package dev.trivet.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
 import dev.trivet.exchange.ExchangeOptions;
 import dev.trivet.exchange.FragmentExchanges;
-import dev.trivet.execution.BlobDecoder;
-import dev.trivet.execution.BlobEncoder;
-import dev.trivet.execution.BlobStore;
+import dev.trivet.execution.BlockDecoder;
+import dev.trivet.execution.BlockEncoder;
+import dev.trivet.execution.BlockStore;
 import dev.trivet.execution.ExecutionContext;
 import dev.trivet.execution.MemoryPool;
-import dev.trivet.execution.StoredRowFormat;
 import dev.trivet.execution.ThreadScope;
 import dev.trivet.execution.pipeline.Checkpoints;
 import dev.trivet.execution.pipeline.FragmentAnalysis;
@@ -20,10 +20,11 @@ import dev.trivet.execution.pipeline.FragmentExecutor;
 import dev.trivet.execution.pipeline.FragmentInputs;
 import dev.trivet.execution.pipeline.LaneSinks;
 import dev.trivet.io.Futures;
-import dev.trivet.io.calibration.CpuMeter;
-import dev.trivet.io.scheduling.IoAccount;
+import dev.trivet.io.IoAccount;
+import dev.trivet.node.PeerDiskFailure;
 import dev.trivet.node.QueryMessages.CheckpointSpec;
 import dev.trivet.node.QueryMessages.Completed;
+import dev.trivet.node.QueryMessages.MirrorBlock;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.node.StoredOutputs;
@@ -33,9 +34,10 @@ import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
-import dev.trivet.storage.scan.ScanFilter;
-import dev.trivet.storage.scan.ScanRequest;
-import dev.trivet.storage.table.TableVersion;
+import dev.trivet.storage.ScanFilter;
+import dev.trivet.storage.ScanRequest;
+import dev.trivet.storage.TableVersion;
+import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -48,8 +50,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a fragment on one worker: connects the executor to storage, exchanges and outputs. */
 final class FragmentAttempt implements FragmentInputs {
-  private static final int READ_AHEAD_BLOB_COUNT = 8;
-  private static final int MAX_INLINE_BLOB_BYTES = 8 << 10;
+  private static final int READ_AHEAD_BLOCK_COUNT = 8;
+  private static final int MAX_INLINE_BLOCK_BYTES = 8 << 10;
+  private static final OperatingSystemMXBean OPERATING_SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
   final FragmentService worker;
   final WorkerQuery query;
@@ -60,10 +64,9 @@ final class FragmentAttempt implements FragmentInputs {
   private final FragmentAnalysis analysis;
   private final int batchRowCount;
   private final long startNanos;
-  private final long startCpuNanos = CpuMeter.readQueryCpuNanos();
-  private final Map<Integer, Integer> blobCounts = new ConcurrentHashMap<>();
-  private final Map<Integer, byte[]> firstBlobs = new ConcurrentHashMap<>();
-  private final Map<Integer, IoAccount> buildAccounts = new ConcurrentHashMap<>();
+  private final long startCpuNanos = OPERATING_SYSTEM.getProcessCpuTime();
+  private final Map<Integer, Integer> blockCounts = new ConcurrentHashMap<>();
+  private final Map<Integer, byte[]> firstBlocks = new ConcurrentHashMap<>();
   private final AtomicLong outputRowCount = new AtomicLong();
   private final AttemptMonitoring monitoring;
   private final FragmentExchanges exchanges;
@@ -94,7 +97,6 @@ final class FragmentAttempt implements FragmentInputs {
                 batchRowCount,
                 request.options().minDirectBlockBytes(),
                 request.compressesExchanges(),
-                request.broadcastRadix(),
                 laneCount),
             account);
   }
@@ -124,16 +126,17 @@ final class FragmentAttempt implements FragmentInputs {
               account.getSentBytes(),
               account.getReceivedBytes(),
               account.getLinkBusySeconds(),
-              Math.max(0, CpuMeter.readQueryCpuNanos() - startCpuNanos) / 1e9,
+              // The whole process: collection, compilation and sockets are costs of the query too.
+              (OPERATING_SYSTEM.getProcessCpuTime() - startCpuNanos) / 1e9,
               grant.takePeakBytes(),
               worker.clock.getSecondsSince(startNanos),
               outputRowCount.get(),
-              analysis.getCounters().getRowCounts(),
-              analysis.getCounters().getFinishSeconds());
+              executor.getRowCounts(),
+              executor.getFinishSeconds());
       return new Completed(
           statistics,
-          blobCounts,
-          firstBlobs,
+          blockCounts,
+          firstBlocks,
           checkpoints == null ? 0 : checkpoints.getReusedTableCount());
     } catch (RuntimeException e) {
       if (checkpoints != null) {
@@ -162,31 +165,17 @@ final class FragmentAttempt implements FragmentInputs {
                 scan.outputs(), scan.columns().stream().map(ScanColumn::column).toList()),
             batchRowCount,
             request.options().usesBufferCache(),
-            getScanAccount(scan),
-            analysis.mayEndEarly(scan)),
+            account),
         laneCount,
         filters,
         analysis.getCounters().getScanCounters(scan),
         monitoring.diskLag);
   }
 
-  /** The read-ahead of a probe must not delay the reads of the hash tables that it waits for. */
-  private IoAccount getScanAccount(Scan scan) {
-    int buildDepth = analysis.getBuildDepth(scan);
-    return buildDepth == 0 || request.options().sharesFairly()
-        ? account
-        : buildAccounts.computeIfAbsent(
-            buildDepth, _ -> query.createSubaccount(account, buildDepth));
-  }
-
   @Override
   public List<BatchReader> openOutput(ReadOutput node, int task) {
     StoredOutput output = requireNonNull(request.inputs().get(node.fragmentId()));
-    StoredRowFormat format =
-        StoredRowFormat.ofDomains(Column.getTypes(node.outputs()), node.domains());
-    return openStoredOutput(output, task, format.getStoredTypes()).stream()
-        .map(format::unpackRows)
-        .toList();
+    return openStoredOutput(output, task, Column.getTypes(node.outputs()));
   }
 
   @Override
@@ -199,11 +188,12 @@ final class FragmentAttempt implements FragmentInputs {
       return Collections.nCopies(laneCount, () -> null);
     }
     if (output.nodeIds().get(task).equals(worker.transport.getNodeId())) {
-      BlobStore store = query.getOutput(output.attemptId(), task);
-      return BlobDecoder.open(types, store, READ_AHEAD_BLOB_COUNT, account).splitReader(laneCount);
+      BlockStore store = query.getOutput(output.attemptId(), task);
+      return BlockDecoder.open(types, store, READ_AHEAD_BLOCK_COUNT, account)
+          .splitReader(laneCount);
     }
     return new StoredOutputs(worker.transport, request.queryId(), account)
-        .openReader(output, task, types, READ_AHEAD_BLOB_COUNT, null)
+        .openReader(output, task, types, READ_AHEAD_BLOCK_COUNT, null)
         .splitReader(laneCount);
   }
 
@@ -217,49 +207,51 @@ final class FragmentAttempt implements FragmentInputs {
     return exchanges.openReceivers(exchangeId, task);
   }
 
-  /** Stores a task's rows, and copies each blob to the task's mirror while the next is made. */
+  /** Stores a task's rows, and copies each block to the task's mirror while the next is made. */
   private final class TaskOutput {
     private final int task;
-    private final MirroredStore store;
+    private final BlockStore store;
+    private CompletableFuture<?> mirrorCall = CompletableFuture.completedFuture(null);
 
     TaskOutput(int task) {
       this.task = task;
-      store =
-          new MirroredStore(
-              FragmentAttempt.this,
-              request.attemptId(),
-              task,
-              request.fragment().residentFraction(),
-              request.mirrorNodeIds(),
-              0);
+      store = query.openOutput(request.attemptId(), task, request.fragment().residentFraction());
     }
 
     List<BatchSink> openSinks() {
-      StoredRowFormat format =
-          StoredRowFormat.ofDomains(
-              Column.getTypes(request.fragment().root().outputs()),
-              request.fragment().outputDomains());
-      List<DataType> types = format.getStoredTypes();
-      List<BlobEncoder> encoders =
+      List<DataType> types = Column.getTypes(request.fragment().root().outputs());
+      List<BlockEncoder> encoders =
           Stream.generate(
-                  () -> new BlobEncoder(types, request.firstBlobRowCount(), this::storeBlob))
+                  () -> new BlockEncoder(types, request.firstBlockRowCount(), this::storeBlock))
               .limit(laneCount)
               .toList();
       return LaneSinks.runAfterFinish(
-          encoders.stream().map(format::packRows).toList(),
+          List.copyOf(encoders),
           () -> {
-            Futures.await(store.flushBlobs());
-            blobCounts.put(task, store.getBlobCount());
+            store.flush();
+            Futures.await(mirrorCall);
+            blockCounts.put(task, store.getBlockCount());
             encoders.forEach(encoder -> outputRowCount.addAndGet(encoder.getRowCount()));
           });
     }
 
-    private synchronized void storeBlob(byte[] blob) {
-      if (request.isResult() && store.getBlobCount() == 0 && blob.length <= MAX_INLINE_BLOB_BYTES) {
-        firstBlobs.put(task, blob);
+    /** Synchronized, so that the store and its mirror have the blocks in one order. */
+    private synchronized void storeBlock(byte[] block) {
+      if (request.isResult()
+          && store.getBlockCount() == 0
+          && block.length <= MAX_INLINE_BLOCK_BYTES) {
+        firstBlocks.put(task, block);
       }
-      Futures.await(store.getLastCopy());
-      store.appendBlob(blob);
+      if (!request.mirrorNodeIds().isEmpty()) {
+        Futures.await(mirrorCall);
+        MirrorBlock call =
+            new MirrorBlock(request.queryId(), request.attemptId(), task, 0, query.coordinatorId);
+        String mirrorId = request.mirrorNodeIds().get(task);
+        mirrorCall =
+            PeerDiskFailure.attributeErrors(
+                mirrorId, worker.transport.call(mirrorId, call, block, account));
+      }
+      store.append(block, account);
     }
   }
 }

@@ -3,19 +3,19 @@ package dev.trivet.worker;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.exchange.ExchangeService;
-import dev.trivet.execution.BlobStore;
+import dev.trivet.execution.BlockStore;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
 import dev.trivet.execution.pipeline.BroadcastLimitException;
+import dev.trivet.io.Call;
 import dev.trivet.io.Clock;
+import dev.trivet.io.CpuScheduler;
+import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
+import dev.trivet.io.MessageWatch;
+import dev.trivet.io.Reply;
 import dev.trivet.io.Sizing;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.io.network.MessageWatch;
-import dev.trivet.io.rpc.Call;
-import dev.trivet.io.rpc.Reply;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.io.scheduling.CpuScheduler;
+import dev.trivet.io.Transport;
 import dev.trivet.node.NodeMessages.ProbeRates;
 import dev.trivet.node.PeerDiskFailure;
 import dev.trivet.node.QueryMessages.AbortAttempt;
@@ -25,10 +25,10 @@ import dev.trivet.node.QueryMessages.Failed;
 import dev.trivet.node.QueryMessages.FragmentOutcome;
 import dev.trivet.node.QueryMessages.GetProgress;
 import dev.trivet.node.QueryMessages.LoadOutput;
-import dev.trivet.node.QueryMessages.MirrorBlob;
+import dev.trivet.node.QueryMessages.MirrorBlock;
 import dev.trivet.node.QueryMessages.Overflowed;
 import dev.trivet.node.QueryMessages.RaiseThreshold;
-import dev.trivet.node.QueryMessages.ReadBlob;
+import dev.trivet.node.QueryMessages.ReadBlock;
 import dev.trivet.node.QueryMessages.ReadFromReplicas;
 import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.node.QueryMessages.RunFragment;
@@ -80,11 +80,11 @@ public final class FragmentService implements AutoCloseable {
     queries = new WorkerQueries(transport, clock, space, memoryPool);
 
     transport.registerWithPayload(RunFragment.class, call -> new Reply<>(runFragment(call)));
-    transport.registerWithPayload(ReadBlob.class, this::readBlob);
+    transport.registerWithPayload(ReadBlock.class, this::readBlock);
     transport.register(
         LoadOutput.class,
         request -> new OutputLoader(this, request).loadRows(queries.get(request.queryId())));
-    transport.registerWithPayload(MirrorBlob.class, this::mirrorBlob);
+    transport.registerWithPayload(MirrorBlock.class, this::mirrorBlock);
     transport.registerWithPayload(AbortAttempt.class, this::abortAttempt);
     transport.registerWithPayload(DemoteQuery.class, this::demoteQuery);
     transport.registerOnEventLoop(
@@ -122,7 +122,7 @@ public final class FragmentService implements AutoCloseable {
 
   private FragmentOutcome runFragment(Call<RunFragment> call) {
     RunFragment request = call.request();
-    long startNanos = clock.getNanoTime();
+    long startNanos = System.nanoTime();
     CompletableFuture<Void> end = new CompletableFuture<>();
     // The rates' sampling intervals start and end with fragments, so that they have no idle time.
     rates.updateRates();
@@ -174,15 +174,16 @@ public final class FragmentService implements AutoCloseable {
     rates.probeRates(new ProbeRates(false, true, null));
   }
 
-  private Reply<Void> readBlob(Call<ReadBlob> call) {
-    ReadBlob request = call.request();
-    BlobStore store = queries.get(request.queryId()).getOutput(request.attemptId(), request.task());
+  private Reply<Void> readBlock(Call<ReadBlock> call) {
+    ReadBlock request = call.request();
+    BlockStore store =
+        queries.get(request.queryId()).getOutput(request.attemptId(), request.task());
     return Reply.ofPayload(Futures.await(store.readAsync(request.index(), call.account())));
   }
 
-  /** The sender waits for each reply before it sends the next blob, so blobs arrive in order. */
-  private Reply<Void> mirrorBlob(Call<MirrorBlob> call) {
-    MirrorBlob request = call.request();
+  /** The sender waits for each reply before it sends the next block, so blocks arrive in order. */
+  private Reply<Void> mirrorBlock(Call<MirrorBlock> call) {
+    MirrorBlock request = call.request();
     WorkerQuery query = queries.open(request.queryId(), request.coordinatorId());
     query
         .openOutput(request.attemptId(), request.task(), request.residentFraction())

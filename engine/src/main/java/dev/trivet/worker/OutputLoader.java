@@ -3,16 +3,16 @@ package dev.trivet.worker;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.MultisetHash;
-import dev.trivet.execution.BlobDecoder;
-import dev.trivet.execution.BlobStore;
+import dev.trivet.execution.BlockDecoder;
+import dev.trivet.execution.BlockStore;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.ThreadScope;
-import dev.trivet.io.scheduling.IoAccount;
-import dev.trivet.io.scheduling.Priority;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Priority;
 import dev.trivet.node.QueryMessages.LoadOutput;
 import dev.trivet.node.QueryMessages.LoadedRows;
-import dev.trivet.storage.load.LoadWriter;
-import dev.trivet.storage.load.WriteSummary;
+import dev.trivet.storage.LoadWriter;
+import dev.trivet.storage.WriteSummary;
 
 /** Sends a task's stored output to the replicas of a load, on all lanes. */
 final class OutputLoader {
@@ -28,13 +28,13 @@ final class OutputLoader {
 
   /** Aborting the output's attempt, or ending {@code query}, cancels this. */
   LoadedRows loadRows(WorkerQuery query) {
-    BlobStore store = query.getOutput(request.attemptId(), request.task());
+    BlockStore store = query.getOutput(request.attemptId(), request.task());
     IoAccount account = query.createAccount(request.attemptId(), Priority.URGENT);
     int laneCount = worker.sizing.laneCount();
     ThreadScope threads = query.forkScope(request.attemptId());
     threads.run(
         () ->
-            BlobDecoder.open(request.types(), store, 2 * laneCount, account)
+            BlockDecoder.open(request.types(), store, 2 * laneCount, account)
                 .splitReader(laneCount)
                 .forEach(reader -> threads.fork(() -> writeRows(reader))));
     return loadedRows;

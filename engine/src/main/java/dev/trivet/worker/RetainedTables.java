@@ -1,6 +1,5 @@
 package dev.trivet.worker;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.join.BuildSide;
@@ -20,23 +19,26 @@ final class RetainedTables {
           planId,
           joinId,
           task,
-          IntStream.of(layout.findScanBuckets(task)).boxed().toList(),
-          IntStream.of(layout.findHashBuckets(task)).boxed().toList());
+          findBuckets(layout.scanTasks(), task),
+          findBuckets(layout.hashTasks(), task));
+    }
+
+    private static List<Integer> findBuckets(int[] bucketTasks, int task) {
+      return IntStream.range(0, bucketTasks.length)
+          .filter(bucket -> bucketTasks[bucket] == task)
+          .boxed()
+          .toList();
     }
   }
 
   private record Entry(BuildSide table, MemoryReservation memory) {}
 
   private final MemoryPool memoryPool;
-
-  @GuardedBy("this")
   private final Map<Key, Entry> entries = new HashMap<>();
 
   /** The only attempt that may leave tables here. */
-  @GuardedBy("this")
   private long latestAttemptId;
 
-  @GuardedBy("this")
   private boolean isClosed;
 
   RetainedTables(MemoryPool memoryPool) {

@@ -5,10 +5,9 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.exchange.ExchangeService;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.MemoryReservation;
-import dev.trivet.io.Clock;
-import dev.trivet.io.calibration.NodeRates;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.io.scheduling.CpuScheduler;
+import dev.trivet.io.CpuScheduler;
+import dev.trivet.io.NodeRates;
+import dev.trivet.io.Transport;
 import dev.trivet.node.MembershipAgent;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeConfig;
@@ -16,8 +15,8 @@ import dev.trivet.node.NodeMessages.GetWorkerUsage;
 import dev.trivet.node.NodeMessages.WorkerUsage;
 import dev.trivet.node.NodeProcess;
 import dev.trivet.node.RateService;
+import dev.trivet.storage.BufferCache;
 import dev.trivet.storage.Storage;
-import dev.trivet.storage.scan.BufferCache;
 import org.jspecify.annotations.Nullable;
 
 /** A running worker: stores buckets and runs fragments. Several can share one JVM. */
@@ -46,9 +45,7 @@ public final class Worker implements AutoCloseable {
                 bytes -> memoryPool.awaitReservation(bytes)::close,
                 cache,
                 cpu));
-    ExchangeService exchanges =
-        new ExchangeService(
-            transport, config.getSizing(), memoryPool::createNonBlockingReservation);
+    ExchangeService exchanges = new ExchangeService(transport, config.getSizing());
     fragments =
         node.addService(
             new FragmentService(
@@ -67,15 +64,14 @@ public final class Worker implements AutoCloseable {
             new WorkerUsage(
                 fragments.getQueryCount(),
                 fragments.getTemporaryBytes(),
-                memoryPool.getUsedBytes() - cacheMemory.getBytes(),
-                storage.getIndexBytes()));
+                memoryPool.getUsedBytes() - cacheMemory.getBytes()));
     // Last, because the first heartbeat invites requests to every other service.
     node.addService(new MembershipAgent(node, rates, storage.getHistoryFile(), exchanges));
   }
 
   /** Runs the worker that the TOML file {@code arguments[0]} configures. */
   public static void main(String[] arguments) {
-    NodeProcess.runNode(arguments, config -> start(config, Clock.getSystemClock(), null).node);
+    NodeProcess.runNode(arguments, config -> start(config, null).node);
   }
 
   /**
@@ -83,14 +79,14 @@ public final class Worker implements AutoCloseable {
    *
    * @param fixedRates rates to report in place of a calibration, or null to measure them
    */
-  public static Worker start(NodeConfig config, Clock clock, @Nullable NodeRates fixedRates) {
+  public static Worker start(NodeConfig config, @Nullable NodeRates fixedRates) {
     if (config.coordinatorOptions() != null) {
       throw new TrivetException(
           SqlState.CONFIG_FILE_ERROR,
           "node_id = \"%s\" is listed in coordinators; expected the id of a worker"
               .formatted(config.getNodeId()));
     }
-    return Node.assemble(config, clock, node -> new Worker(node, fixedRates));
+    return Node.assemble(config, node -> new Worker(node, fixedRates));
   }
 
   public Node getNode() {

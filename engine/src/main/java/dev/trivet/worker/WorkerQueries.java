@@ -1,13 +1,11 @@
 package dev.trivet.worker;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
-import dev.trivet.io.rpc.CallKind;
-import dev.trivet.io.rpc.Transport;
+import dev.trivet.io.Transport;
 import dev.trivet.node.QueryMessages.CheckQuery;
 import java.time.Duration;
 import java.util.HashMap;
@@ -25,20 +23,17 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class WorkerQueries {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(15);
   private static final int REMEMBERED_QUERY_COUNT = 256;
 
   private final Transport transport;
   private final Clock clock;
   private final TemporarySpace space;
   private final MemoryPool memoryPool;
-
-  @GuardedBy("this")
   private final Map<Long, WorkerQuery> queries = new HashMap<>();
-
   private final AtomicInteger endingCount = new AtomicInteger();
 
   /** Calls are not ordered, so a query's first request can arrive after its end. */
-  @GuardedBy("this")
   private final SequencedSet<Long> endedQueryIds = new LinkedHashSet<>();
 
   WorkerQueries(Transport transport, Clock clock, TemporarySpace space, MemoryPool memoryPool) {
@@ -130,7 +125,7 @@ final class WorkerQueries {
     try {
       CompletableFuture<Boolean> reply =
           transport.call(get(queryId).coordinatorId, new CheckQuery(queryId));
-      return Optional.of(Futures.await(reply, transport.getTimeout(CallKind.QUERY_CHECK)));
+      return Optional.of(Futures.await(reply, CHECK_TIMEOUT));
     } catch (TrivetException _) {
       return Optional.empty();
     }

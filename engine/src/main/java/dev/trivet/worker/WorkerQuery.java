@@ -1,15 +1,14 @@
 package dev.trivet.worker;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.execution.BlobStore;
+import dev.trivet.execution.BlockStore;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
 import dev.trivet.execution.ThreadScope;
-import dev.trivet.io.network.MessageWatch;
-import dev.trivet.io.scheduling.IoAccount;
-import dev.trivet.io.scheduling.Priority;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.MessageWatch;
+import dev.trivet.io.Priority;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +22,7 @@ final class WorkerQuery {
   /** An attempt. It stays listed after an abort, so that a late request cannot revive it. */
   private static final class Attempt {
     private final List<ThreadScope> scopes = new ArrayList<>();
-    private final Map<Integer, BlobStore> outputs = new HashMap<>();
+    private final Map<Integer, BlockStore> outputs = new HashMap<>();
     private CompletableFuture<Void> end = CompletableFuture.completedFuture(null);
     private @Nullable MessageWatch watch;
     private @Nullable AttemptMonitoring monitoring;
@@ -41,17 +40,9 @@ final class WorkerQuery {
 
   private final TemporarySpace space;
   private final MemoryPool memoryPool;
-
-  @GuardedBy("this")
   private final Map<Long, Attempt> attempts = new HashMap<>();
-
-  @GuardedBy("this")
-  private final Map<IoAccount, Integer> accountPrecedences = new HashMap<>();
-
-  @GuardedBy("this")
+  private final List<IoAccount> accounts = new ArrayList<>();
   private Priority priority = Priority.URGENT;
-
-  @GuardedBy("this")
   private boolean isEnded;
 
   WorkerQuery(String coordinatorId, TemporarySpace space, MemoryPool memoryPool) {
@@ -63,26 +54,15 @@ final class WorkerQuery {
 
   /** Returns an account for an attempt's work, which follows the priority of the query. */
   synchronized IoAccount createAccount(long attemptId, Priority requestedPriority) {
-    IoAccount account = new IoAccount(attemptId);
-    accountPrecedences.put(account, 0);
+    accounts.add(new IoAccount(attemptId));
     updatePriority(requestedPriority);
-    return account;
-  }
-
-  /** Returns an account that is charged to {@code parent}. A higher precedence is served first. */
-  synchronized IoAccount createSubaccount(IoAccount parent, int precedence) {
-    IoAccount account = new IoAccount(parent.getId());
-    account.mergeInto(parent);
-    accountPrecedences.put(account, precedence);
-    updatePriority(priority);
-    return account;
+    return accounts.getLast();
   }
 
   /** Calls are not ordered, but a query's rank only increases, so the highest is the latest. */
   synchronized void updatePriority(Priority newPriority) {
     priority = newPriority.outranks(priority) ? priority : newPriority;
-    accountPrecedences.forEach(
-        (account, precedence) -> account.setPriority(priority.withPrecedence(precedence)));
+    accounts.forEach(account -> account.setPriority(priority));
   }
 
   /** Registers a run of an attempt. The caller completes {@code end} once its memory is free. */
@@ -121,15 +101,15 @@ final class WorkerQuery {
   }
 
   /** Returns the store of a task's output or mirror, creating it if needed. */
-  synchronized BlobStore openOutput(long attemptId, int task, double residentFraction) {
+  synchronized BlockStore openOutput(long attemptId, int task, double residentFraction) {
     return getLiveAttempt(attemptId)
         .outputs
         .computeIfAbsent(
-            task, _ -> new BlobStore(space, memoryPool.createReservation(), residentFraction));
+            task, _ -> new BlockStore(space, memoryPool.createReservation(), residentFraction));
   }
 
-  synchronized BlobStore getOutput(long attemptId, int task) {
-    BlobStore store = getLiveAttempt(attemptId).outputs.get(task);
+  synchronized BlockStore getOutput(long attemptId, int task) {
+    BlockStore store = getLiveAttempt(attemptId).outputs.get(task);
     if (store == null) {
       throw new TrivetException(
           SqlState.CONNECTION_FAILURE,
@@ -144,7 +124,7 @@ final class WorkerQuery {
     attempt.isAborted = true;
     attempt.closeWatch();
     attempt.scopes.forEach(threads -> threads.fail(createAbortError()));
-    attempt.outputs.values().forEach(BlobStore::close);
+    attempt.outputs.values().forEach(BlockStore::close);
     attempt.outputs.clear();
     return attempt.end;
   }
@@ -159,7 +139,6 @@ final class WorkerQuery {
         attemptIds.stream().map(this::abortAttempt).toArray(CompletableFuture[]::new));
   }
 
-  @GuardedBy("this")
   private Attempt getLiveAttempt(long attemptId) {
     Attempt attempt = isEnded ? null : attempts.computeIfAbsent(attemptId, _ -> new Attempt());
     if (attempt == null || attempt.isAborted) {

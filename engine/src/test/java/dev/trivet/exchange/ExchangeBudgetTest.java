@@ -1,7 +1,6 @@
 package dev.trivet.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
@@ -11,12 +10,8 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.LongVector;
-import dev.trivet.columnar.SqlState;
-import dev.trivet.io.Clock;
-import dev.trivet.io.Futures;
 import dev.trivet.io.Sizing;
 import dev.trivet.plan.Routing;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -43,11 +38,10 @@ class ExchangeBudgetTest {
   private final List<Thread> senders = new ArrayList<>();
 
   @ParameterizedTest
-  @CsvSource({"1000, 12, true", "1000, 12, false", "600000, 3, true"})
-  void stalledExchangesStayWithinTheBudgetAndEndInAnyOrder(
-      int rowBytes, int attemptCount, boolean isPoolFull) throws InterruptedException {
+  @CsvSource({"1000, 12", "600000, 3"})
+  void stalledExchangesStayWithinTheBudgetAndEndInAnyOrder(int rowBytes, int attemptCount)
+      throws InterruptedException {
     try (ExchangeCluster cluster = new ExchangeCluster(WORKER_COUNT, 1, BUDGET_BYTES)) {
-      long tableBytes = isPoolFull ? fillPools(cluster, WORKER_COUNT) : 0;
       List<List<FragmentExchanges>> attempts = new ArrayList<>();
       for (int i = 0; i < attemptCount; i++) {
         attempts.add(startAttempt(cluster, rowBytes));
@@ -55,13 +49,9 @@ class ExchangeBudgetTest {
       }
       long reserveBytes =
           (long) attemptCount * Math.max(rowBytes + 100, BufferBudget.RESERVE_BYTES);
-      long maxBorrowedBytes = isPoolFull ? 0 : BUDGET_BYTES;
-      long poolBytes = cluster.getPool(0).getUsedBytes() - tableBytes;
       assertThat(cluster.getTransport(0).getLink().getReceiveBucket().getUsage().bytes())
-          .isLessThan(
-              BUDGET_BYTES * 2 / 3 + Math.min(maxBorrowedBytes * 2 / 3 + reserveBytes, poolBytes));
-      assertThat(cluster.getLeasedBytes())
-          .isBetween(BUDGET_BYTES / 2L, BUDGET_BYTES + maxBorrowedBytes);
+          .isLessThan(BUDGET_BYTES * 2 / 3 + reserveBytes);
+      assertThat(cluster.getLeasedBytes()).isBetween(BUDGET_BYTES / 2L, (long) BUDGET_BYTES);
       int laneCount = IntStream.range(0, WORKER_COUNT).map(cluster::getLaneCount).sum();
       for (List<FragmentExchanges> workers : attempts.reversed()) {
         assertThat(countRows(workers.getFirst().openReceivers(1, 0).getFirst()))
@@ -69,39 +59,6 @@ class ExchangeBudgetTest {
         workers.forEach(FragmentExchanges::finish);
       }
       assertThat(cluster.getLeasedBytes()).isZero();
-      assertThat(cluster.getPool(0).getUsedBytes()).isEqualTo(tableBytes);
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "true, true"})
-  void oversizedRowsFailAloneOnAWorkerWhosePoolIsFull(boolean isBroadcast, boolean opensLate) {
-    int rowBytes = 3_000_000;
-    Routing routing = isBroadcast ? new Routing.Broadcast(rowBytes) : new Routing.Gather();
-    List<ExchangeSpec> specs =
-        List.of(new ExchangeSpec(1, SPECS.getFirst().fields(), routing, new int[0]));
-    try (ExchangeCluster cluster = new ExchangeCluster(2, 1, BUDGET_BYTES)) {
-      cluster.getPool(0).createReservation().resize(ExchangeCluster.POOL_BYTES);
-      FragmentExchanges earlyReceiver = opensLate ? null : cluster.openAttempt(0, specs);
-      try (FragmentExchanges sender = cluster.openAttempt(1, specs)) {
-        var _ =
-            Futures.supplyAsync(
-                () -> {
-                  sender.openSenders(1, 1).getFirst().accept(createRow(rowBytes));
-                  return true;
-                });
-        while (opensLate
-            && cluster.getTransport(0).getLink().getReceiveBucket().getUsage().bytes() < rowBytes) {
-          Clock.getSystemClock().sleep(Duration.ofMillis(20));
-        }
-        try (FragmentExchanges receiver =
-            opensLate ? cluster.openAttempt(0, specs) : earlyReceiver) {
-          assertThatThrownBy(() -> countRows(receiver.openReceivers(1, 0).getFirst()))
-              .hasFieldOrPropertyWithValue("sqlState", SqlState.OUT_OF_MEMORY);
-        }
-      }
-      assertThat(cluster.runChain(specs, _ -> List.of(createRow(10))).getFirst()).hasSize(2);
-      assertThat(cluster.getPool(1).getUsedBytes()).isZero();
     }
   }
 
@@ -137,27 +94,6 @@ class ExchangeBudgetTest {
     }
   }
 
-  @Test
-  void lastBlocksShareOneMessageOnEachEdgeOfTheGrid() {
-    int workerCount = 25;
-    try (ExchangeCluster cluster = new ExchangeCluster(workerCount, 1, 6_000_000)) {
-      cluster.setMaxLaneCount(1);
-      cluster.setMinDirectBlockBytes(4096);
-      // The first run opens the connections. Each stream has 2.6 KB.
-      ExchangeSpec pairs = createPairSpec(1, 0);
-      List<ExchangeSpec> specs =
-          List.of(new ExchangeSpec(1, pairs.fields(), pairs.routing(), pairs.keyIndexes(), 1));
-      cluster.runChain(specs, task -> generateRandomPairs(task, 4000));
-      var leaf = cluster.getTransport(workerCount - 1);
-      long startCount = leaf.getLink().getSentFrameCount();
-
-      cluster.runChain(specs, task -> generateRandomPairs(task, 4000));
-
-      int edgeCount = new WorkerGrid(workerCount).getEdgeCount();
-      assertThat(leaf.getLink().getSentFrameCount() - startCount).isLessThan(3L * edgeCount);
-    }
-  }
-
   /** The row counts differ by a block for each stream, so one leaves incomplete credit batches. */
   @ParameterizedTest
   @CsvSource({"100000", "130000"})
@@ -186,19 +122,6 @@ class ExchangeBudgetTest {
     }
   }
 
-  /** Leaves nothing that leases may borrow, and returns the bytes taken from each pool. */
-  private static long fillPools(ExchangeCluster cluster, int workerCount) {
-    long bytes = ExchangeCluster.POOL_BYTES * 85 / 100;
-    for (int worker = 0; worker < workerCount; worker++) {
-      cluster.getPool(worker).createReservation().resize(bytes);
-    }
-    return bytes;
-  }
-
-  private static Batch createRow(int rowBytes) {
-    return new Batch(1, new BytesVector(new byte[rowBytes], new int[] {0, rowBytes}, null));
-  }
-
   private static ExchangeSpec createPairSpec(int id, int keyIndex) {
     return new ExchangeSpec(
         id,
@@ -221,7 +144,7 @@ class ExchangeBudgetTest {
 
   private List<FragmentExchanges> startAttempt(ExchangeCluster cluster, int rowBytes) {
     cluster.startNextAttempt();
-    Batch row = createRow(rowBytes);
+    Batch row = new Batch(1, new BytesVector(new byte[rowBytes], new int[] {0, rowBytes}, null));
     List<FragmentExchanges> workers = new ArrayList<>();
     for (int worker = 0; worker < WORKER_COUNT; worker++) {
       workers.add(cluster.openAttempt(worker, SPECS));

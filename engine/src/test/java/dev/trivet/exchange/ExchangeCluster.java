@@ -3,11 +3,10 @@ package dev.trivet.exchange;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
-import dev.trivet.execution.MemoryPool;
 import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
 import dev.trivet.io.TestNetwork;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.io.scheduling.IoAccount;
+import dev.trivet.io.Transport;
 import dev.trivet.plan.Routing;
 import dev.trivet.plan.TaskLayout;
 import java.util.ArrayList;
@@ -24,15 +23,12 @@ import java.util.stream.IntStream;
 final class ExchangeCluster implements AutoCloseable {
   static final int BUCKET_COUNT = 64;
   static final int BATCH_ROW_COUNT = 100;
-  static final long POOL_BYTES = 48_000_000;
 
   private final TestNetwork network = new TestNetwork();
   private final List<Transport> transports = new ArrayList<>();
   private final List<ExchangeService> services = new ArrayList<>();
-  private final List<MemoryPool> pools = new ArrayList<>();
   private final TaskLayout layout;
   private final int tasksPerWorker;
-  private final int broadcastRadix;
   private long attemptId;
   private int maxLaneCount = 3;
   private boolean compressesBlocks;
@@ -40,17 +36,11 @@ final class ExchangeCluster implements AutoCloseable {
 
   ExchangeCluster(int workerCount, int tasksPerWorker, int bufferBytes) {
     this.tasksPerWorker = tasksPerWorker;
-    int windowBudgetBytes = bufferBytes - bufferBytes / 3;
-    broadcastRadix = BroadcastExchange.getRadix(windowBudgetBytes, workerCount);
     List<String> taskNodeIds = new ArrayList<>();
     for (int worker = 0; worker < workerCount; worker++) {
       Transport transport = network.addNode("worker-" + worker);
       transports.add(transport);
-      MemoryPool pool = new MemoryPool(POOL_BYTES);
-      pools.add(pool);
-      services.add(
-          new ExchangeService(
-              transport, bufferBytes / 3, windowBudgetBytes, pool::createNonBlockingReservation));
+      services.add(new ExchangeService(transport, bufferBytes / 3, bufferBytes - bufferBytes / 3));
       taskNodeIds.addAll(Collections.nCopies(tasksPerWorker, transport.getNodeId()));
     }
     int taskCount = taskNodeIds.size();
@@ -78,10 +68,6 @@ final class ExchangeCluster implements AutoCloseable {
     services.forEach(service -> service.setWindowBudgetBytes(bytes));
   }
 
-  void setWindowBudgetBytes(int worker, long bytes) {
-    services.get(worker).setWindowBudgetBytes(bytes);
-  }
-
   void enableCompression() {
     compressesBlocks = true;
   }
@@ -102,10 +88,6 @@ final class ExchangeCluster implements AutoCloseable {
     return services.stream().mapToLong(ExchangeService::getLeasedBytes).max().orElseThrow();
   }
 
-  MemoryPool getPool(int worker) {
-    return pools.get(worker);
-  }
-
   void startNextAttempt() {
     attemptId++;
   }
@@ -118,11 +100,7 @@ final class ExchangeCluster implements AutoCloseable {
             layout,
             specs,
             new ExchangeOptions(
-                BATCH_ROW_COUNT,
-                minDirectBlockBytes,
-                compressesBlocks,
-                broadcastRadix,
-                getLaneCount(worker)),
+                BATCH_ROW_COUNT, minDirectBlockBytes, compressesBlocks, getLaneCount(worker)),
             new IoAccount());
   }
 

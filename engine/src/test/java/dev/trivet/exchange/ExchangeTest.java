@@ -12,8 +12,8 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
-import dev.trivet.io.network.NetworkFault;
-import dev.trivet.io.scheduling.TokenBucket;
+import dev.trivet.io.NetworkFault;
+import dev.trivet.io.TokenBucket;
 import dev.trivet.plan.Routing;
 import dev.trivet.plan.Routing.Owners;
 import java.time.Duration;
@@ -113,22 +113,9 @@ class ExchangeTest {
     }
   }
 
-  /** When a smaller worker joins, its budget reaches the others at different times. */
   @Test
-  void anAllGatherReachesWorkersWithDifferentBudgets() {
-    cluster = new ExchangeCluster(6, 1, 1 << 30);
-    cluster.setWindowBudgetBytes(0, DEFAULT_BUFFER_BYTES);
-    IntFunction<List<Batch>> input = task -> TestRows.generateBatches(task, 200, 4);
-    assertThat(cluster.runChain(List.of(createSpec(1, ALL_GATHER, 4)), input))
-        .hasSize(6)
-        .allSatisfy(rows -> assertSameRows(rows, formatInput(input)));
-  }
-
-  /** The larger buffers make all edges direct. */
-  @ParameterizedTest
-  @ValueSource(ints = {DEFAULT_BUFFER_BYTES, 1 << 30})
-  void anAllGatherSendsAboutOneCopyOverEachLink(int bufferBytes) {
-    cluster = new ExchangeCluster(18, 1, bufferBytes);
+  void anAllGatherSendsAboutOneCopyOverEachLink() {
+    cluster = new ExchangeCluster(18, 1, DEFAULT_BUFFER_BYTES);
     cluster.runChain(
         List.of(createSpec(1, ALL_GATHER, 3)), task -> TestRows.generateBatches(task, 1000, 3));
     long tableBytes = 18 * 1000 * (11 + 64 + 13) / Byte.SIZE;

@@ -40,13 +40,11 @@ class LocalExchangeTest {
   }
 
   @Test
-  void rowsOfOneSenderKeepTheirOrder() {
-    LocalExchange exchange = new LocalExchange(TestRows.FIELDS, new int[] {0}, LANE_COUNT, 100);
+  void rowsWithoutKeysReachLaneZeroInOrder() {
+    LocalExchange exchange = new LocalExchange(TestRows.FIELDS, new int[0], LANE_COUNT, 100);
     var senders = startSenders(exchange, lane -> lane == 1 ? ROW_COUNT : 0);
-    List<String> sentRows = TestRows.formatRows(openInput(1, ROW_COUNT));
-    for (List<String> rows : receiveRows(exchange)) {
-      assertThat(sentRows).containsSubsequence(rows);
-    }
+    assertThat(receiveRows(exchange))
+        .containsExactly(TestRows.formatRows(openInput(1, ROW_COUNT)), List.of(), List.of());
     Futures.awaitAll(senders);
   }
 

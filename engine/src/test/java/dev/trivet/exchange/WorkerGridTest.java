@@ -17,12 +17,12 @@ class WorkerGridTest {
     Set<List<Integer>> receivedEdges = new HashSet<>();
     Set<List<Integer>> paths = new HashSet<>();
     for (int worker = 0; worker < workerCount; worker++) {
-      ForwardingGraph graph = grid.createGraph(worker);
+      RelayGraph graph = grid.createGraph(worker);
       assertThat(graph.outputs()).hasSizeLessThanOrEqualTo(grid.getEdgeCount());
       for (int source : graph.inputWorkers()) {
         receivedEdges.add(List.of(source, worker));
       }
-      for (ForwardingGraph.Edge edge : graph.outputs()) {
+      for (RelayGraph.Edge edge : graph.outputs()) {
         sentEdges.add(List.of(worker, edge.worker()));
         paths.add(List.of(worker, edge.worker(), edge.worker()));
         for (int source : edge.inputWorkers()) {

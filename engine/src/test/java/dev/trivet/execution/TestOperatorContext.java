@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 public final class TestOperatorContext implements OperatorContext {
   private final int batchRowCount;
   private final MemoryPool pool;
-  private long aggregationBufferBytes;
   private int spillFileCount;
   private int openSpillFileCount;
 
@@ -28,13 +27,9 @@ public final class TestOperatorContext implements OperatorContext {
     this.pool = new MemoryPool(1L << 40).createGrant(grantBytes);
   }
 
-  /** Returns how many spill files were ever created, without the resident ones. */
+  /** Returns how many spill files were ever created. */
   public int getSpillFileCount() {
     return spillFileCount;
-  }
-
-  public void setAggregationBufferBytes(long bytes) {
-    aggregationBufferBytes = bytes;
   }
 
   public void assertReleased() {
@@ -58,11 +53,6 @@ public final class TestOperatorContext implements OperatorContext {
   }
 
   @Override
-  public long getInputBufferBytes() {
-    return aggregationBufferBytes;
-  }
-
-  @Override
   public int getSpillRequestBytes() {
     return SpillFile.BUFFER_BYTES;
   }
@@ -73,10 +63,10 @@ public final class TestOperatorContext implements OperatorContext {
   }
 
   @Override
-  public synchronized SpillFile createSpillFile(List<DataType> types, boolean isResident) {
-    spillFileCount += isResident ? 0 : 1;
+  public synchronized SpillFile createSpillFile(List<DataType> types) {
+    spillFileCount++;
     openSpillFileCount++;
-    return new InMemorySpillFile(types, isResident);
+    return new InMemorySpillFile(types);
   }
 
   @Override
@@ -87,14 +77,10 @@ public final class TestOperatorContext implements OperatorContext {
   private final class InMemorySpillFile implements SpillFile {
     private final List<DataType> types;
     private final List<Batch> batches = new ArrayList<>();
-    private final boolean isResident;
-    private final MemoryReservation memory = pool.createReservation();
-    private long diskBytes;
     private boolean finished;
     private boolean closed;
 
-    InMemorySpillFile(List<DataType> types, boolean isResident) {
-      this.isResident = isResident;
+    InMemorySpillFile(List<DataType> types) {
       this.types = types;
     }
 
@@ -103,8 +89,6 @@ public final class TestOperatorContext implements OperatorContext {
       BatchBuilder copy = new BatchBuilder(types);
       copy.append(batch);
       batches.add(copy.build());
-      int bytes = BatchCodec.encode(types, batches.getLast()).length;
-      diskBytes += isResident && memory.tryResize(memory.getBytes() + bytes) ? 0 : bytes;
     }
 
     @Override
@@ -119,7 +103,7 @@ public final class TestOperatorContext implements OperatorContext {
 
     @Override
     public long getBytes() {
-      return diskBytes;
+      return batches.stream().mapToLong(batch -> BatchCodec.encode(types, batch).length).sum();
     }
 
     @Override
@@ -161,7 +145,6 @@ public final class TestOperatorContext implements OperatorContext {
         openSpillFileCount -= closed ? 0 : 1;
       }
       closed = true;
-      memory.close();
     }
   }
 }

@@ -10,20 +10,9 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Keys;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
-import dev.trivet.expression.evaluator.CompiledExpression;
-import dev.trivet.expression.evaluator.ExpressionCompiler;
-import dev.trivet.expression.pattern.LikePattern;
-import dev.trivet.expression.resolver.ConstantFolder;
-import dev.trivet.expression.resolver.Functions;
-import dev.trivet.expression.text.TextFormat;
-import dev.trivet.expression.value.Constants;
-import dev.trivet.expression.value.TypeRanges;
-import dev.trivet.expression.value.WideDecimals;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.Intrinsic;
-import dev.trivet.plan.ScalarFunction;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDate;
@@ -45,9 +34,9 @@ class KernelModelTest {
     for (int trial = 0; trial < 5000; trial++) {
       BigInteger left = createWideValue();
       BigInteger right = createWideValue();
-      assertArithmetic(Intrinsic.ADD, left, right, left.add(right));
-      assertArithmetic(Intrinsic.SUBTRACT, left, right, left.subtract(right));
-      assertArithmetic(Intrinsic.MULTIPLY, left, right, left.multiply(right));
+      assertArithmetic("+", left, right, left.add(right));
+      assertArithmetic("-", left, right, left.subtract(right));
+      assertArithmetic("*", left, right, left.multiply(right));
       Vector leftVector = Constants.toVector(toConstant(left));
       Vector rightVector = Constants.toVector(toConstant(right));
       assertThat(Integer.signum(Keys.compare(WIDE, leftVector, 0, rightVector, 0)))
@@ -115,7 +104,7 @@ class KernelModelTest {
   }
 
   private static void assertArithmetic(
-      ScalarFunction operator, BigInteger left, BigInteger right, BigInteger expected) {
+      String operator, BigInteger left, BigInteger right, BigInteger expected) {
     Call call = new Call(operator, List.of(toConstant(left), toConstant(right)), WIDE);
     if (new BigDecimal(expected).precision() > WIDE.precision()) {
       assertThatThrownBy(() -> ConstantFolder.evaluate(call)).hasMessageContaining("overflow");

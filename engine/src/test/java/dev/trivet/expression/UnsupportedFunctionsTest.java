@@ -6,14 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.expression.resolver.ConstantFolder;
-import dev.trivet.expression.resolver.Functions;
-import dev.trivet.expression.text.TextFormat;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import java.time.ZoneId;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,9 +38,9 @@ class UnsupportedFunctionsTest {
         function, createArguments(DataType.Kind.TIMESTAMPTZ, "2024-01-01", name).reversed());
   }
 
-  @Test
-  void unixTimeAfterTheLastYearIsRefused() {
-    String seconds = "9223372036854.775";
+  @ParameterizedTest
+  @CsvSource({"Infinity", "9223372036854.775"})
+  void unixTimeIsRefused(String seconds) {
     assertRefused("to_timestamp", List.of(new TextFormat(DataType.DOUBLE, ZONE).parse(seconds)));
   }
 

@@ -1,9 +1,5 @@
 package dev.trivet.io;
 
-import dev.trivet.io.network.Link;
-import dev.trivet.io.network.TransportConfig;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.io.scheduling.TokenBucket;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -3,7 +3,6 @@ package dev.trivet.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.trivet.io.Clock;
 import dev.trivet.worker.Worker;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,8 +32,7 @@ class NodeConfigTest {
     NodeConfig config = readConfig("c", "worker_count = 3\nadmin_password_file = 'password'");
     assertThat(config.address().port()).isEqualTo(7000);
     assertThat(config.coordinatorOptions().workerCount()).isEqualTo(3);
-    assertThatThrownBy(() -> Worker.start(config, Clock.getSystemClock(), null))
-        .hasMessageContaining("id of a worker");
+    assertThatThrownBy(() -> Worker.start(config, null)).hasMessageContaining("id of a worker");
   }
 
   @ParameterizedTest
@@ -64,13 +62,11 @@ class NodeConfigTest {
   void dataDirectoryServesOneNodeAndOneProcess() throws IOException {
     Files.writeString(directory.resolve("secret"), "secret\n");
     NodeConfig config = readConfig("w", "");
-    try (Node _ = Node.assemble(config, Clock.getSystemClock(), Function.identity())) {
-      assertThatThrownBy(() -> Node.assemble(config, Clock.getSystemClock(), Function.identity()))
+    try (Node _ = Node.assemble(config, Function.identity())) {
+      assertThatThrownBy(() -> Node.assemble(config, Function.identity()))
           .hasMessageContaining("is in use");
     }
-    assertThatThrownBy(
-            () ->
-                Node.assemble(readConfig("other", ""), Clock.getSystemClock(), Function.identity()))
+    assertThatThrownBy(() -> Node.assemble(readConfig("other", ""), Function.identity()))
         .hasMessageContaining("node_id = \"w\"; expected a data directory of node other");
   }
 

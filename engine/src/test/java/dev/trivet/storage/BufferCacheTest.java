@@ -3,12 +3,7 @@ package dev.trivet.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.execution.MemoryPool;
-import dev.trivet.storage.format.ChunkExtents;
-import dev.trivet.storage.format.ChunkIndex;
-import dev.trivet.storage.format.ColumnReference;
-import dev.trivet.storage.format.PageBounds;
-import dev.trivet.storage.scan.BufferCache;
-import dev.trivet.storage.scan.BufferCache.ChunkKey;
+import dev.trivet.storage.BufferCache.ChunkKey;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class BufferCacheTest {
   private static final int CHUNK_BYTES = 25_000;
-  private static final int[] EXTENTS = {0, 1};
+  private static final int[] BLOCKS = {0, 1};
 
   /** Has room for three chunks. */
   private final MemoryPool pool = new MemoryPool(100_000);
@@ -68,14 +63,14 @@ class BufferCacheTest {
     ChunkIndex index =
         ChunkIndex.create(
             ColumnReference.NONE, data, new int[] {10, CHUNK_BYTES}, PageBounds.UNKNOWN);
-    if (cache.findExtents(createKey(loadId), EXTENTS) == null) {
-      cache.addExtents(createKey(loadId), index, new ChunkExtents(data, new int[] {0, 10}));
+    if (cache.findBlocks(createKey(loadId), BLOCKS) == null) {
+      cache.addBlocks(createKey(loadId), index, new ChunkBlocks(data, new int[] {0, 10}));
     }
   }
 
   private List<Integer> listCachedLoads() {
     return IntStream.range(0, 5)
-        .filter(loadId -> cache.findExtents(createKey(loadId), EXTENTS) != null)
+        .filter(loadId -> cache.findBlocks(createKey(loadId), BLOCKS) != null)
         .boxed()
         .toList();
   }

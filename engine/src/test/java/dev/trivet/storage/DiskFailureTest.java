@@ -9,18 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.io.Clock;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.storage.file.Checksums;
-import dev.trivet.storage.file.StripedFile;
-import dev.trivet.storage.format.RowsetDirectory;
-import dev.trivet.storage.load.LoadTarget;
-import dev.trivet.storage.load.WriteSummary;
-import dev.trivet.storage.staging.StagedLoad;
-import dev.trivet.storage.table.BucketSet;
-import dev.trivet.storage.table.StorageMessages.CopyRowsets;
-import dev.trivet.storage.table.StorageMessages.DeleteRowsets;
-import dev.trivet.storage.table.StorageMessages.RowsetSource;
-import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.io.Disk;
+import dev.trivet.storage.StorageMessages.CopySections;
+import dev.trivet.storage.StorageMessages.DeleteSections;
+import dev.trivet.storage.StorageMessages.SectionSource;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -55,7 +47,7 @@ class DiskFailureTest {
   }
 
   @Test
-  void aRestartRecoversRowsetsAndDeletesUnfinishedFiles() throws IOException {
+  void aRestartRecoversSectionsAndDeletesUnfinishedFiles() throws IOException {
     loadRows(10_000);
     Path unfinished = cluster.listFiles("a").getFirst().resolveSibling("9-9-0of2.data.tmp");
     Files.write(unfinished, new byte[100]);
@@ -72,7 +64,7 @@ class DiskFailureTest {
     flipByte("a", 100);
     assertExactScan("a");
     assertThat(listIntactBuckets("a")).containsExactly(1, 2, 3);
-    copyRowsets("a", "b");
+    copySections("a", "b");
     cluster.stopNode("b");
     cluster.restartNode("a");
     assertExactScan("a");
@@ -106,7 +98,7 @@ class DiskFailureTest {
     assertExactScan("a");
     cluster.restartNode("a");
     assertThat(listIntactBuckets("a")).isEmpty();
-    copyRowsets("a", "c", "b");
+    copySections("a", "c", "b");
     cluster.stopNode("b");
     assertExactScan("a");
     assertThat(cluster.listFiles("a")).hasSize(2);
@@ -125,29 +117,29 @@ class DiskFailureTest {
   }
 
   @Test
-  void aCopiedFileIsDeletedWithItsLastRowset() throws IOException {
+  void aCopiedFileIsDeletedWithItsLastSection() throws IOException {
     loadRows(1000);
-    copyRowsets("c", "a");
-    cluster.call("c", new DeleteRowsets(load.loadId(), BucketSet.of(IntStream.of(0, 2))));
+    copySections("c", "a");
+    cluster.call("c", new DeleteSections(load.loadId(), BucketSet.of(IntStream.of(0, 2))));
     assertThat(listIntactBuckets("c")).containsExactly(1, 3);
     assertExactScan("c");
-    cluster.call("c", new DeleteRowsets(load.loadId(), BucketSet.of(IntStream.of(1, 3))));
+    cluster.call("c", new DeleteSections(load.loadId(), BucketSet.of(IntStream.of(1, 3))));
     assertThat(cluster.listFiles("c")).isEmpty();
   }
 
   @Test
   @Timeout(60)
-  void aRowsetThatIsDeletedDuringARewriteStaysDeleted() throws IOException {
+  void aSectionThatIsDeletedDuringARewriteStaysDeleted() throws IOException {
     loadRows(1000);
     File original = cluster.listFiles("a").getFirst().toFile();
     List<Disk> disks = cluster.getNode("a").disks();
     disks.forEach(disk -> disk.getThrottle().setRate(original.length()));
-    cluster.call("a", new DeleteRowsets(load.loadId(), BucketSet.of(IntStream.of(0))));
-    // The rewrite has read its rowsets before it writes a byte, and then waits for the disk.
+    cluster.call("a", new DeleteSections(load.loadId(), BucketSet.of(IntStream.of(0))));
+    // The rewrite has read its sections before it writes a byte, and then waits for the disk.
     while (original.exists() && disks.stream().noneMatch(StorageCluster::hasUncommittedBytes)) {
       Clock.getSystemClock().sleep(Duration.ofMillis(1));
     }
-    cluster.call("a", new DeleteRowsets(load.loadId(), BucketSet.of(IntStream.of(1))));
+    cluster.call("a", new DeleteSections(load.loadId(), BucketSet.of(IntStream.of(1))));
     while (original.exists()) {
       Clock.getSystemClock().sleep(Duration.ofMillis(1));
     }
@@ -170,17 +162,15 @@ class DiskFailureTest {
     Path path = cluster.listFiles("a").getFirst();
     byte[] bytes = Files.readAllBytes(path);
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    int trailer = bytes.length - RowsetDirectory.TRAILER_BYTES;
+    int trailer = bytes.length - SectionDirectory.TRAILER_BYTES;
     int directory = trailer - buffer.getInt(trailer);
-    int checksumPosition = bytes.length - RowsetDirectory.UNCHECKED_BYTES;
-    buffer.putInt(trailer + Integer.BYTES, RowsetDirectory.FORMAT_VERSION + 1);
+    int checksumPosition = bytes.length - SectionDirectory.UNCHECKED_BYTES;
+    buffer.putInt(trailer + Integer.BYTES, SectionDirectory.FORMAT_VERSION + 1);
     buffer.putInt(
         checksumPosition, Checksums.compute(bytes, directory, checksumPosition - directory));
     Files.write(path, bytes);
     assertThatThrownBy(() -> cluster.restartNode("a"))
-        .hasMessageContainingAll(
-            path.getFileName().toString(),
-            "has format version " + (RowsetDirectory.FORMAT_VERSION + 1));
+        .hasMessageContainingAll(path.getFileName().toString(), "has format version 3");
   }
 
   /** Damages one replica anywhere, with a bias toward the directory and the trailer. */
@@ -239,12 +229,12 @@ class DiskFailureTest {
     Files.write(path, bytes);
   }
 
-  private void copyRowsets(String targetNodeId, String... sourceNodeIds) {
-    List<RowsetSource> sources =
+  private void copySections(String targetNodeId, String... sourceNodeIds) {
+    List<SectionSource> sources =
         load.buckets().stream()
-            .mapToObj(bucket -> new RowsetSource(bucket, List.of(sourceNodeIds)))
+            .mapToObj(bucket -> new SectionSource(bucket, List.of(sourceNodeIds)))
             .toList();
-    assertThat(cluster.call(targetNodeId, new CopyRowsets(load.loadId(), sources)).rowsets())
+    assertThat(cluster.call(targetNodeId, new CopySections(load.loadId(), sources)).sections())
         .hasSameSizeAs(sources);
   }
 

@@ -7,9 +7,8 @@ import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVectorBuilder;
-import dev.trivet.storage.table.TableLayout;
-import dev.trivet.storage.table.TableLayout.ColumnLayout;
-import dev.trivet.storage.table.TableLayout.Distribution;
+import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.TableLayout.Distribution;
 import java.util.List;
 import java.util.SplittableRandom;
 

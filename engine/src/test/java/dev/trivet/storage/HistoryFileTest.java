@@ -4,12 +4,8 @@ import static dev.trivet.storage.EventTable.LAYOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.trivet.io.disk.Disk;
-import dev.trivet.storage.file.HistoryFile;
-import dev.trivet.storage.scan.ScanRequest;
-import dev.trivet.storage.table.CatalogHistory;
-import dev.trivet.storage.table.StorageMessages.RecordHistory;
-import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.io.Disk;
+import dev.trivet.storage.StorageMessages.RecordHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

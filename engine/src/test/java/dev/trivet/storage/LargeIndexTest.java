@@ -3,20 +3,13 @@ package dev.trivet.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.columnar.encoding.ByteOutput;
+import dev.trivet.io.Disk;
+import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.io.network.Frame;
-import dev.trivet.io.scheduling.IoAccount;
-import dev.trivet.storage.file.DiskSet;
-import dev.trivet.storage.format.ChunkIndex;
-import dev.trivet.storage.format.ColumnReference;
-import dev.trivet.storage.format.PageBounds;
-import dev.trivet.storage.format.RowsetIndex;
-import dev.trivet.storage.replica.RowsetStore;
-import dev.trivet.storage.resource.StorageMemory;
-import dev.trivet.storage.table.StorageMessages.CopyRowsets;
-import dev.trivet.storage.table.StorageMessages.RowsetSource;
-import dev.trivet.storage.table.StorageMessages.SealedRowsets;
+import dev.trivet.io.Transport;
+import dev.trivet.storage.StorageMessages.CopySections;
+import dev.trivet.storage.StorageMessages.SealedSections;
+import dev.trivet.storage.StorageMessages.SectionSource;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -31,16 +24,16 @@ class LargeIndexTest {
   private static final Sizing SIZING = new Sizing(1 << 30, 1);
 
   @Test
-  void copiesARowsetWhoseIndexExceedsAMessage(@TempDir Path directory) {
-    RowsetIndex index = createPaddedIndex(Frame.MAX_FRAME_BYTES);
+  void copiesASectionWhoseIndexExceedsAMessage(@TempDir Path directory) {
+    SectionIndex index = createPaddedIndex(Transport.MAX_FRAME_BYTES);
     try (StorageCluster cluster = new StorageCluster(directory)) {
-      writeRowsets(openStore(cluster.getNode("a").disks()), index, 1);
+      writeSections(openStore(cluster.getNode("a").disks()), index, 1);
       cluster.restartNode("a");
 
-      SealedRowsets copied =
-          cluster.call("c", new CopyRowsets(LOAD_ID, List.of(new RowsetSource(0, List.of("a")))));
+      SealedSections copied =
+          cluster.call("c", new CopySections(LOAD_ID, List.of(new SectionSource(0, List.of("a")))));
 
-      assertThat(copied.rowsets().getFirst().checksum()).isEqualTo(index.computeChecksum());
+      assertThat(copied.sections().getFirst().checksum()).isEqualTo(index.computeChecksum());
     }
   }
 
@@ -49,29 +42,29 @@ class LargeIndexTest {
   void opensAFileWhoseIndexesExceedAGigabyte(@TempDir Path directory) {
     List<Disk> disks = List.of(new Disk(directory));
 
-    writeRowsets(openStore(disks), createPaddedIndex(8 << 20), 129);
+    writeSections(openStore(disks), createPaddedIndex(8 << 20), 129);
 
-    assertThat(openStore(disks).listIntactRowsets()).hasSize(129);
+    assertThat(openStore(disks).listIntactSections()).hasSize(129);
   }
 
-  private static RowsetStore openStore(List<Disk> disks) {
-    return new RowsetStore(new DiskSet(disks, SIZING), new StorageMemory(SIZING, _ -> true));
+  private static SectionStore openStore(List<Disk> disks) {
+    return new SectionStore(new DiskSet(disks, SIZING), new StorageMemory(SIZING, _ -> true));
   }
 
-  private static void writeRowsets(RowsetStore store, RowsetIndex index, int rowsetCount) {
+  private static void writeSections(SectionStore store, SectionIndex index, int sectionCount) {
     store.writeFile(
         LOAD_ID,
         new IoAccount(),
         file -> {
-          for (int bucket = 0; bucket < rowsetCount; bucket++) {
+          for (int bucket = 0; bucket < sectionCount; bucket++) {
             file.addChunk(0, new byte[1]);
-            file.endRowset(bucket, index);
+            file.endSection(bucket, index);
           }
         });
   }
 
   /** Returns the index of one row in a chunk of one zero byte, with unused bytes in its entry. */
-  private static RowsetIndex createPaddedIndex(int paddingBytes) {
+  private static SectionIndex createPaddedIndex(int paddingBytes) {
     ByteOutput entry = new ByteOutput();
     ChunkIndex.create(ColumnReference.NONE, new byte[1], new int[] {0, 1}, PageBounds.UNKNOWN)
         .write(entry);
@@ -79,6 +72,6 @@ class LargeIndexTest {
     // The row count, the column count, the chunk's length and the entry's length.
     IntStream.of(1, 1, 1, entry.getSize() + paddingBytes).forEach(index::writeVarLong);
     index.writeBytes(entry.getData(), 0, entry.getSize());
-    return new RowsetIndex(Arrays.copyOf(index.toByteArray(), index.getSize() + paddingBytes));
+    return new SectionIndex(Arrays.copyOf(index.toByteArray(), index.getSize() + paddingBytes));
   }
 }

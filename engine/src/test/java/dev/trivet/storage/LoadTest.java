@@ -16,28 +16,18 @@ import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.io.DiskFault;
 import dev.trivet.io.Futures;
-import dev.trivet.io.disk.DiskFault;
-import dev.trivet.io.network.TransportConfig;
-import dev.trivet.io.rpc.Serialization;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.io.scheduling.IoAccount;
-import dev.trivet.storage.load.LoadTarget;
-import dev.trivet.storage.load.LoadWriter;
-import dev.trivet.storage.load.WriteSummary;
-import dev.trivet.storage.staging.AppendRows;
-import dev.trivet.storage.statistics.ColumnStatistics;
-import dev.trivet.storage.statistics.TableStatistics;
-import dev.trivet.storage.table.BucketSet;
-import dev.trivet.storage.table.StorageMessages.CompactLoads;
-import dev.trivet.storage.table.StorageMessages.DeleteLoads;
-import dev.trivet.storage.table.StorageMessages.RowsetSummary;
-import dev.trivet.storage.table.StorageMessages.SealedRowsets;
-import dev.trivet.storage.table.StoredLoad;
-import dev.trivet.storage.table.TableLayout;
-import dev.trivet.storage.table.TableLayout.ColumnLayout;
-import dev.trivet.storage.table.TableLayout.Distribution;
-import dev.trivet.storage.table.TableVersion;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Serialization;
+import dev.trivet.io.Transport;
+import dev.trivet.io.TransportConfig;
+import dev.trivet.storage.StorageMessages.CompactLoads;
+import dev.trivet.storage.StorageMessages.DeleteLoads;
+import dev.trivet.storage.StorageMessages.SealedSections;
+import dev.trivet.storage.StorageMessages.SectionSummary;
+import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.TableLayout.Distribution;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -90,7 +80,7 @@ class LoadTest {
   }
 
   @Test
-  void cutsALargeBucketIntoRowGroupsAndChunkRanges() {
+  void cutsALargeBucketIntoRowGroupsAndSlices() {
     ColumnLayout key = new ColumnLayout("constant_key", DataType.BIGINT, true);
     ColumnLayout value = new ColumnLayout("value", DataType.BIGINT, true);
     TableLayout layout = TableLayout.of(List.of(key, value), Distribution.HASH, List.of(0));
@@ -308,7 +298,7 @@ class LoadTest {
   }
 
   private TableStatistics sealStatistics(LoadTarget target, WriteSummary summary) {
-    return summary.statistics().withRowsets(cluster.sealLoad("a", target, summary));
+    return summary.statistics().withSections(cluster.sealLoad("a", target, summary));
   }
 
   private WriteSummary writeConcurrently(LoadTarget target, int writerCount, int rowCount) {
@@ -325,7 +315,7 @@ class LoadTest {
         List.of(new ColumnLayout("value", type, false)), Distribution.RANDOM, List.of());
   }
 
-  private static List<Integer> getChecksums(SealedRowsets sealed) {
-    return sealed.rowsets().stream().map(RowsetSummary::checksum).toList();
+  private static List<Integer> getChecksums(SealedSections sealed) {
+    return sealed.sections().stream().map(SectionSummary::checksum).toList();
   }
 }

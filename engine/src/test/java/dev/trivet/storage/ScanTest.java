@@ -17,14 +17,10 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.io.Disk;
+import dev.trivet.io.DiskRates;
 import dev.trivet.io.Futures;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.io.disk.DiskRates;
-import dev.trivet.io.scheduling.TokenBucket;
-import dev.trivet.storage.scan.ScanCounters;
-import dev.trivet.storage.scan.ScanFilter;
-import dev.trivet.storage.scan.ScanRequest;
-import dev.trivet.storage.table.TableVersion;
+import dev.trivet.io.TokenBucket;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -242,7 +238,7 @@ class ScanTest {
   }
 
   @Test
-  void skipsPagesAndStillUsesBothDisksAlike() {
+  void skipsPagesAndStillLoadsBothDisksAlike() {
     long fullBytes = measureDiskBytes(createFullScan(table));
     List<Disk> disks = cluster.getNode("a").disks();
     long[] before = disks.stream().mapToLong(ScanTest::getServedBytes).toArray();

@@ -2,15 +2,11 @@ package dev.trivet.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
 import dev.trivet.io.ManualClock;
 import dev.trivet.io.Sizing;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.io.scheduling.IoAccount;
-import dev.trivet.storage.file.DiskSet;
-import dev.trivet.storage.replica.RowsetStore;
-import dev.trivet.storage.replica.Scrubber;
-import dev.trivet.storage.resource.StorageMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,17 +22,17 @@ class ScrubberTest {
   private final ManualClock clock = new ManualClock();
   private List<Path> files;
   private List<Disk> disks;
-  private RowsetStore store;
+  private SectionStore store;
   private Scrubber scrubber;
 
   @BeforeEach
-  void storeRowsets(@TempDir Path directory) throws IOException {
+  void storeSections(@TempDir Path directory) throws IOException {
     try (StorageCluster cluster = new StorageCluster(directory)) {
       cluster.loadRows(EventTable.LAYOUT, EventTable.createRows(0, 20_000));
       files = cluster.listFiles("a");
       disks = cluster.getNode("a").disks();
       Sizing sizing = new Sizing(1 << 20, 1);
-      store = new RowsetStore(new DiskSet(disks, sizing), new StorageMemory(sizing, _ -> true));
+      store = new SectionStore(new DiskSet(disks, sizing), new StorageMemory(sizing, _ -> true));
       scrubber = new Scrubber(store, disks, clock);
     }
   }
@@ -44,12 +40,12 @@ class ScrubberTest {
   @Test
   void findsAFlippedByteThatNoScanReads() throws IOException {
     runPass();
-    assertThat(store.listIntactRowsets()).hasSize(StorageCluster.BUCKET_COUNT);
+    assertThat(store.listIntactSections()).hasSize(StorageCluster.BUCKET_COUNT);
     byte[] bytes = Files.readAllBytes(files.getFirst());
     bytes[bytes.length / 2] ^= 1;
     Files.write(files.getFirst(), bytes);
     runPass();
-    assertThat(store.listIntactRowsets()).hasSize(StorageCluster.BUCKET_COUNT - 1);
+    assertThat(store.listIntactSections()).hasSize(StorageCluster.BUCKET_COUNT - 1);
   }
 
   @Test
@@ -61,16 +57,16 @@ class ScrubberTest {
 
     runPass(() -> disks.getFirst().readFile("busy", new IoAccount()));
 
-    assertThat(store.listIntactRowsets()).hasSizeLessThan(StorageCluster.BUCKET_COUNT);
+    assertThat(store.listIntactSections()).hasSizeLessThan(StorageCluster.BUCKET_COUNT);
   }
 
   @Test
-  void aProbeMarksEveryRowsetOfAFileWithALostPart() throws IOException {
+  void aProbeMarksEverySectionOfAFileWithALostPart() throws IOException {
     scrubber.probeFiles();
-    assertThat(store.listIntactRowsets()).hasSize(StorageCluster.BUCKET_COUNT);
+    assertThat(store.listIntactSections()).hasSize(StorageCluster.BUCKET_COUNT);
     Files.delete(files.getLast());
     scrubber.probeFiles();
-    assertThat(store.listIntactRowsets()).isEmpty();
+    assertThat(store.listIntactSections()).isEmpty();
   }
 
   private void runPass() {
@@ -79,7 +75,7 @@ class ScrubberTest {
 
   private void runPass(Runnable everySecond) {
     CompletableFuture<Void> pass =
-        CompletableFuture.runAsync(scrubber::verifyAllRowsets, Thread.ofPlatform()::start);
+        CompletableFuture.runAsync(scrubber::verifyAllSections, Thread.ofPlatform()::start);
     while (!pass.isDone()) {
       everySecond.run();
       clock.advance(Duration.ofSeconds(1));

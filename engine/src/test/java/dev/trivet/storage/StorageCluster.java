@@ -4,30 +4,19 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.encoding.RandomColumns;
 import dev.trivet.io.Clock;
+import dev.trivet.io.CpuScheduler;
+import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Request;
 import dev.trivet.io.Sizing;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.io.network.TransportConfig;
-import dev.trivet.io.rpc.Request;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.io.scheduling.CpuScheduler;
-import dev.trivet.io.scheduling.IoAccount;
-import dev.trivet.io.scheduling.TokenBucket;
-import dev.trivet.storage.file.StripedFile;
-import dev.trivet.storage.load.LoadTarget;
-import dev.trivet.storage.load.LoadWriter;
-import dev.trivet.storage.load.WriteSummary;
-import dev.trivet.storage.scan.BufferCache;
-import dev.trivet.storage.scan.ScanFilter;
-import dev.trivet.storage.scan.ScanRequest;
-import dev.trivet.storage.table.ReplicaMap;
-import dev.trivet.storage.table.StorageMessages.Inventory;
-import dev.trivet.storage.table.StorageMessages.ListInventory;
-import dev.trivet.storage.table.StorageMessages.SealLoad;
-import dev.trivet.storage.table.StorageMessages.SealedRowsets;
-import dev.trivet.storage.table.StoredLoad;
-import dev.trivet.storage.table.TableLayout;
-import dev.trivet.storage.table.TableVersion;
+import dev.trivet.io.TokenBucket;
+import dev.trivet.io.Transport;
+import dev.trivet.io.TransportConfig;
+import dev.trivet.storage.StorageMessages.Inventory;
+import dev.trivet.storage.StorageMessages.ListInventory;
+import dev.trivet.storage.StorageMessages.SealLoad;
+import dev.trivet.storage.StorageMessages.SealedSections;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Three storage nodes with two disks each, and the coordinator's part of a load. */
-public final class StorageCluster implements AutoCloseable {
+final class StorageCluster implements AutoCloseable {
   static final int BUCKET_COUNT = 4;
 
   /** The cost of a seek on node b, once a test throttles its disks. */
@@ -56,8 +45,7 @@ public final class StorageCluster implements AutoCloseable {
   private static final String SECRET = "secret";
   private static final long MEMORY_BYTES = 2 << 20;
 
-  public record Node(
-      Transport transport, List<Disk> disks, Storage storage, AtomicLong reservedBytes) {}
+  record Node(Transport transport, List<Disk> disks, Storage storage, AtomicLong reservedBytes) {}
 
   final Transport client = new Transport(TransportConfig.forLoopback("client", SECRET));
   private final Path directory;
@@ -70,7 +58,7 @@ public final class StorageCluster implements AutoCloseable {
   }
 
   /** Creates a cluster in which some nodes have a size other than the default. */
-  public StorageCluster(Path directory, Map<String, Sizing> sizings) {
+  StorageCluster(Path directory, Map<String, Sizing> sizings) {
     this.sizings = sizings;
     this.directory = directory;
     NODE_IDS.forEach(this::startNode);
@@ -93,7 +81,7 @@ public final class StorageCluster implements AutoCloseable {
     return counts;
   }
 
-  public static ScanRequest createFullScan(TableVersion table) {
+  static ScanRequest createFullScan(TableVersion table) {
     int[] columns = IntStream.range(0, table.types().size()).toArray();
     return createScan(table, columns, List.of(), Batch.DEFAULT_ROW_COUNT, false);
   }
@@ -107,7 +95,7 @@ public final class StorageCluster implements AutoCloseable {
         table, buckets, columns, filters, outputs, batchRows, cached, new IoAccount());
   }
 
-  public static TableVersion createVersion(TableLayout layout, StoredLoad... loads) {
+  static TableVersion createVersion(TableLayout layout, StoredLoad... loads) {
     return new TableVersion(
         1, "events", layout.getTypes(), List.of(loads), List.of(REPLICAS), BUCKET_COUNT);
   }
@@ -118,7 +106,7 @@ public final class StorageCluster implements AutoCloseable {
         .anyMatch(file -> file.getName().endsWith(".tmp") && file.length() > 0);
   }
 
-  public Node getNode(String nodeId) {
+  Node getNode(String nodeId) {
     return nodes.get(nodeId);
   }
 
@@ -193,14 +181,14 @@ public final class StorageCluster implements AutoCloseable {
     return writer.getSummary();
   }
 
-  SealedRowsets sealLoad(String nodeId, LoadTarget target, WriteSummary summary) {
+  SealedSections sealLoad(String nodeId, LoadTarget target, WriteSummary summary) {
     int[] buckets = summary.getBuckets().stream().toArray();
     long[] rowCounts = Arrays.stream(summary.bucketRowCounts()).filter(n -> n > 0).toArray();
     return call(
         nodeId, new SealLoad(target.loadId(), target.layout(), BUCKET_COUNT, buckets, rowCounts));
   }
 
-  public StoredLoad loadRows(TableLayout layout, Batch rows) {
+  StoredLoad loadRows(TableLayout layout, Batch rows) {
     LoadTarget target = createTarget(layout);
     WriteSummary summary = writeRows(target, rows);
     sealLoad("a", target, summary);

@@ -4,31 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.io.scheduling.IoAccount;
-import dev.trivet.io.scheduling.Priority;
+import dev.trivet.io.Disk;
+import dev.trivet.io.IoAccount;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class WorkerQueryTest {
-  @Test
-  void subaccountPrecedesOnlyItsOwnQueryAlsoAfterADemotion(@TempDir Path directory) {
-    MemoryPool pool = new MemoryPool(1 << 20);
-    Disk disk = new Disk(directory);
-    WorkerQuery query =
-        new WorkerQuery("coordinator-0", new TemporarySpace(List.of(disk), pool), pool);
-    IoAccount probe = query.createAccount(1, new Priority(Priority.ServiceClass.RANKED, 1));
-    IoAccount build = query.createSubaccount(probe, 1);
-    query.updatePriority(new Priority(Priority.ServiceClass.RANKED, 3));
-
-    assertThat(build.getPriority().outranks(probe.getPriority())).isTrue();
-    assertThat(build.getPriority().rank()).isGreaterThan(2.999);
-    disk.replaceFile("file", new byte[100], build);
-    assertThat(probe.getDiskBytes()).isEqualTo(100);
-  }
-
   /** Each checkpointed range counts as an attempt, so a query can have dozens. */
   @Test
   void endReleasesTheOutputsOfAnyNumberOfAttempts(@TempDir Path directory) {

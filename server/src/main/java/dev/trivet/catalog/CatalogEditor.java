@@ -3,11 +3,11 @@ package dev.trivet.catalog;
 import dev.trivet.catalog.CatalogState.LabelCommit;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.storage.statistics.SampleBudget;
-import dev.trivet.storage.table.CatalogHistory;
-import dev.trivet.storage.table.ReplicaMap;
-import dev.trivet.storage.table.StoredColumns;
-import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.CatalogHistory;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.SampleBudget;
+import dev.trivet.storage.StoredColumns;
+import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,7 +33,7 @@ final class CatalogEditor {
   private final CatalogHistory history;
   private final Map<String, Table> tables;
   private final Map<String, View> views;
-  private final AccessEditor access;
+  private final Map<String, User> users;
   private final Map<Long, ReplicaMap> replicaMaps;
   private final Map<Long, LoadRecord> runningLoads;
   private final List<LoadRecord> loadHistory;
@@ -52,7 +52,7 @@ final class CatalogEditor {
     placement = state.placement();
     tables = new HashMap<>(state.tables());
     views = new TreeMap<>(state.views());
-    access = new AccessEditor(state);
+    users = new HashMap<>(state.users());
     replicaMaps = new HashMap<>(state.replicaMaps());
     runningLoads = new HashMap<>(state.runningLoads());
     loadHistory = new ArrayList<>(state.loadHistory());
@@ -85,17 +85,8 @@ final class CatalogEditor {
       case Change.TruncateTable truncate -> truncateTable(getTable(tables, truncate.tableId()));
       case Change.CreateView create -> createView(create.view(), create.replace());
       case Change.DropView drop -> dropView(drop.name(), drop.cascade());
-      case Change.PutUser put -> access.putUser(put.user(), put.replace());
-      case Change.DropUser(String name) -> {
-        access.findTemporarySchemas(name).forEach(this::dropTemporarySchema);
-        access.dropUser(name);
-      }
-      case Change.CreateSchema create -> access.createSchema(create.name(), create.schema());
-      case Change.DropSchema drop -> access.dropSchema(drop.name());
-      case Change.DropTemporarySchemas drop -> drop.names().forEach(this::dropTemporarySchema);
-      case Change.PutMember put -> access.putMember(put.key(), put.member());
-      case Change.SetAcl set -> access.setAcl(set.object(), set.acl());
-      case Change.RenameView rename -> renameView(rename.name(), rename.newName());
+      case Change.PutUser put -> putUser(put.user(), put.replace());
+      case Change.DropUser drop -> dropUser(drop.name());
       case Change.BeginLoad begin -> runningLoads.put(entryId, begin.load().withId(entryId));
       case Change.AbortLoads abort -> abort.loadIds().forEach(this::abortLoad);
       case Change.SkipLoad skip -> skippedLabel = skip.label();
@@ -136,8 +127,7 @@ final class CatalogEditor {
         placement,
         Map.copyOf(tables),
         Map.copyOf(views),
-        access.buildUsers(),
-        access.buildSchemas(),
+        Map.copyOf(users),
         Map.copyOf(replicaMaps),
         Map.copyOf(runningLoads),
         List.copyOf(loadHistory.subList(firstKept, loadHistory.size())),
@@ -165,7 +155,7 @@ final class CatalogEditor {
   private void initializeCatalog(Change.Initialize initialize) {
     if (placement == null) {
       placement = initialize.placement();
-      access.putUser(initialize.admin(), false);
+      users.put(initialize.admin().name(), initialize.admin());
     }
   }
 
@@ -195,7 +185,7 @@ final class CatalogEditor {
 
   private void truncateTable(Table table) {
     boolean hasRows = !table.loads().isEmpty();
-    hasDeletedRows |= hasRows && !access.isTemporary(table.name());
+    hasDeletedRows |= hasRows;
     putTable(
         table
             .withLoads(List.of(), table.statistics().scaleRows(0))
@@ -248,35 +238,46 @@ final class CatalogEditor {
       }
     }
     Table dropped = tables.remove(name);
-    hasDeletedRows |= dropped != null && !dropped.loads().isEmpty() && !access.isTemporary(name);
+    hasDeletedRows |= dropped != null && !dropped.loads().isEmpty();
     views.remove(name);
-    access.removeMember(name);
-  }
-
-  private void dropTemporarySchema(String name) {
-    access.findRelations(name).forEach(key -> dropRelation(key, true));
-    access.dropSchema(name);
-  }
-
-  private void renameView(String name, String newName) {
-    requireUnusedName(newName);
-    View view = views.remove(name);
-    if (view == null) {
-      throw createConflict("another transaction has dropped view \"%s\"", name);
-    }
-    views.put(newName, view.withName(newName));
-    renameReferences(name, newName);
-  }
-
-  private void renameReferences(String key, String newKey) {
-    access.renameMember(key, newKey);
-    views.replaceAll((_, view) -> view.renameDependency(key, newKey));
   }
 
   private void requireUnusedName(String name) {
     if (tables.containsKey(name) || views.containsKey(name)) {
       throw new TrivetException(
           SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name));
+    }
+  }
+
+  private void putUser(User user, boolean replace) {
+    if (replace) {
+      requireUser(user.name());
+    } else if (users.containsKey(user.name())) {
+      throw new TrivetException(
+          SqlState.DUPLICATE_OBJECT, "role \"%s\" already exists".formatted(user.name()));
+    }
+    users.put(user.name(), user);
+    requireSuperuser();
+  }
+
+  private void dropUser(String name) {
+    requireUser(name);
+    users.remove(name);
+    requireSuperuser();
+  }
+
+  private void requireUser(String name) {
+    if (!users.containsKey(name)) {
+      throw new TrivetException(
+          SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name));
+    }
+  }
+
+  private void requireSuperuser() {
+    if (users.values().stream().noneMatch(user -> user.superuser() && !user.noLogin())) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "at least one superuser must remain able to log in");
     }
   }
 
@@ -338,7 +339,7 @@ final class CatalogEditor {
   }
 
   private void deleteRows(Change.DeleteRows delete) {
-    hasDeletedRows |= !access.isTemporary(getTable(tables, delete.tableId()).name());
+    hasDeletedRows = true;
     checkSkippedLoad();
     runningLoads.remove(delete.load().loadId());
     putLoads(
@@ -350,7 +351,6 @@ final class CatalogEditor {
   private void renameTable(Table table, String newName) {
     requireUnusedName(newName);
     tables.remove(table.name());
-    renameReferences(table.name(), newName);
     putTable(table.withDefinition(newName, table.layout()).withRowsVersion(version));
   }
 

@@ -2,10 +2,10 @@ package dev.trivet.catalog;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.storage.table.CatalogHistory;
-import dev.trivet.storage.table.ReplicaMap;
-import dev.trivet.storage.table.StoredLoad;
-import dev.trivet.storage.table.TableVersion;
+import dev.trivet.storage.CatalogHistory;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableVersion;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +46,6 @@ public final class CatalogSnapshot implements AutoCloseable {
             tables.stream().collect(Collectors.toMap(Table::name, Function.identity())),
             views.stream().collect(Collectors.toMap(View::name, Function.identity())),
             Map.of(),
-            Schemas.INITIAL,
             replicaMaps,
             Map.of(),
             List.of(),
@@ -81,11 +80,6 @@ public final class CatalogSnapshot implements AutoCloseable {
 
   public List<View> getViews() {
     return getSortedValues(state.views());
-  }
-
-  /** Returns the views that read the relation {@code key} directly. */
-  public List<View> findReaders(String key) {
-    return getViews().stream().filter(view -> view.dependencies().contains(key)).toList();
   }
 
   public List<User> getUsers() {

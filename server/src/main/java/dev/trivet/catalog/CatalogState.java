@@ -2,15 +2,14 @@ package dev.trivet.catalog;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.storage.table.CatalogHistory;
-import dev.trivet.storage.table.ReplicaMap;
-import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.CatalogHistory;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StoredLoad;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +33,6 @@ public record CatalogState(
     Map<String, Table> tables,
     Map<String, View> views,
     Map<String, User> users,
-    Schemas schemas,
     Map<Long, ReplicaMap> replicaMaps,
     Map<Long, LoadRecord> runningLoads,
     List<LoadRecord> loadHistory,
@@ -48,7 +46,6 @@ public record CatalogState(
           Map.of(),
           Map.of(),
           Map.of(),
-          Schemas.INITIAL,
           Map.of(),
           Map.of(),
           List.of(),
@@ -86,28 +83,6 @@ public record CatalogState(
         Objects.requireNonNullElseGet(
             history, () -> CatalogHistory.EMPTY.withEntry(CatalogHistory.NO_ID, version));
     foreignNodeIds = Objects.requireNonNullElse(foreignNodeIds, List.of());
-    // Snapshots of formats 1 to 4 have none.
-    schemas = Objects.requireNonNullElse(schemas, Schemas.INITIAL);
-  }
-
-  public Optional<Table> findTable(long tableId) {
-    return tables.values().stream().filter(table -> table.id() == tableId).findAny();
-  }
-
-  public boolean hasRelation(String key) {
-    return tables.containsKey(key) || views.containsKey(key);
-  }
-
-  public boolean hasRelation(RelationName name) {
-    return hasRelation(name.getKey()) && schemas.getName(name.getKey()).equals(name);
-  }
-
-  /** Returns the keys of a schema's tables and views, in order. */
-  public List<String> listRelations(String schemaName) {
-    return Stream.concat(tables.keySet().stream(), views.keySet().stream())
-        .filter(key -> schemas.getMember(key).schema().equals(schemaName))
-        .sorted()
-        .toList();
   }
 
   public static String describeForeignNodes(Collection<String> nodeIds) {
@@ -169,7 +144,6 @@ public record CatalogState(
         allTables,
         otherViews,
         users,
-        schemas,
         allMaps,
         runningLoads,
         loadHistory,

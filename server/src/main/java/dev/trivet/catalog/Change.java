@@ -1,10 +1,10 @@
 package dev.trivet.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.trivet.storage.statistics.TableStatistics;
-import dev.trivet.storage.table.ReplicaMap;
-import dev.trivet.storage.table.StoredLoad;
-import dev.trivet.storage.table.TableLayout;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.TableStatistics;
 import java.util.List;
 import java.util.Map;
 
@@ -48,21 +48,6 @@ public sealed interface Change {
   record PutUser(User user, boolean replace) implements Change {}
 
   record DropUser(String name) implements Change {}
-
-  record CreateSchema(String name, Schema schema) implements Change {}
-
-  /** Rejects the entry unless the schema is empty. */
-  record DropSchema(String name) implements Change {}
-
-  /** Drops those of the schemas that still exist, with their relations. */
-  record DropTemporarySchemas(List<String> names) implements Change {}
-
-  /** Follows the change that creates a relation, or that renames it into another schema. */
-  record PutMember(String key, Schemas.Member member) implements Change {}
-
-  record SetAcl(CatalogObject object, Acl acl) implements Change {}
-
-  record RenameView(String name, String newName) implements Change {}
 
   /** Registers a running load. Its id is the entry's, not that of {@code load}. */
   record BeginLoad(LoadRecord load) implements Change {}

@@ -1,9 +1,8 @@
 package dev.trivet.catalog;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.trivet.columnar.KeyHasher;
-import dev.trivet.storage.table.ReplicaMap;
-import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -18,15 +17,15 @@ import java.util.stream.IntStream;
  *
  * @param epoch increases with every change
  * @param nodes the members, in order of node id
- * @param preferredReplicas for each bucket, its two permanent workers (one in a cluster of one)
+ * @param homes for each bucket, its two permanent workers (one in a cluster of one)
  * @param replacedNodeIds workers that have stayed away, in ascending order
- * @param replicas {@code preferredReplicas} with a substitute for each replaced worker
+ * @param replicas {@code homes} with a substitute for each replaced worker
  */
 public record Placement(
     long epoch,
     int hashVersion,
     List<Node> nodes,
-    @JsonProperty("homes") List<List<String>> preferredReplicas,
+    List<List<String>> homes,
     List<String> replacedNodeIds,
     List<List<String>> replicas) {
   /** With fewer buckets for each worker, whole buckets no longer divide the work evenly. */
@@ -40,13 +39,12 @@ public record Placement(
   /** Places buckets on {@code nodes}. The result depends only on the set of nodes. */
   public static Placement create(List<Node> nodes) {
     List<Node> sorted = nodes.stream().sorted(NODE_ORDER).toList();
-    List<List<String>> preferredReplicas = ReplicaAssigner.assignPreferredReplicas(sorted);
-    return new Placement(
-        1, KeyHasher.VERSION, sorted, preferredReplicas, List.of(), preferredReplicas);
+    List<List<String>> homes = HomeAssigner.assignHomes(sorted);
+    return new Placement(1, KeyHasher.VERSION, sorted, homes, List.of(), homes);
   }
 
   public int getBucketCount() {
-    return preferredReplicas.size();
+    return homes.size();
   }
 
   public List<String> getReplicas(int bucket) {
@@ -98,9 +96,7 @@ public record Placement(
         epoch,
         hashVersion,
         nodes,
-        IntStream.range(0, bucketCount)
-            .mapToObj(bucket -> preferredReplicas.get(bucket * childCount))
-            .toList(),
+        IntStream.range(0, bucketCount).mapToObj(bucket -> homes.get(bucket * childCount)).toList(),
         replacedNodeIds,
         IntStream.range(0, bucketCount)
             .mapToObj(bucket -> replicas.get(bucket * childCount))
@@ -109,18 +105,17 @@ public record Placement(
 
   /** Returns the number of copies that every load must have. */
   public int getReplicaCount() {
-    return preferredReplicas.getFirst().size();
+    return homes.getFirst().size();
   }
 
   /** Returns the next epoch, in which exactly {@code nodeIds} are replaced. */
   public Placement withReplacedNodes(Collection<String> nodeIds) {
     List<String> sorted = nodeIds.stream().sorted().toList();
     List<List<String>> newReplicas = new ArrayList<>();
-    for (int bucket = 0; bucket < preferredReplicas.size(); bucket++) {
-      newReplicas.add(chooseReplicas(bucket, preferredReplicas.get(bucket), nodeIds));
+    for (int bucket = 0; bucket < homes.size(); bucket++) {
+      newReplicas.add(chooseReplicas(bucket, homes.get(bucket), nodeIds));
     }
-    return new Placement(
-        epoch + 1, hashVersion, nodes, preferredReplicas, sorted, List.copyOf(newReplicas));
+    return new Placement(epoch + 1, hashVersion, nodes, homes, sorted, List.copyOf(newReplicas));
   }
 
   /**
@@ -154,28 +149,24 @@ public record Placement(
   }
 
   private Placement rebalance(List<Node> newNodes, int childCount) {
-    List<List<String>> oldPreferredReplicas =
-        preferredReplicas.stream()
-            .flatMap(pair -> Collections.nCopies(childCount, pair).stream())
-            .toList();
-    List<List<String>> newPreferredReplicas =
-        ReplicaAssigner.reassignPreferredReplicas(newNodes, oldPreferredReplicas);
+    List<List<String>> oldHomes =
+        homes.stream().flatMap(pair -> Collections.nCopies(childCount, pair).stream()).toList();
+    List<List<String>> newHomes = HomeAssigner.reassignHomes(newNodes, oldHomes);
     Placement unreplaced =
-        new Placement(
-            epoch, hashVersion, newNodes, newPreferredReplicas, List.of(), newPreferredReplicas);
+        new Placement(epoch, hashVersion, newNodes, newHomes, List.of(), newHomes);
     return unreplaced.withReplacedNodes(
         replacedNodeIds.stream().filter(unreplaced::isMember).toList());
   }
 
   private String chooseSubstitute(int bucket, List<String> chosen, List<Node> candidates) {
     List<Node> partners = nodes.stream().filter(node -> chosen.contains(node.nodeId)).toList();
-    int maxDiskCount = ReplicaAssigner.getMaxDiskCount(nodes);
+    int maxDiskCount = HomeAssigner.getMaxDiskCount(nodes);
     Comparator<Node> order =
         Comparator.<Node>comparingInt(
                 node ->
                     partners.isEmpty()
                         ? 0
-                        : ReplicaAssigner.getPairPenalty(node, partners.getFirst(), maxDiskCount))
+                        : HomeAssigner.getPairPenalty(node, partners.getFirst(), maxDiskCount))
             .thenComparingLong(
                 node ->
                     new SplittableRandom(((long) node.nodeId.hashCode() << 32) + bucket)

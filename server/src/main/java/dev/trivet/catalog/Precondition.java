@@ -6,11 +6,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.trivet.catalog.CatalogState.LabelCommit;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.storage.table.Deletions;
+import dev.trivet.storage.Deletions;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -104,21 +103,6 @@ public sealed interface Precondition {
     }
   }
 
-  /** The view has this query and these columns, unless it was dropped. */
-  record SameQuery(String viewName, String sql, List<String> columnNames) implements Precondition {
-    public static SameQuery of(View view) {
-      return new SameQuery(view.name(), view.sql(), view.columnNames());
-    }
-
-    @Override
-    public void checkState(CatalogState state) {
-      View view = state.views().get(viewName);
-      if (view != null && !equals(of(view))) {
-        throw createConflict("another transaction has replaced view \"%s\"", viewName);
-      }
-    }
-  }
-
   /** Only {@code viewNames} depend directly on the relation. */
   record NoNewDependents(String name, List<String> viewNames) implements Precondition {
     public static NoNewDependents of(CatalogState state, String name) {
@@ -164,51 +148,6 @@ public sealed interface Precondition {
           || (superuser && !user.superuser())
           || (!readOnly && user.readOnly())) {
         throw createConflict("another transaction has revoked rights of role \"%s\"", name);
-      }
-    }
-  }
-
-  /** The object has this owner and these privileges. */
-  record SameAcl(CatalogObject object, Acl acl) implements Precondition {
-    @Override
-    public void checkState(CatalogState state) {
-      if (!object.findAcl(state).equals(Optional.of(acl))) {
-        throw createConflict(
-            "another transaction has dropped %s, or changed its owner or privileges",
-            object.describeObject(state));
-      }
-    }
-  }
-
-  /**
-   * The permission is still granted, unless its object was dropped.
-   *
-   * @param tableId identifies the object if it is a table, which may have been renamed
-   */
-  record RetainedPermission(Permission permission, @Nullable Long tableId) implements Precondition {
-    public static RetainedPermission of(CatalogState state, Permission permission) {
-      CatalogObject object = permission.object();
-      Table table =
-          object.kind() == CatalogObject.Kind.RELATION ? state.tables().get(object.name()) : null;
-      return new RetainedPermission(permission, table == null ? null : table.id());
-    }
-
-    public boolean isRevoked(CatalogState state) {
-      Optional<CatalogObject> current =
-          tableId == null
-              ? Optional.of(permission.object()).filter(object -> object.findAcl(state).isPresent())
-              : state.findTable(tableId).map(table -> CatalogObject.ofRelation(table.name()));
-      return current.isPresent()
-          && !new Permission(permission.roleName(), current.get(), permission.privilege())
-              .isGranted(state);
-    }
-
-    @Override
-    public void checkState(CatalogState state) {
-      if (isRevoked(state)) {
-        throw createConflict(
-            "another transaction has revoked a privilege of role \"%s\" on %s",
-            permission.roleName(), permission.object().describeObject(state));
       }
     }
   }

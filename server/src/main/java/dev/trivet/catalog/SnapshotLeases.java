@@ -1,6 +1,6 @@
 package dev.trivet.catalog;
 
-import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.StoredLoad;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;

@@ -1,9 +1,9 @@
 package dev.trivet.catalog;
 
-import dev.trivet.storage.statistics.TableStatistics;
-import dev.trivet.storage.table.Deletions;
-import dev.trivet.storage.table.StoredLoad;
-import dev.trivet.storage.table.TableLayout;
+import dev.trivet.storage.Deletions;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.TableStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,10 +53,6 @@ public record Table(
 
   public long getRowCount() {
     return loads.stream().mapToLong(StoredLoad::getLiveRowCount).sum();
-  }
-
-  public long getStoredBytes() {
-    return streamStoredLoads().mapToLong(StoredLoad::storedBytes).sum();
   }
 
   /** Returns every load that has files: those of rows, and those of deletions. */

@@ -1,9 +1,5 @@
 package dev.trivet.catalog;
 
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
-
 /**
  * A role.
  *
@@ -11,24 +7,11 @@ import java.util.stream.Stream;
  *     and for the roles of stored formats 1 and 2.
  * @param verifier the password in PostgreSQL's stored form, {@code
  *     SCRAM-SHA-256$iterations:salt$storedKey:serverKey}, or empty if there is none
- * @param roles the roles of which this one is a direct member, in order of name
  */
 public record User(
-    String name,
-    long id,
-    String verifier,
-    boolean superuser,
-    boolean readOnly,
-    boolean noLogin,
-    List<String> roles) {
-  public User {
-    // Stored formats 1 to 4 have only schema public and no owners: each user had access to all of
-    // it.
-    roles = Objects.requireNonNullElse(roles, List.of(Roles.PUBLIC_OWNER));
-  }
-
+    String name, long id, String verifier, boolean superuser, boolean readOnly, boolean noLogin) {
   public static User createAdministrator(String name, String verifier) {
-    return new User(name, 0, verifier, true, false, false, List.of());
+    return new User(name, 0, verifier, true, false, false);
   }
 
   /** Returns this role with only the rights that {@code other} has too. */
@@ -39,17 +22,6 @@ public record User(
         verifier,
         superuser && other.superuser,
         readOnly || other.readOnly,
-        noLogin || other.noLogin,
-        roles.stream().filter(other.roles::contains).toList());
-  }
-
-  public User withMembership(String role, boolean isMember) {
-    List<String> newRoles =
-        Stream.concat(roles.stream(), Stream.of(role))
-            .filter(other -> isMember || !other.equals(role))
-            .distinct()
-            .sorted()
-            .toList();
-    return new User(name, id, verifier, superuser, readOnly, noLogin, newRoles);
+        noLogin || other.noLogin);
   }
 }

@@ -10,10 +10,9 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
-import dev.trivet.expression.text.TextFormat;
-import dev.trivet.expression.value.Constants;
-import dev.trivet.expression.value.Infinities;
-import dev.trivet.expression.value.TypeRanges;
+import dev.trivet.expression.Constants;
+import dev.trivet.expression.TextFormat;
+import dev.trivet.expression.TypeRanges;
 import dev.trivet.plan.Expression.Constant;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -53,9 +52,8 @@ public record ValueCodec(TextFormat textFormat, boolean binary) {
       case SMALLINT -> output.writeShort((int) value);
       case INTEGER -> output.writeInt((int) value);
       case REAL -> output.writeFloat((float) Double.longBitsToDouble(value));
-      case DATE -> output.writeInt((int) subtractEpoch(type, value, EPOCH_DAYS));
-      case TIMESTAMP, TIMESTAMPTZ ->
-          output.writeLong(subtractEpoch(type, value, EPOCH_MICROSECONDS));
+      case DATE -> output.writeInt((int) (value - EPOCH_DAYS));
+      case TIMESTAMP, TIMESTAMPTZ -> output.writeLong(value - EPOCH_MICROSECONDS);
       case DECIMAL, NUMERIC -> BinaryNumeric.write(Decimals.read(type, vector, row), output);
       case INTERVAL -> {
         Interval interval = Interval.read((ByteStringVector) vector, row);
@@ -99,9 +97,8 @@ public record ValueCodec(TextFormat textFormat, boolean binary) {
       case INTEGER -> Constant.ofLong(type, input.readInt());
       case REAL -> Constant.ofLong(type, Double.doubleToLongBits(input.readFloat()));
       case DOUBLE -> Constants.ofDouble(input.readDouble());
-      case TIME -> Constant.ofLong(type, TypeRanges.check(type, input.readLong()));
-      case DATE -> addEpoch(type, input.readInt(), EPOCH_DAYS);
-      case TIMESTAMP, TIMESTAMPTZ -> addEpoch(type, input.readLong(), EPOCH_MICROSECONDS);
+      case DATE -> shiftEpoch(type, input.readInt(), EPOCH_DAYS);
+      case TIMESTAMP, TIMESTAMPTZ -> shiftEpoch(type, input.readLong(), EPOCH_MICROSECONDS);
       case DECIMAL, NUMERIC -> Constants.ofDecimal(type, BinaryNumeric.read(input));
       case INTERVAL -> {
         long microseconds = input.readLong();
@@ -112,16 +109,7 @@ public record ValueCodec(TextFormat textFormat, boolean binary) {
     };
   }
 
-  /** In the binary form, -infinity is the lowest integer: one below the negated infinity. */
-  private static long subtractEpoch(DataType type, long value, long epoch) {
-    return Infinities.isInfinite(type, value) ? value - (value < 0 ? 1 : 0) : value - epoch;
-  }
-
-  private static Constant addEpoch(DataType type, long value, long epoch) {
-    long infinity = Infinities.getValue(type, value > 0);
-    if (value == subtractEpoch(type, infinity, epoch)) {
-      return Constant.ofLong(type, infinity);
-    }
+  private static Constant shiftEpoch(DataType type, long value, long epoch) {
     // A sum that overflows is far below the range.
     return Constant.ofLong(type, TypeRanges.check(type, value + epoch));
   }

@@ -1,15 +1,11 @@
 package dev.trivet.optimizer;
 
 import dev.trivet.catalog.CatalogSnapshot;
-import dev.trivet.optimizer.cost.ClusterResources.Worker;
-import dev.trivet.optimizer.cost.PlannerSettings;
-import dev.trivet.optimizer.cost.PlannerSettings.Optimization;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.rewrite.ColumnPruner;
-import dev.trivet.optimizer.rewrite.DisjunctiveJoins;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Rewriter;
-import dev.trivet.optimizer.rewrite.ScalarAggregates;
 import dev.trivet.optimizer.rewrite.SharedInputs;
 import dev.trivet.optimizer.search.DependentAggregation;
 import dev.trivet.optimizer.search.LateMaterialization;
@@ -55,7 +51,7 @@ final class LogicalForms {
   private final CatalogSnapshot snapshot;
   private final Estimator estimator;
   private final PlannerSettings settings;
-  private final List<Worker> workers;
+  private final int laneCount;
   private final PlanNode root;
   private final List<Rewrite> rewrites;
   private final Rewrite lookupRewrite;
@@ -72,8 +68,8 @@ final class LogicalForms {
       CatalogSnapshot snapshot,
       Estimator estimator,
       PlannerSettings settings,
-      List<Worker> workers) {
-    this.workers = workers;
+      int laneCount) {
+    this.laneCount = laneCount;
     this.boundRoot = boundRoot;
     this.resultColumns = resultColumns;
     this.allocator = allocator;
@@ -85,12 +81,6 @@ final class LogicalForms {
         List.of(
             new Rewrite(
                 Optimization.CTE_INLINING, MAX_RISKY_TIME_FRACTION, _ -> inlineSharedInputs()),
-            new Rewrite(
-                Optimization.SHARED_SCANS, 1, plan -> ScalarAggregates.propose(plan, allocator)),
-            new Rewrite(
-                Optimization.DERIVED_KEYS,
-                MAX_RISKY_TIME_FRACTION,
-                plan -> DisjunctiveJoins.propose(plan, allocator)),
             new Rewrite(
                 Optimization.EAGER_AGGREGATION,
                 1,
@@ -156,8 +146,7 @@ final class LogicalForms {
             resultColumns,
             estimator,
             allocator,
-            workers.stream().mapToInt(Worker::laneCount).sum(),
-            workers.stream().mapToDouble(Worker::memoryBytes).sum(),
+            laneCount,
             settings.forces(Optimization.PARTITION_SPLITTING))
         : rewritten;
   }

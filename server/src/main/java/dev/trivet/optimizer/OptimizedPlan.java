@@ -1,8 +1,6 @@
 package dev.trivet.optimizer;
 
-import dev.trivet.optimizer.cost.PlannerSettings;
-import dev.trivet.optimizer.cost.PlannerSettings.Strategy;
-import dev.trivet.optimizer.cost.Prediction;
+import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.plan.QueryPlan;
 import java.util.Map;
 import java.util.Set;

@@ -3,15 +3,12 @@ package dev.trivet.optimizer;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.catalog.CatalogSnapshot;
-import dev.trivet.optimizer.cost.ClusterResources;
-import dev.trivet.optimizer.cost.ClusterResources.Worker;
+import dev.trivet.optimizer.ClusterResources.Worker;
+import dev.trivet.optimizer.PlannerSettings.NodeShares;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
+import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.NodeWeights;
-import dev.trivet.optimizer.cost.PlannerSettings;
-import dev.trivet.optimizer.cost.PlannerSettings.NodeShares;
-import dev.trivet.optimizer.cost.PlannerSettings.Optimization;
-import dev.trivet.optimizer.cost.PlannerSettings.Strategy;
-import dev.trivet.optimizer.cost.Prediction;
 import dev.trivet.optimizer.cost.RateNoise;
 import dev.trivet.optimizer.cost.TaskAssigner;
 import dev.trivet.optimizer.cost.Work;
@@ -87,13 +84,7 @@ public final class Optimizer {
     int laneCount = resources.workers().stream().mapToInt(Worker::laneCount).sum();
     forms =
         new LogicalForms(
-            logicalRoot,
-            resultColumns,
-            allocator,
-            snapshot,
-            estimator,
-            settings,
-            resources.workers());
+            logicalRoot, resultColumns, allocator, snapshot, estimator, settings, laneCount);
     replicas =
         Plans.findNodes(logicalRoot, Scan.class).isEmpty()
             ? Collections.nCopies(laneCount, List.of())
@@ -129,8 +120,7 @@ public final class Optimizer {
     OptimizedPlan withoutSlow =
         new Optimizer(root, resultColumns, allocator, snapshot, fast, settings)
             .chooseWithFittedShares(startNanos);
-    return withoutSlow.prediction().seconds() + NodeWeights.predictStartSeconds(fast)
-            < withSlow.prediction().seconds() + NodeWeights.predictStartSeconds(all)
+    return withoutSlow.prediction().seconds() < withSlow.prediction().seconds()
         ? withoutSlow
         : withSlow;
   }
@@ -186,7 +176,6 @@ public final class Optimizer {
       if (corrections.isEmpty() && !isForced) {
         return null;
       }
-      double previousSeconds = result.trace().predictRemainingSeconds(state.committedIds());
       estimator.addCorrections(corrections);
       double seconds = result.trace().predictRemainingSeconds(state.committedIds());
       // On a busy or slow cluster, elapsed time overstates what is done.
@@ -196,9 +185,7 @@ public final class Optimizer {
           isForced
               ? Double.POSITIVE_INFINITY
               : (1 - MIN_REVISION_GAIN) * remainingSeconds - REVISION_SECONDS;
-      // More rows make no plan faster than the best one was, and no poll runs during a search.
-      double minSeconds = seconds > previousSeconds ? previousSeconds : 0;
-      OptimizedPlan revised = maxSeconds > minSeconds ? planRemainder(state.committedIds()) : null;
+      OptimizedPlan revised = maxSeconds > 0 ? planRemainder(state.committedIds()) : null;
 
       if (revised == null || revised.prediction().seconds() > maxSeconds) {
         return null;

@@ -1,10 +1,8 @@
 package dev.trivet.pgcatalog;
 
-import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
-import dev.trivet.sql.binder.NameResolver;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,15 +16,6 @@ public interface CatalogSource {
 
   List<DataType> getViewTypes(View view);
 
-  String getViewText(View view);
-
-  NameResolver getNames();
-
-  boolean hasAnyPrivilege(CatalogObject object);
-
-  /** Returns whether the user has the rights of {@code roleName}. */
-  boolean isMember(String roleName);
-
-  /** Returns the rows of a table in schema {@code system}, or of {@code pg_stat_activity}. */
+  /** Returns the rows of a table in schema {@code system}. */
   Stream<CatalogRow> getSystemRows(String tableName);
 }

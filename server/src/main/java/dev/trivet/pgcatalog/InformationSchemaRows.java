@@ -1,82 +1,44 @@
 package dev.trivet.pgcatalog;
 
-import dev.trivet.catalog.Acl;
-import dev.trivet.catalog.CatalogObject;
-import dev.trivet.catalog.Roles;
 import dev.trivet.columnar.DataType;
-import dev.trivet.storage.table.TableLayout.ColumnLayout;
+import dev.trivet.storage.TableLayout.ColumnLayout;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of schema {@code information_schema}: the objects on which the user has a privilege. */
-record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
+/** The rows of schema {@code information_schema}. */
+record InformationSchemaRows(CatalogSource source, List<Relation> relations) {
   private static final int MICROSECOND_DIGITS = 6;
 
   Stream<CatalogRow> getRows(String tableName) {
-    Stream<Relation> relations =
-        objects.getRelations().stream()
-            .filter(
-                relation -> relation.acl() == null || source.hasAnyPrivilege(relation.getObject()));
     return switch (tableName) {
-      case "schemata" ->
-          objects.getSchemas().stream()
-              .filter(
-                  schema ->
-                      schema.acl() == null
-                          || source.hasAnyPrivilege(CatalogObject.ofSchema(schema.name())))
-              .map(this::describeSchema);
-      case "tables" -> relations.map(this::describeRelation);
-      case "views" -> relations.filter(Relation::isView).map(this::describeRelation);
-      case "columns" -> relations.flatMap(this::describeColumns);
-      case "table_privileges", "role_table_grants" -> relations.flatMap(this::describeGrants);
+      case "schemata" -> Arrays.stream(Schema.values()).map(this::describeSchema);
+      case "tables" -> relations.stream().map(this::describeRelation);
+      case "views" -> relations.stream().filter(Relation::isView).map(this::describeRelation);
+      case "columns" -> relations.stream().flatMap(this::describeColumns);
       case "character_sets" -> Stream.of(new CatalogRow());
       default -> Stream.empty();
     };
   }
 
-  private CatalogRow describeSchema(Namespace schema) {
+  private CatalogRow describeSchema(Schema schema) {
     return new CatalogRow()
         .setValue("catalog_name", source.getDatabaseName())
-        .setValue("schema_name", schema.name())
-        .setValue("schema_owner", objects.getOwnerName(schema.acl()));
+        .setValue("schema_name", schema)
+        .setValue("schema_owner", PgCatalogRows.getOwnerName(source));
   }
 
   private CatalogRow describeRelation(Relation relation) {
-
+    boolean isInsertable = relation.schema() == Schema.PUBLIC && !relation.isView();
     return new CatalogRow()
         .setValue("table_catalog", source.getDatabaseName())
-        .setValue("table_schema", relation.schema().name())
+        .setValue("table_schema", relation.schema())
         .setValue("table_name", relation.name())
-        .setValue(
-            "table_type",
-            relation.isView() ? "VIEW" : relation.isTemporary() ? "LOCAL TEMPORARY" : "BASE TABLE")
-        .setValue("is_insertable_into", relation.table() != null ? "YES" : "NO")
+        .setValue("table_type", relation.isView() ? "VIEW" : "BASE TABLE")
+        .setValue("is_insertable_into", isInsertable ? "YES" : "NO")
         .setValue("view_definition", relation.viewDefinition());
-  }
-
-  private Stream<CatalogRow> describeGrants(Relation relation) {
-    Acl acl = relation.acl();
-    return acl == null
-        ? Stream.empty()
-        : acl.getRoleNames().stream()
-            .filter(grantee -> source.isMember(acl.owner()) || source.isMember(grantee))
-            .flatMap(
-                grantee ->
-                    acl.getPrivileges(grantee).stream()
-                        .sorted()
-                        .map(
-                            privilege ->
-                                describeRelation(relation)
-                                    .setValue("grantor", acl.owner())
-                                    .setValue(
-                                        "grantee",
-                                        grantee.equals(Roles.PUBLIC) ? "PUBLIC" : grantee)
-                                    .setValue("privilege_type", privilege)
-                                    .setValue(
-                                        "is_grantable",
-                                        grantee.equals(acl.owner()) ? "YES" : "NO")));
   }
 
   private Stream<CatalogRow> describeColumns(Relation relation) {
@@ -105,7 +67,7 @@ record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
       case CHAR, VARCHAR ->
           row.setValue("character_maximum_length", type.precision() == 0 ? null : type.precision());
       case DATE -> row.setValue("datetime_precision", 0);
-      case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
+      case TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
           row.setValue("datetime_precision", MICROSECOND_DIGITS);
       case BOOLEAN, TEXT, UNKNOWN -> row;
     };

@@ -1,152 +1,72 @@
 package dev.trivet.pgcatalog;
 
-import dev.trivet.catalog.Acl;
-import dev.trivet.catalog.CatalogObject;
-import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.sql.parser.SqlParser;
-import dev.trivet.storage.table.TableLayout.ColumnLayout;
+import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.StringJoiner;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The rows of schema {@code pg_catalog}. */
-record PgCatalogRows(CatalogSource source, ObjectListing objects) {
+record PgCatalogRows(CatalogSource source, List<Relation> relations) {
+  /** Objects have no owner. Clients need one, and are shown the first superuser with this OID. */
+  private static final int OWNER_OID = 10;
 
   Stream<CatalogRow> getRows(String tableName) {
-    List<Relation> relations = objects.getRelations();
     return switch (tableName) {
-      case "pg_namespace" -> objects.getSchemas().stream().map(this::describeSchema);
-      case "pg_class" -> relations.stream().map(this::describeClass);
+      case "pg_namespace" -> Arrays.stream(Schema.values()).map(PgCatalogRows::describeSchema);
+      case "pg_class" -> relations.stream().map(PgCatalogRows::describeClass);
       case "pg_attribute" -> relations.stream().flatMap(PgCatalogRows::describeAttributes);
       case "pg_type" -> Arrays.stream(PgType.values()).map(PgCatalogRows::describeType);
       case "pg_database" ->
-          Stream.of(
-              new CatalogRow()
-                  .setValue("datname", source.getDatabaseName())
-                  .setValue(
-                      "datacl",
-                      formatAcl(
-                          source.getSnapshot().getState().schemas().databaseAcl(),
-                          CatalogObject.Kind.DATABASE)));
+          Stream.of(new CatalogRow().setValue("datname", source.getDatabaseName()));
       case "pg_tablespace" -> Stream.of(new CatalogRow());
       case "pg_roles" -> describeUsers(_ -> true);
       case "pg_user" -> describeUsers(user -> !user.noLogin());
-      case "pg_auth_members" ->
-          source.getSnapshot().getUsers().stream().flatMap(this::describeMemberships);
-      case "pg_rewrite" ->
-          relations.stream()
-              .filter(Relation::isView)
-              .map(
-                  view ->
-                      new CatalogRow()
-                          .setValue("oid", view.oid())
-                          .setValue("ev_class", view.oid()));
-      case "pg_depend" -> describeDependencies();
-      case "pg_stat_activity" -> source.getSystemRows(tableName);
       case "pg_settings" -> source.getSettingRows();
       case "pg_tables" -> describeRelations(false, "tablename", "tableowner");
       case "pg_views" -> describeRelations(true, "viewname", "viewowner");
       case "pg_stat_user_tables" ->
           relations.stream()
-              .filter(relation -> relation.table() != null)
-              .map(this::describeTableSize);
+              .filter(relation -> relation.schema() == Schema.PUBLIC && !relation.isView())
+              .map(PgCatalogRows::describeTableSize);
       case "pg_get_keywords" ->
           SqlParser.listKeywords().stream().map(word -> new CatalogRow().setValue("word", word));
       default -> Stream.empty();
     };
   }
 
-  /** Like PostgreSQL, returns null if only the owner has privileges, and has all. */
-  private static @Nullable String formatAcl(@Nullable Acl acl, CatalogObject.Kind kind) {
-    if (acl == null || acl.equals(Acl.createDefault(acl.owner(), kind))) {
-      return null;
-    }
-    StringJoiner items = new StringJoiner(",", "{", "}");
-    for (String grantee : acl.getRoleNames()) {
-      StringBuilder letters = new StringBuilder();
-      acl.getPrivileges(grantee).stream()
-          .sorted()
-          .forEach(privilege -> letters.append(privilege.getAbbreviation()));
-      if (!letters.isEmpty()) {
-        items.add(grantee + "=" + letters + "/" + acl.owner());
-      }
-    }
-    return items.toString();
+  static String getOwnerName(CatalogSource source) {
+    return source.getSnapshot().getUsers().stream()
+        .filter(User::superuser)
+        .map(User::name)
+        .findFirst()
+        .orElse("");
   }
 
-  private CatalogRow describeSchema(Namespace schema) {
-    return new CatalogRow()
-        .setValue("oid", schema.oid())
-        .setValue("nspname", schema.name())
-        .setValue("nspowner", objects.getOwnerOid(schema.acl()))
-        .setValue("nspacl", formatAcl(schema.acl(), CatalogObject.Kind.SCHEMA));
+  private static CatalogRow describeSchema(Schema schema) {
+    return new CatalogRow().setValue("oid", schema.getOid()).setValue("nspname", schema);
   }
 
-  private CatalogRow describeClass(Relation relation) {
+  private static CatalogRow describeClass(Relation relation) {
     return new CatalogRow()
         .setValue("oid", relation.oid())
         .setValue("relname", relation.name())
-        .setValue("relnamespace", relation.schema().oid())
-        .setValue("relowner", objects.getOwnerOid(relation.acl()))
-        .setValue("relacl", formatAcl(relation.acl(), CatalogObject.Kind.RELATION))
-        .setValue("reltuples", getRowCount(relation))
-        .setValue("relpersistence", relation.isTemporary() ? "t" : "p")
+        .setValue("relnamespace", relation.schema().getOid())
+        .setValue("reltuples", relation.rowCount())
         .setValue("relkind", relation.isView() ? "v" : "r")
-        .setValue("relnatts", relation.getColumnCount());
+        .setValue("relnatts", relation.columnCount());
   }
 
-  private CatalogRow describeTableSize(Relation table) {
+  private static CatalogRow describeTableSize(Relation table) {
     return new CatalogRow()
         .setValue("relid", table.oid())
-        .setValue("schemaname", table.schema().name())
         .setValue("relname", table.name())
-        .setValue("n_live_tup", getRowCount(table));
-  }
-
-  private @Nullable Long getRowCount(Relation relation) {
-    Table table = relation.table();
-    return table != null && source.hasAnyPrivilege(relation.getObject())
-        ? table.getRowCount()
-        : null;
-  }
-
-  /**
-   * A view's rewrite rule, which has the view's OID, depends on the view and on what that reads.
-   */
-  private Stream<CatalogRow> describeDependencies() {
-    Map<String, Integer> oids = new HashMap<>();
-    objects
-        .getRelations()
-        .forEach(relation -> oids.putIfAbsent(relation.getObject().name(), relation.oid()));
-    return source.getSnapshot().getViews().stream()
-        .flatMap(
-            view ->
-                Stream.concat(Stream.of(view.name()), view.dependencies().stream())
-                    .map(
-                        key ->
-                            new CatalogRow()
-                                .setValue("classid", oids.get("pg_catalog.pg_rewrite"))
-                                .setValue("objid", oids.get(view.name()))
-                                .setValue("refclassid", oids.get("pg_catalog.pg_class"))
-                                .setValue("refobjid", oids.get(key))
-                                .setValue("deptype", key.equals(view.name()) ? "i" : "n")));
-  }
-
-  private Stream<CatalogRow> describeMemberships(User user) {
-    Map<String, Integer> oids = objects.getRoleOids();
-    return user.roles().stream()
-        .map(
-            role ->
-                new CatalogRow()
-                    .setValue("roleid", oids.get(role))
-                    .setValue("member", oids.get(user.name())));
+        .setValue("n_live_tup", table.rowCount());
   }
 
   private static Stream<CatalogRow> describeAttributes(Relation relation) {
@@ -181,17 +101,16 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
   }
 
   private Stream<CatalogRow> describeUsers(Predicate<User> filter) {
-    return objects.getRoleOids().keySet().stream()
-        .map(
-            name ->
-                source
-                    .getSnapshot()
-                    .findUser(name)
-                    .orElseGet(() -> new User(name, 0, "", false, false, true, List.of())))
+    String ownerName = getOwnerName(source);
+    Set<Integer> usedOids = new HashSet<>();
+    return source.getSnapshot().getUsers().stream()
         .filter(filter)
         .map(
             user -> {
-              Integer oid = objects.getRoleOids().get(user.name());
+              int oid =
+                  user.name().equals(ownerName)
+                      ? OWNER_OID
+                      : PgCatalog.allocateOid(user.name(), usedOids);
               return new CatalogRow()
                   .setValue("oid", oid)
                   .setValue("rolname", user.name())
@@ -207,14 +126,15 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
 
   private Stream<CatalogRow> describeRelations(
       boolean views, String nameColumn, String ownerColumn) {
-    return objects.getRelations().stream()
+    String ownerName = getOwnerName(source);
+    return relations.stream()
         .filter(relation -> relation.isView() == views)
         .map(
             relation ->
                 new CatalogRow()
-                    .setValue("schemaname", relation.schema().name())
+                    .setValue("schemaname", relation.schema())
                     .setValue(nameColumn, relation.name())
-                    .setValue(ownerColumn, objects.getOwnerName(relation.acl()))
+                    .setValue(ownerColumn, ownerName)
                     .setValue("definition", relation.viewDefinition()));
   }
 }

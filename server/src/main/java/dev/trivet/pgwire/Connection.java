@@ -5,10 +5,10 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.pgcatalog.ParameterType;
 import dev.trivet.pgwire.FrontendMessage.Target;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.session.PreparedStatement;
+import dev.trivet.session.ResultColumn;
+import dev.trivet.session.RowFormat;
 import dev.trivet.session.Session;
-import dev.trivet.session.result.ResultColumn;
-import dev.trivet.session.result.RowFormat;
-import dev.trivet.session.state.PreparedStatement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -173,9 +173,6 @@ final class Connection {
               : TrivetException.from(failure);
       if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
         LOG.error("Session {} had an internal error", session.getProcessId(), failure);
-      }
-      if (session.isTermination(error)) {
-        throw error;
       }
       session.abortTransaction();
       writer.sendError("ERROR", error);

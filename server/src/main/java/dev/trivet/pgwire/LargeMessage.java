@@ -2,7 +2,7 @@ package dev.trivet.pgwire;
 
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.MemoryReservation;
-import dev.trivet.session.state.SessionMemory;
+import dev.trivet.session.SessionMemory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 

@@ -68,12 +68,6 @@ final class MessageBuffer {
     channel
         .writeAndFlush(buffer.writerIndex(completeBytes))
         .addListener(ChannelFutureListener.CLOSE);
-    scheduleClose();
-  }
-
-  /** Ends the wait for a client that does not read. Any thread may call it. */
-  @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows a failed close.
-  void scheduleClose() {
     if (channel.isOpen()) {
       Runnable closeChannel = channel::close;
       channel.eventLoop().schedule(closeChannel, CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);

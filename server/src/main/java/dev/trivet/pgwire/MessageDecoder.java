@@ -2,7 +2,7 @@ package dev.trivet.pgwire;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.session.state.SessionMemory;
+import dev.trivet.session.SessionMemory;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;

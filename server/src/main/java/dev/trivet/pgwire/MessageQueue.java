@@ -1,10 +1,7 @@
 package dev.trivet.pgwire;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.io.Futures;
 import io.netty.channel.Channel;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -24,30 +21,14 @@ final class MessageQueue {
   private record Entry(FrontendMessage message, int sizeBytes, Runnable releaser) {}
 
   private final Channel channel;
-  private final InetAddress clientAddress;
-
-  @GuardedBy("this")
   private final Queue<Entry> entries = new ArrayDeque<>();
-
-  @GuardedBy("this")
   private Runnable takenReleaser = () -> {};
-
-  @GuardedBy("this")
   private long queuedBytes;
-
-  @GuardedBy("this")
   private boolean terminated;
-
-  @GuardedBy("this")
   private Runnable disconnectListener = () -> {};
 
   MessageQueue(Channel channel) {
     this.channel = channel;
-    clientAddress = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-  }
-
-  InetAddress getClientAddress() {
-    return clientAddress;
   }
 
   /** Sets what cancels the session's statements once the connection has closed. */
@@ -69,12 +50,6 @@ final class MessageQueue {
       channel.config().setAutoRead(false);
     }
     notifyAll();
-  }
-
-  /** Drops the queued messages for {@code message}, which ends the connection. */
-  synchronized void replaceMessages(FrontendMessage.Fatal message) {
-    entries.clear();
-    add(message, 0);
   }
 
   /** Drops the queued messages, unless the client ended the session in order with Terminate. */

@@ -6,12 +6,12 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.copy.ValueCodec;
-import dev.trivet.expression.text.TextFormat;
+import dev.trivet.expression.TextFormat;
 import dev.trivet.pgcatalog.ParameterType;
-import dev.trivet.session.result.Client;
-import dev.trivet.session.result.ResultColumn;
-import dev.trivet.session.result.RowFormat;
-import dev.trivet.session.state.TransactionStatus;
+import dev.trivet.session.Client;
+import dev.trivet.session.ResultColumn;
+import dev.trivet.session.RowFormat;
+import dev.trivet.session.TransactionStatus;
 import dev.trivet.sql.SqlException;
 import io.netty.buffer.ByteBuf;
 import java.io.InputStream;
@@ -32,17 +32,6 @@ final class MessageWriter implements Client {
   MessageWriter(MessageBuffer output, MessageQueue input) {
     this.output = output;
     this.input = input;
-  }
-
-  @Override
-  public String getAddress() {
-    return input.getClientAddress().getHostAddress();
-  }
-
-  @Override
-  public void disconnect(TrivetException error) {
-    input.replaceMessages(new FrontendMessage.Fatal(error));
-    output.scheduleClose();
   }
 
   void sendSaslMechanism(String mechanism) {

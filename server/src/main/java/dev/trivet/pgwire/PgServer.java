@@ -2,9 +2,9 @@ package dev.trivet.pgwire;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.session.LoginThrottle;
 import dev.trivet.session.Session;
 import dev.trivet.session.SessionManager;
-import dev.trivet.session.login.LoginThrottle;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -16,6 +16,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
@@ -35,7 +36,7 @@ public final class PgServer implements AutoCloseable {
 
   private final SessionManager sessions;
   private final @Nullable SslContext sslContext;
-  private final LoginThrottle loginThrottle;
+  private final LoginThrottle loginThrottle = new LoginThrottle();
   private final Semaphore handshakePermits = new Semaphore(MAX_HANDSHAKE_COUNT);
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(
@@ -46,7 +47,6 @@ public final class PgServer implements AutoCloseable {
   public PgServer(
       InetSocketAddress address, SessionManager sessions, @Nullable SslContext sslContext) {
     this.sessions = sessions;
-    loginThrottle = new LoginThrottle(sessions.getServices().getClock());
     this.sslContext = sslContext;
     ChannelFuture binding =
         new ServerBootstrap()
@@ -108,9 +108,8 @@ public final class PgServer implements AutoCloseable {
     try {
       Optional<Session> login;
       try {
-
-        login =
-            new Handshake(queue, writer, sessions, loginThrottle, queue.getClientAddress()).run();
+        InetAddress clientAddress = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+        login = new Handshake(queue, writer, sessions, loginThrottle, clientAddress).run();
       } finally {
         handshakePermits.release();
         handshakeTimeout.cancel(false);

@@ -6,10 +6,8 @@ import dev.trivet.catalog.User;
 import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.coordinator.Services;
 import dev.trivet.coordinator.admission.AdmissionService;
 import dev.trivet.coordinator.maintenance.Maintenance;
-import dev.trivet.coordinator.maintenance.RollbackGuard;
 import dev.trivet.coordinator.membership.FailureDiagnoser;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.MembershipService;
@@ -17,9 +15,8 @@ import dev.trivet.coordinator.membership.StallDetector;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.query.QueryRunner;
 import dev.trivet.coordinator.transaction.Transactions;
-import dev.trivet.io.Clock;
-import dev.trivet.io.network.Tls;
-import dev.trivet.io.rpc.Transport;
+import dev.trivet.io.Tls;
+import dev.trivet.io.Transport;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeConfig.CoordinatorOptions;
@@ -28,6 +25,7 @@ import dev.trivet.node.NodeMessages.GetStatus;
 import dev.trivet.node.NodeProcess;
 import dev.trivet.node.NodeState;
 import dev.trivet.pgwire.PgServer;
+import dev.trivet.session.Services;
 import dev.trivet.session.SessionManager;
 import dev.trivet.web.WebServer;
 import io.netty.handler.ssl.SslContext;
@@ -64,20 +62,11 @@ public final class Coordinator implements AutoCloseable {
                 config.getCoordinatorIds(),
                 config.timing().failureTimeout()));
     FailureDiagnoser diagnoser = new FailureDiagnoser(node, membership);
-    RollbackGuard rollbackGuard = new RollbackGuard(node, catalog, membership);
-    transactions =
-        new Transactions(
-            catalog,
-            rollbackGuard::checkCatalog,
-            membership,
-            diagnoser,
-            transport,
-            node.getClock());
+    transactions = new Transactions(catalog, membership, diagnoser, transport, node.getClock());
     node.addService(
         new Maintenance(
             node,
             catalog,
-            rollbackGuard,
             membership,
             transactions,
             options.workerCount(),
@@ -99,7 +88,6 @@ public final class Coordinator implements AutoCloseable {
             membership,
             stalls,
             diagnoser,
-            rollbackGuard::checkCatalog,
             admission,
             node.getDisks().getFirst());
     sessions =
@@ -125,11 +113,11 @@ public final class Coordinator implements AutoCloseable {
 
   /** Runs the coordinator that the TOML file {@code arguments[0]} configures. */
   public static void main(String[] arguments) {
-    NodeProcess.runNode(arguments, config -> start(config, Clock.getSystemClock()).node);
+    NodeProcess.runNode(arguments, config -> start(config).node);
   }
 
   /** Starts a coordinator and returns before it has caught up. */
-  public static Coordinator start(NodeConfig config, Clock clock) {
+  public static Coordinator start(NodeConfig config) {
     CoordinatorOptions options = config.coordinatorOptions();
     if (options == null) {
       throw new TrivetException(
@@ -137,7 +125,7 @@ public final class Coordinator implements AutoCloseable {
           "node_id = \"%s\"; expected one of the coordinators %s"
               .formatted(config.getNodeId(), config.getCoordinatorIds()));
     }
-    return Node.assemble(config, clock, node -> new Coordinator(node, options));
+    return Node.assemble(config, node -> new Coordinator(node, options));
   }
 
   public Node getNode() {

@@ -3,26 +3,9 @@ package dev.trivet.session;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.MemoryReservation;
-import dev.trivet.io.Clock;
 import dev.trivet.pgcatalog.ParameterType;
 import dev.trivet.pgcatalog.PgType;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.session.monitoring.ClusterSessions;
-import dev.trivet.session.monitoring.QueryRecord;
-import dev.trivet.session.monitoring.SessionActivity;
-import dev.trivet.session.result.Result;
-import dev.trivet.session.result.ResultColumn;
-import dev.trivet.session.result.RowCursor;
-import dev.trivet.session.result.RowFormat;
-import dev.trivet.session.settings.Setting;
-import dev.trivet.session.state.Portal;
-import dev.trivet.session.state.PreparedStatement;
-import dev.trivet.session.state.SessionMemory;
-import dev.trivet.session.state.SessionState;
-import dev.trivet.session.state.TransactionStatus;
-import dev.trivet.session.statement.Cancellation;
-import dev.trivet.session.statement.StatementExecutor;
-import dev.trivet.session.statement.StatementLogger;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.ParsedStatement;
 import dev.trivet.sql.parser.SqlParser;
@@ -38,22 +21,18 @@ import org.jspecify.annotations.Nullable;
  * One client's session, with an operation for each message of the simple and extended protocols.
  * After any of them throws, the caller calls {@link #abortTransaction}.
  */
-public final class Session implements ClusterSessions.Handle, AutoCloseable {
-  private final SessionManager manager;
+public final class Session implements AutoCloseable {
   private final SessionState state;
   private final int secretKey;
   private final Cancellation cancellation;
   private volatile boolean beganWithAccess;
   private final StatementExecutor executor;
-  private final ActivityTracker activity;
 
-  Session(SessionManager manager, SessionState state, int secretKey) {
-    this.manager = manager;
+  Session(SessionState state, int secretKey) {
     this.state = state;
     this.secretKey = secretKey;
-    activity = new ActivityTracker(state);
-    cancellation = new Cancellation(manager.getTimer());
-    executor = new StatementExecutor(state, new StatementLogger(state, cancellation));
+    cancellation = new Cancellation(state.manager().getTimer());
+    executor = new StatementExecutor(state);
   }
 
   public int getProcessId() {
@@ -92,10 +71,9 @@ public final class Session implements ClusterSessions.Handle, AutoCloseable {
   public void executeScript(String sql) {
     closePreparedStatement("");
     List<ParsedStatement> statements = new ArrayList<>();
-    Clock clock = state.getServices().getClock();
-    long startNanos = clock.getNanoTime();
+    long startNanos = System.nanoTime();
     runPreparation(sql, () -> statements.addAll(parseScript(sql)));
-    Duration parseTime = Duration.ofNanos(clock.getNanoTime() - startNanos);
+    Duration parseTime = Duration.ofNanos(System.nanoTime() - startNanos);
     if (statements.isEmpty()) {
       state.client().sendEmptyQueryResponse();
     }
@@ -195,37 +173,16 @@ public final class Session implements ClusterSessions.Handle, AutoCloseable {
       state.objects().closePortals();
       state.transaction().rollback();
     } finally {
-      state.temporarySchema().close();
       state.memory().close();
-      manager.removeSession(state.processId());
+      state.manager().removeSession(state.processId());
     }
-  }
-
-  /** Returns whether {@code error} ends the session, and not only a statement. */
-  public boolean isTermination(TrivetException error) {
-    return cancellation.isFinalError(error);
-  }
-
-  @Override
-  public void terminateByAdministrator() {
-    TrivetException error =
-        new TrivetException(
-            SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
-    cancellation.terminate(error);
-    state.client().disconnect(error);
-  }
-
-  @Override
-  public SessionActivity getActivity() {
-    return activity.getActivity();
   }
 
   boolean isBusy() {
     return state.transaction().isOpen();
   }
 
-  @Override
-  public void cancelStatement() {
+  void cancelStatement() {
     cancellation.cancel(Cancellation.Reason.USER_REQUEST);
   }
 
@@ -249,7 +206,6 @@ public final class Session implements ClusterSessions.Handle, AutoCloseable {
 
   private void runCancellable(Duration usedTime, Runnable action) {
     beganWithAccess = hasAccess();
-    activity.setActive(true);
     try {
       cancellation.runStatement(state.settings().getStatementTimeout(), usedTime, action);
     } catch (TrivetException error) {
@@ -258,14 +214,12 @@ public final class Session implements ClusterSessions.Handle, AutoCloseable {
         state.checkLocalAccess();
       }
       throw error;
-    } finally {
-      activity.setActive(false);
     }
   }
 
   /** Runs the parsing or description of {@code sql}, and logs a failure as that of a query. */
   private void runPreparation(String sql, Runnable action) {
-    QueryRecord record = state.createQueryRecord(sql, () -> {});
+    QueryRecord record = new QueryRecord(state, sql, () -> {});
     try {
       runCancellable(action);
     } catch (RuntimeException | StackOverflowError failure) {
@@ -281,8 +235,7 @@ public final class Session implements ClusterSessions.Handle, AutoCloseable {
   }
 
   private void executeSimple(ParsedStatement statement, boolean isLast) {
-    activity.recordStatement(statement);
-    Result result = executor.executeLogged(statement, List.of(), Long.MAX_VALUE);
+    Result result = executeLogged(statement, List.of());
     long rowCount = 0;
     try (RowCursor rows = result.rows();
         MemoryReservation _ =
@@ -311,11 +264,10 @@ public final class Session implements ClusterSessions.Handle, AutoCloseable {
       state.client().sendEmptyQueryResponse();
       return;
     }
-    activity.recordStatement(statement);
     executor.checkTransactionStatus(statement.statement());
     Result result = portal.getResult();
     if (result == null) {
-      result = executor.executeLogged(statement, portal.parameters, rowLimit);
+      result = executeLogged(statement, portal.parameters);
       portal.setResult(result);
     }
     RowCursor rows = result.rows();
@@ -329,6 +281,18 @@ public final class Session implements ClusterSessions.Handle, AutoCloseable {
       state.client().sendPortalSuspended();
     } else {
       state.client().sendCommandComplete(result.getCompletionTag(rowCount));
+    }
+  }
+
+  private Result executeLogged(ParsedStatement statement, List<Constant> parameters) {
+    QueryRecord record = new QueryRecord(state, statement.text(), cancellation.getCanceller());
+    try {
+      Result result = executor.execute(statement, parameters, record);
+      record.finish(null);
+      return result;
+    } catch (RuntimeException | StackOverflowError failure) {
+      record.finish(cancellation.explainFailure(failure));
+      throw failure;
     }
   }
 

@@ -1,27 +1,10 @@
 package dev.trivet.session;
 
-import static dev.trivet.session.settings.SettingDefinitions.DATABASE_NAME;
-
-import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.CatalogSnapshot;
-import dev.trivet.catalog.Permission;
-import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.coordinator.Services;
 import dev.trivet.io.Clock;
-import dev.trivet.session.login.Login;
-import dev.trivet.session.monitoring.ClusterQueries;
-import dev.trivet.session.monitoring.ClusterSessions;
-import dev.trivet.session.monitoring.QueryLog;
-import dev.trivet.session.result.Client;
-import dev.trivet.session.settings.SettingDefinitions;
-import dev.trivet.session.settings.Settings;
-import dev.trivet.session.state.SessionEnvironment;
-import dev.trivet.session.state.SessionMemory;
-import dev.trivet.session.state.SessionState;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
@@ -32,7 +15,9 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** The open sessions of one coordinator. Thread-safe. */
-public final class SessionManager implements SessionEnvironment, AutoCloseable {
+public final class SessionManager implements AutoCloseable {
+  public static final String DATABASE_NAME = "trivet";
+  public static final int MAX_SESSION_COUNT = 300;
 
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(100);
@@ -41,7 +26,6 @@ public final class SessionManager implements SessionEnvironment, AutoCloseable {
   private final Services services;
   private final QueryLog queryLog;
   private final ClusterQueries clusterQueries;
-  private final ClusterSessions clusterSessions;
   private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
   private final SessionMemory.Pool memoryPool =
       new SessionMemory.Pool(Runtime.getRuntime().maxMemory());
@@ -49,32 +33,26 @@ public final class SessionManager implements SessionEnvironment, AutoCloseable {
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, Thread.ofVirtual().name("statement-timer").factory());
   private volatile boolean draining;
-
-  @GuardedBy("this")
   private int openedSessionCount;
 
   public SessionManager(Services services) {
     this.services = services;
-    queryLog = new QueryLog(services.getClock(), services::createUniqueId);
+    queryLog = new QueryLog(services::createUniqueId);
     clusterQueries = new ClusterQueries(services, queryLog);
-    clusterSessions = new ClusterSessions(services.transport(), clusterQueries, sessions);
     timer.setRemoveOnCancelPolicy(true);
     var _ =
         timer.scheduleWithFixedDelay(
             this::cancelRevokedStatements, 0, REVOCATION_POLL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  @Override
   public Services getServices() {
     return services;
   }
 
-  @Override
   public QueryLog getQueryLog() {
     return queryLog;
   }
 
-  @Override
   public ClusterQueries getClusterQueries() {
     return clusterQueries;
   }
@@ -111,11 +89,7 @@ public final class SessionManager implements SessionEnvironment, AutoCloseable {
             SqlState.INVALID_PASSWORD,
             "the password of user \"%s\" changed during the login".formatted(user.name()));
       }
-      Permission connect = new Permission(user.name(), CatalogObject.DATABASE, Privilege.CONNECT);
-      if (!connect.isGranted(snapshot.getState())) {
-        throw connect.createDeniedError(snapshot.getState());
-      }
-      return registerSession(login, user.superuser(), new Settings(user, settingValues), client);
+      return registerSession(login, new Settings(user, settingValues), client);
     }
   }
 
@@ -130,7 +104,7 @@ public final class SessionManager implements SessionEnvironment, AutoCloseable {
   /** Refuses new sessions and transactions, and waits a limited time for the open ones to end. */
   public void drainSessions() {
     draining = true;
-    Clock clock = services.getClock();
+    Clock clock = Clock.getSystemClock();
     long startNanos = clock.getNanoTime();
     while (sessions.values().stream().anyMatch(Session::isBusy)
         && clock.getSecondsSince(startNanos) < DRAIN_TIMEOUT.toSeconds()) {
@@ -138,7 +112,6 @@ public final class SessionManager implements SessionEnvironment, AutoCloseable {
     }
   }
 
-  @Override
   public boolean isDraining() {
     return draining;
   }
@@ -149,17 +122,11 @@ public final class SessionManager implements SessionEnvironment, AutoCloseable {
     timer.shutdownNow();
   }
 
-  @Override
-  public ClusterSessions getClusterSessions() {
-    return clusterSessions;
-  }
-
   ScheduledExecutorService getTimer() {
     return timer;
   }
 
-  @Override
-  public SessionMemory.Pool getMemoryPool() {
+  SessionMemory.Pool getMemoryPool() {
     return memoryPool;
   }
 
@@ -171,24 +138,19 @@ public final class SessionManager implements SessionEnvironment, AutoCloseable {
     sessions.values().forEach(Session::cancelIfRevoked);
   }
 
-  private synchronized Session registerSession(
-      Login login, boolean isSuperuser, Settings settings, Client client) {
+  private synchronized Session registerSession(Login login, Settings settings, Client client) {
     if (draining) {
       throw new TrivetException(SqlState.CANNOT_CONNECT_NOW, "the coordinator is shutting down");
     }
-    if (sessions.size()
-        >= SettingDefinitions.MAX_SESSION_COUNT
-            - (isSuperuser ? 0 : SettingDefinitions.RESERVED_SESSION_COUNT)) {
+    if (sessions.size() >= MAX_SESSION_COUNT) {
       throw new TrivetException(
           SqlState.TOO_MANY_CONNECTIONS,
-          "too many clients: the limit is %d on each coordinator, of which %d are reserved for superusers"
-              .formatted(
-                  SettingDefinitions.MAX_SESSION_COUNT, SettingDefinitions.RESERVED_SESSION_COUNT));
+          "too many clients: the limit is " + MAX_SESSION_COUNT + " on each coordinator");
     }
     int processId = (int) services.createUniqueId(++openedSessionCount);
     Session session =
         new Session(
-            this, SessionState.create(this, processId, login, settings, client), random.nextInt());
+            SessionState.create(this, processId, login, settings, client), random.nextInt());
     sessions.put(processId, session);
     return session;
   }

@@ -4,16 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import dev.trivet.catalog.Catalog;
-import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.PasswordVerifier;
-import dev.trivet.catalog.Permission;
-import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.coordinator.Services;
-import dev.trivet.session.login.LoginThrottle;
+import dev.trivet.session.LoginThrottle;
 import java.net.InetAddress;
 import java.util.Base64;
 import java.util.Map;
@@ -30,14 +26,13 @@ final class Authenticator {
   private record Credentials(InetAddress address, String userName, String password) {}
 
   private final Catalog catalog;
-  private final LoginThrottle throttle;
+  private final LoginThrottle throttle = new LoginThrottle();
 
   /** Each user as of the last login that a quorum confirmed, by name. */
   private final Map<String, User> confirmedUsers = new ConcurrentHashMap<>();
 
-  Authenticator(Services services) {
-    catalog = services.catalog();
-    throttle = new LoginThrottle(services.getClock());
+  Authenticator(Catalog catalog) {
+    this.catalog = catalog;
   }
 
   /**
@@ -48,15 +43,7 @@ final class Authenticator {
     Credentials credentials = readCredentials(exchange);
     throttle.checkLimit(credentials.address(), credentials.userName());
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
-      User user =
-          verifyPassword(
-              credentials,
-              snapshot
-                  .findUser(credentials.userName())
-                  .filter(
-                      role ->
-                          new Permission(role.name(), CatalogObject.DATABASE, Privilege.CONNECT)
-                              .isGranted(snapshot.getState())));
+      User user = verifyPassword(credentials, snapshot.findUser(credentials.userName()));
       confirmedUsers.put(user.name(), user);
       return user;
     }

@@ -2,7 +2,7 @@ package dev.trivet.web;
 
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
-import dev.trivet.io.calibration.NodeRates;
+import dev.trivet.io.NodeRates;
 import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.QueryStatistics;
 import java.util.HashMap;

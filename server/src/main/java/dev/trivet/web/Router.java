@@ -13,12 +13,11 @@ import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
-import dev.trivet.io.rpc.CallKind;
-import dev.trivet.io.rpc.Request;
+import dev.trivet.io.Request;
+import dev.trivet.session.ClusterQueries;
+import dev.trivet.session.ClusterQueries.Requester;
 import dev.trivet.session.SessionManager;
-import dev.trivet.session.monitoring.ClusterQueries;
-import dev.trivet.session.monitoring.ClusterQueries.Requester;
-import dev.trivet.session.monitoring.WorkerSample;
+import dev.trivet.session.WorkerSample;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.regex.Matcher;
@@ -37,6 +36,9 @@ final class Router implements HttpHandler {
 
   private static final int MAX_LISTED_TEXT_LENGTH = 300;
 
+  /** Well within Prometheus's default scrape timeout of 10 s. */
+  private static final Duration SCRAPE_QUORUM_TIMEOUT = Duration.ofSeconds(4);
+
   /** The reply is null if the requester can see no such query. */
   record GetQueryDetail(Requester requester, long queryId)
       implements Request<@Nullable QueryDetail> {}
@@ -44,13 +46,11 @@ final class Router implements HttpHandler {
   private final SessionManager sessions;
   private final ClusterQueries queries;
   private final Authenticator authenticator;
-  private final Duration scrapeTimeout;
 
   Router(SessionManager sessions) {
     this.sessions = sessions;
     queries = sessions.getClusterQueries();
-    authenticator = new Authenticator(sessions.getServices());
-    scrapeTimeout = sessions.getServices().transport().getTimeout(CallKind.SCRAPE_LOGIN);
+    authenticator = new Authenticator(sessions.getServices().catalog());
     sessions
         .getServices()
         .transport()
@@ -97,7 +97,8 @@ final class Router implements HttpHandler {
   private Response scrapeMetrics(HttpExchange exchange) {
     try {
       Futures.await(
-          Futures.supplyAsync(() -> authenticator.authenticateUser(exchange)), scrapeTimeout);
+          Futures.supplyAsync(() -> authenticator.authenticateUser(exchange)),
+          SCRAPE_QUORUM_TIMEOUT);
     } catch (TrivetException error) {
       boolean lacksQuorum =
           error.getSqlState() == SqlState.CANNOT_CONNECT_NOW

@@ -21,20 +21,19 @@ class PlacementTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 5, 8, 17, 40, 240})
-  void bucketsHaveTwoPreferredReplicasAndBytesAreEven(int workerCount) {
+  void bucketsHaveTwoHomesAndBytesAreEven(int workerCount) {
     Placement placement = Placement.create(createNodes(workerCount, _ -> "host"));
     assertThat(placement.getBucketCount()).isEqualTo(Math.max(32, 8 * workerCount));
-    assertThat(placement.preferredReplicas())
-        .allSatisfy(preferredReplicas -> assertThat(Set.copyOf(preferredReplicas)).hasSize(2));
+    assertThat(placement.homes()).allSatisfy(homes -> assertThat(Set.copyOf(homes)).hasSize(2));
     int evenCount = 2 * placement.getBucketCount() / workerCount;
-    assertThat(getPartners(placement.preferredReplicas()).values())
+    assertThat(getPartners(placement.homes()).values())
         .hasSize(workerCount)
         .allSatisfy(partners -> assertThat(partners).hasSizeBetween(evenCount - 1, evenCount + 1));
   }
 
   @Test
   void slowWorkersAreNeverPairedAndAreSpreadEvenlyOverFastOnes() {
-    getPartners(SILTMARK.preferredReplicas())
+    getPartners(SILTMARK.homes())
         .forEach(
             (nodeId, partners) -> {
               assertThat(Set.copyOf(partners)).hasSizeBetween(8, 16);
@@ -47,28 +46,13 @@ class PlacementTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 4, 10})
-  void preferredReplicasAreOnDifferentHosts(int hostCount) {
+  void homesAreOnDifferentHosts(int hostCount) {
     Placement placement = Placement.create(createNodes(40, index -> "host" + index % hostCount));
-    assertThat(placement.preferredReplicas())
+    assertThat(placement.homes())
         .allSatisfy(
-            preferredReplicas ->
-                assertThat(getIndex(preferredReplicas.get(0)) % hostCount)
-                    .isNotEqualTo(getIndex(preferredReplicas.get(1)) % hostCount));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4, 5, 7})
-  void noBucketDependsOnOneHostAtAnyWorkerCount(int hostCount) {
-    IntFunction<String> getHost = index -> "host" + index % hostCount;
-    Placement initial = Placement.create(createNodes(20, getHost));
-    for (int workerCount = hostCount; workerCount <= 40; workerCount++) {
-      List<Node> nodes = createNodes(workerCount, getHost);
-      for (Placement placement : List.of(Placement.create(nodes), initial.withNodes(nodes))) {
-        assertThat(placement.replicas())
-            .as("%d workers in epoch %d", workerCount, placement.epoch())
-            .noneMatch(ids -> getIndex(ids.get(0)) % hostCount == getIndex(ids.get(1)) % hostCount);
-      }
-    }
+            homes ->
+                assertThat(getIndex(homes.get(0)) % hostCount)
+                    .isNotEqualTo(getIndex(homes.get(1)) % hostCount));
   }
 
   @Test
@@ -89,8 +73,7 @@ class PlacementTest {
     }
     assertThat(Set.copyOf(substitutes)).hasSizeGreaterThan(12);
     assertThat(replaced.epoch()).isEqualTo(2);
-    assertThat(replaced.withReplacedNodes(List.of()).replicas())
-        .isEqualTo(SILTMARK.preferredReplicas());
+    assertThat(replaced.withReplacedNodes(List.of()).replicas()).isEqualTo(SILTMARK.homes());
   }
 
   @ParameterizedTest
@@ -100,16 +83,16 @@ class PlacementTest {
     Placement before = Placement.create(createNodes(oldCount, getHost));
     Placement after = before.withNodes(createNodes(newCount, getHost));
     int evenCount = 2 * after.getBucketCount() / newCount;
-    assertThat(getPartners(after.preferredReplicas()).values())
+    assertThat(getPartners(after.homes()).values())
         .hasSize(newCount)
         .allSatisfy(partners -> assertThat(partners).hasSizeBetween(evenCount, evenCount + 1));
     int movedCount = 0;
     for (int bucket = 0; bucket < after.getBucketCount(); bucket++) {
-      List<String> preferredReplicas = new ArrayList<>(after.getReplicas(bucket));
-      assertThat(preferredReplicas.stream().map(nodeId -> getHost.apply(getIndex(nodeId))))
+      List<String> homes = new ArrayList<>(after.getReplicas(bucket));
+      assertThat(homes.stream().map(nodeId -> getHost.apply(getIndex(nodeId))))
           .doesNotHaveDuplicates();
-      preferredReplicas.removeAll(before.getReplicas(bucket));
-      movedCount += preferredReplicas.size();
+      homes.removeAll(before.getReplicas(bucket));
+      movedCount += homes.size();
     }
     int share = Math.ceilDiv(2 * after.getBucketCount(), Math.max(oldCount, newCount));
     assertThat(movedCount).isLessThanOrEqualTo(Math.abs(newCount - oldCount) * share);
@@ -120,8 +103,7 @@ class PlacementTest {
     Placement before = Placement.create(createNodes(16, _ -> "host"));
     assertThat(before.withNodes(createNodes(32, _ -> "host")).getBucketCount()).isEqualTo(128);
     assertThat(before.withNodes(createNodes(33, _ -> "host")).getBucketCount()).isEqualTo(256);
-    assertThat(before.withSplitBuckets().withCoarserBuckets(128).preferredReplicas())
-        .isEqualTo(before.preferredReplicas());
+    assertThat(before.withSplitBuckets().withCoarserBuckets(128).homes()).isEqualTo(before.homes());
   }
 
   private static List<Node> createNodes(int count, IntFunction<String> getHost) {
@@ -138,9 +120,9 @@ class PlacementTest {
     return getIndex(nodeId) % 5 == 4;
   }
 
-  private static Map<String, List<String>> getPartners(List<List<String>> preferredReplicas) {
+  private static Map<String, List<String>> getPartners(List<List<String>> homes) {
     Map<String, List<String>> partners = new HashMap<>();
-    for (List<String> pair : preferredReplicas) {
+    for (List<String> pair : homes) {
       partners.computeIfAbsent(pair.get(0), _ -> new ArrayList<>()).add(pair.get(1));
       partners.computeIfAbsent(pair.get(1), _ -> new ArrayList<>()).add(pair.get(0));
     }

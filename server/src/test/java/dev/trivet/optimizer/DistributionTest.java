@@ -249,18 +249,6 @@ class DistributionTest {
   }
 
   @Test
-  void countsFilterKeysInTheMemoryOfAReplicatedTable() {
-    String sql = "SELECT count(*) FROM sales JOIN lots USING (lot_id) WHERE supplier_id % 8 = 0";
-    TestPlanner planner = TestPlanner.create(4, 0, 1e7, 1e7, 44_000_000).withRandomLayout();
-    assertThat(findNodes(planner.withSetting("runtime_filters", "off").plan(sql), Join.class))
-        .singleElement()
-        .matches(join -> join.isReplicated() && join.maxResidentBytes() == Join.NO_MEMORY_LIMIT);
-    assertThat(findNodes(planner.plan(sql), Join.class))
-        .singleElement()
-        .matches(join -> !join.isReplicated() || join.maxResidentBytes() != Join.NO_MEMORY_LIMIT);
-  }
-
-  @Test
   void filtersAScanByAJoinOnItsOwnTaskAcrossExchanges() {
     OptimizedPlan plan = KEYED.planQuery(9);
     assertThat(findScan(plan, "sales").runtimeFilters()).isNotEmpty();

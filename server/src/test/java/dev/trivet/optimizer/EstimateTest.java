@@ -35,12 +35,6 @@ class EstimateTest {
   }
 
   @Test
-  void pairsTheRowsOfAKeyThatIsHotOnBothSides() {
-    assertThat(estimateRows("SELECT 1 FROM sales a JOIN sales b USING (product_id)"))
-        .isBetween(8e13, 13e13);
-  }
-
-  @Test
   void countsADateRangeOnBothSidesOfAJoinOnce() {
     assertThat(
             estimateRows(

@@ -2,7 +2,7 @@ package dev.trivet.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.optimizer.cost.ClusterResources.Worker;
+import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.plan.TaskLayout;
 import java.util.Arrays;
 import java.util.Collections;
@@ -19,7 +19,7 @@ class NodeSharesTest {
   private static final String SCAN = "SELECT sum(net_amount) FROM sales";
 
   @Test
-  void usesEveryDiskEquallyFromItsOwnReplicas() {
+  void loadsEveryDiskEquallyFromItsOwnReplicas() {
     TaskLayout layout = PLANNER.plan(SCAN).plan().layout();
     Map<String, Long> bucketCounts = countBuckets(layout, layout.scanTasks());
     double meanPerDisk = layout.scanTasks().length / (2.0 * 192 + 48);
@@ -102,18 +102,6 @@ class NodeSharesTest {
     TaskLayout layout = planner.planQuery(2).plan().layout();
     Map<String, Long> bucketCounts = countBuckets(layout, layout.scanTasks());
     assertThat(slow).allMatch(worker -> bucketCounts.getOrDefault(worker.nodeId(), 0L) <= 3);
-  }
-
-  @Test
-  void leavesOutWorkersThatWouldTakeLongerToStartThanTheirDisksSave() {
-    List<Worker> slow = PLANNER.resources().workers().subList(0, 48);
-    TestPlanner planner =
-        PLANNER.withWorkers(
-            workers ->
-                workers.stream()
-                    .map(worker -> slow.contains(worker) ? scaleCpu(worker, 0.25) : worker)
-                    .toList());
-    assertThat(planner.planQuery(5).plan().layout().getTaskCount()).isEqualTo(192);
   }
 
   @Test

@@ -2,7 +2,6 @@ package dev.trivet.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.optimizer.cost.PlannerSettings;
 import dev.trivet.optimizer.cost.Work;
 import org.junit.jupiter.api.Test;
 

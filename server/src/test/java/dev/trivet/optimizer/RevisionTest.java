@@ -70,22 +70,6 @@ class RevisionTest {
     }
   }
 
-  /** The forms with late lookups and with a second join scan other columns of the same tables. */
-  @Test
-  void correctsEveryFormOfATopNJoin() {
-    OptimizedPlan plan =
-        TestPlanner.SILTMARK
-            .withSetting("forced_optimizations", "replanning")
-            .withSetting("row_count_factors", "sales lots = 0.01")
-            .plan(
-                "SELECT batch_code, warehouse_code, net_amount - unit_cost AS margin FROM sales JOIN lots USING (lot_id) ORDER BY margin LIMIT 100");
-    List<Observation> observations =
-        List.of(new Observation(findJoin(plan).id(), Part.JOIN_OUTPUT, 2e8, false));
-    OptimizedPlan revised = plan.replanner().revise(new RunState(0, observations, 0, 0, Set.of()));
-    assertThat(revised.prediction().rowCounts().get(findJoin(revised).id()))
-        .isBetween(1.9e8, 2.1e8);
-  }
-
   /** Only the scan of lots, the last of the plan's two, has started. */
   private List<Observation> observeLots(long readRowCount, long passedRowCount) {
     List<PlanNode> nodes = Plans.findNodes(fragment.root(), PlanNode.class);

@@ -4,9 +4,8 @@ import static dev.trivet.optimizer.TestPlanner.findNodes;
 import static dev.trivet.optimizer.TestPlanner.findScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.expression.resolver.ExpressionPrinter;
+import dev.trivet.expression.ExpressionPrinter;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.JoinType;
@@ -146,7 +145,7 @@ class RewriteTest {
     assertThat(findNodes(plan, Aggregate.class))
         .flatExtracting(Aggregate::calls)
         .extracting(AggregateCall::function)
-        .containsOnly(AggregateKind.SUM);
+        .containsOnly("sum");
   }
 
   @Test

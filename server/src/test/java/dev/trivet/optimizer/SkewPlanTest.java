@@ -1,13 +1,11 @@
 package dev.trivet.optimizer;
 
 import static dev.trivet.optimizer.TestPlanner.findNodes;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.optimizer.cost.ClusterResources.Worker;
+import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Exchange;
-import dev.trivet.plan.PlanNode.Expand;
 import dev.trivet.plan.PlanNode.RankFilter;
 import dev.trivet.plan.Plans;
 import java.util.List;
@@ -23,7 +21,6 @@ class SkewPlanTest {
   @ValueSource(
       strings = {
         "SELECT lot_id, sum(quantity) FROM sales GROUP BY 1",
-        "SELECT store_id, percentile_cont(0.5) WITHIN GROUP (ORDER BY quantity), count(DISTINCT basket_id) FROM sales GROUP BY 1",
         "SELECT store_id, count(DISTINCT basket_id), count(DISTINCT CASE WHEN quantity > 5 THEN lot_id END) FROM sales GROUP BY 1",
         "SELECT CASE WHEN quantity > 5 THEN scan_time END, count(*) FROM sales GROUP BY 1",
         "SELECT store_id, percentile_cont(0.5) WITHIN GROUP (ORDER BY net_amount * lot_id) FROM sales GROUP BY 1"
@@ -52,25 +49,6 @@ class SkewPlanTest {
         KEYED.plan(
             "SELECT DISTINCT ON (customer_id) basket_id FROM baskets ORDER BY customer_id, checkout_time");
     assertThat(findNodes(plan, Exchange.class).getLast().input()).isInstanceOf(RankFilter.class);
-  }
-
-  @Test
-  void filtersRanksBesideAnotherWindow() {
-    OptimizedPlan plan =
-        KEYED.plan(
-            "SELECT basket_id, previous FROM (SELECT basket_id, rank() OVER (PARTITION BY channel ORDER BY checkout_time) AS n, lag(store_id) OVER (PARTITION BY receipt_code ORDER BY basket_id) AS previous FROM baskets) b WHERE n <= 3");
-    assertThat(findNodes(plan, RankFilter.class)).hasSize(1);
-  }
-
-  @Test
-  void repeatsDistinctValuesForGroupingSetsAfterTheirExchange() {
-    OptimizedPlan plan =
-        KEYED.plan(
-            "SELECT count(DISTINCT receipt_code), sum(line_count) FROM baskets GROUP BY CUBE (channel, tender_type)");
-    assertThat(findNodes(plan, Exchange.class))
-        .filteredOn(exchange -> !Plans.findNodes(exchange, Expand.class).isEmpty())
-        .allMatch(
-            exchange -> requireNonNull(plan.prediction().rowCounts().get(exchange.id())) < 1e6);
   }
 
   @Test

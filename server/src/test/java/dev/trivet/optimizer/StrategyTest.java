@@ -4,10 +4,9 @@ import static dev.trivet.optimizer.TestPlanner.findNodes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.trivet.optimizer.cost.PlannerSettings;
-import dev.trivet.optimizer.cost.PlannerSettings.Strategy;
-import dev.trivet.optimizer.cost.Prediction.Boundary;
-import dev.trivet.optimizer.cost.Prediction.Segment;
+import dev.trivet.optimizer.PlannerSettings.Strategy;
+import dev.trivet.optimizer.Prediction.Boundary;
+import dev.trivet.optimizer.Prediction.Segment;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.PlanNode.Join;
 import java.util.List;

@@ -8,18 +8,18 @@ import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.columnar.encoding.BatchCodec;
-import dev.trivet.expression.value.Constants;
+import dev.trivet.expression.Constants;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.TableDefinition;
 import dev.trivet.sql.binder.TableDefinitions;
 import dev.trivet.sql.parser.SqlParser;
-import dev.trivet.storage.statistics.ColumnStatistics;
-import dev.trivet.storage.statistics.DistinctCount;
-import dev.trivet.storage.statistics.TableStatistics;
-import dev.trivet.storage.table.BucketSet;
-import dev.trivet.storage.table.StoredLoad;
-import dev.trivet.storage.table.TableLayout;
+import dev.trivet.storage.BucketSet;
+import dev.trivet.storage.ColumnStatistics;
+import dev.trivet.storage.DistinctCount;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.TableStatistics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -171,15 +171,14 @@ final class SyntheticCatalog {
     long valueCount = spec.last() - spec.first() + 1;
     Domain domain = Domain.ofRange(nullable, spec.first(), spec.last());
     if (!column.type().isLong()) {
+      long listedCount = Math.min(valueCount, Domain.MAX_VALUE_COUNT + 1);
       domain =
-          valueCount > Domain.MAX_VALUE_COUNT
-              ? Domain.ANY.withNullable(nullable)
-              : Domain.ofValues(
-                  nullable,
-                  LongStream.range(0, valueCount)
-                      .mapToObj(value -> Bytes.of(spec.formatValue(value)))
-                      .sorted()
-                      .toList());
+          Domain.ofValues(
+              nullable,
+              LongStream.range(0, listedCount)
+                  .mapToObj(value -> Bytes.of(spec.formatValue(value)))
+                  .sorted()
+                  .toList());
     }
     return new ColumnStatistics(
         domain,

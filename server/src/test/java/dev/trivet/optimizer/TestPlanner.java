@@ -3,9 +3,7 @@ package dev.trivet.optimizer;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
-import dev.trivet.optimizer.cost.ClusterResources;
-import dev.trivet.optimizer.cost.ClusterResources.Worker;
-import dev.trivet.optimizer.cost.PlannerSettings;
+import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
@@ -21,12 +19,12 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** Plans SQL against {@link SyntheticCatalog}, on a cluster that exists only as rates. */
-public record TestPlanner(
+record TestPlanner(
     List<Table> tables, Placement placement, ClusterResources resources, PlannerSettings settings) {
   private static final List<Table> KEYED_TABLES = SyntheticCatalog.createTables(true);
   private static final List<Table> RANDOM_TABLES = SyntheticCatalog.createTables(false);
 
-  public static final TestPlanner SILTMARK = create(192, 48, 1.6e6, 9.6e6, 48_000_000);
+  static final TestPlanner SILTMARK = create(192, 48, 1.6e6, 9.6e6, 48_000_000);
 
   /**
    * Returns a planner for the keyed layout on a 32-core host, with two-disk and one-disk workers.
@@ -91,7 +89,7 @@ public record TestPlanner(
         tables, placement, resources.withWorkers(change.apply(resources.workers())), settings);
   }
 
-  public OptimizedPlan planQuery(int number) {
+  OptimizedPlan planQuery(int number) {
     return plan(readQuery(number));
   }
 

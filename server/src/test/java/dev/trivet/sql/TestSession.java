@@ -1,6 +1,5 @@
 package dev.trivet.sql;
 
-import dev.trivet.catalog.Permission;
 import dev.trivet.sql.binder.SessionContext;
 import dev.trivet.sql.binder.VirtualTables;
 import java.time.Instant;
@@ -39,9 +38,6 @@ public enum TestSession implements SessionContext {
   public Optional<String> findSetting(String name) {
     return Optional.empty();
   }
-
-  @Override
-  public void requirePermission(Permission permission) {}
 
   @Override
   public VirtualTables getVirtualTables() {

@@ -1,13 +1,13 @@
 package dev.trivet.cli;
 
+import dev.trivet.benchmark.WorkloadFiles;
 import dev.trivet.cluster.ClusterNode;
 import dev.trivet.cluster.Hosts;
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.cluster.LocalResizer;
 import dev.trivet.cluster.Profile;
 import dev.trivet.cluster.StatusReport;
-import dev.trivet.cluster.WorkloadFiles;
-import dev.trivet.io.control.IoControl;
+import dev.trivet.io.IoControl;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -29,8 +29,7 @@ import picocli.CommandLine.Spec;
     name = "cluster",
     description = "Run a cluster on this machine or on several, each node as its own process.",
     footer = {"", "Example:", "  trivet cluster up --directory cluster"})
-@SuppressWarnings("NullAway.Init")
-public // picocli sets the annotated fields.
+@SuppressWarnings("NullAway.Init") // picocli sets the annotated fields.
 final class ClusterCommand {
   private static final String EXAMPLE = "%nExample:%n  trivet cluster ";
   private static final String STATUS_ROW = "%-16s %-12s %-8s %-15s %s%n";
@@ -40,13 +39,13 @@ final class ClusterCommand {
     OFF
   }
 
-  public static final class DirectoryOption {
+  static final class DirectoryOption {
     @Option(
         names = "--directory",
         required = true,
         paramLabel = "DIR",
         description = "The directory of the cluster's data, logs and secrets.")
-    public Path path;
+    Path path;
 
     void useCluster(Consumer<LocalCluster> action) {
       try (LocalCluster cluster = LocalCluster.open(path)) {

@@ -1,6 +1,5 @@
 package dev.trivet.cli;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.loader.LoadListener;
 import java.io.Console;
 import java.io.PrintWriter;
@@ -17,14 +16,8 @@ final class ProgressBar implements LoadListener, AutoCloseable {
       Optional.ofNullable(System.console()).map(Console::isTerminal).orElse(false);
   private final long intervalNanos = Duration.ofMillis(isTerminal ? 100 : 5000).toNanos();
   private final long startNanos = System.nanoTime();
-
-  @GuardedBy("this")
   private long drawnNanos = startNanos;
-
-  @GuardedBy("this")
   private long totalBytes = 1;
-
-  @GuardedBy("this")
   private long doneBytes;
 
   ProgressBar(PrintWriter output) {

@@ -4,7 +4,6 @@ import dev.trivet.columnar.TrivetException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
-import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,11 +22,13 @@ import picocli.CommandLine.ScopeType;
       "In a checkout also: ./trivet test [--all], ./trivet package"
     },
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       LoadCommand.class,
       NodeCommand.CoordinatorCommand.class,
       NodeCommand.WorkerCommand.class,
       DeclareGoneCommand.class,
+      BenchmarkCommand.class,
     })
 public final class TrivetCommand {
   @Option(
@@ -43,9 +44,7 @@ public final class TrivetCommand {
 
   /** Returns the parser. Its exit status is 0 for success, 1 for a failure and 2 for misuse. */
   public static CommandLine createCommandLine() {
-    CommandLine commandLine = new CommandLine(new TrivetCommand());
-    ServiceLoader.load(ExtensionCommand.class).forEach(commandLine::addSubcommand);
-    return commandLine
+    return new CommandLine(new TrivetCommand())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(TrivetCommand::reportError);

@@ -25,7 +25,10 @@ public final class JavaCommand {
 
   private static final long COORDINATOR_BASE_HEAP_BYTES = 2048 * MEGABYTE;
 
-  /** By default, code that runs once per query is interpreted for the first 200 queries. */
+  /**
+   * By default, code that runs once per query is interpreted for the first 200 queries. A worker
+   * with one lane has no core to spare for compiling it earlier.
+   */
   private static final List<String> EARLY_COMPILATION_OPTIONS =
       List.of(
           "-XX:Tier0InvokeNotifyFreqLog=1",
@@ -34,14 +37,6 @@ public final class JavaCommand {
           "-XX:Tier3MinInvocationThreshold=2",
           "-XX:Tier3CompileThreshold=100",
           "-XX:Tier3LoadFeedback=1000");
-
-  /** A worker with one lane has no core to spare, so it waits for the code that runs per bucket. */
-  private static final List<String> SINGLE_LANE_COMPILATION_OPTIONS =
-      List.of(
-          "-XX:Tier0InvokeNotifyFreqLog=4",
-          "-XX:Tier3InvocationThreshold=40",
-          "-XX:Tier3MinInvocationThreshold=20",
-          "-XX:Tier3CompileThreshold=400");
 
   private JavaCommand() {}
 
@@ -77,7 +72,7 @@ public final class JavaCommand {
             "-XX:+ExitOnOutOfMemoryError",
             // Plans are planned and decoded recursively.
             "-Xss8m",
-            "-Dorg.slf4j.simpleLogger.log.dev.trivet.session.monitoring.QueryLog=info",
+            "-Dorg.slf4j.simpleLogger.log.dev.trivet.session.QueryLog=info",
             "-Dorg.slf4j.simpleLogger.showDateTime=true",
             "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
             "-Dorg.slf4j.simpleLogger.showShortLogName=true",
@@ -86,20 +81,18 @@ public final class JavaCommand {
             "-XX:FreqInlineSize=70",
             "-XX:MaxInlineLevel=6",
             "-XX:InlineSmallCode=700"));
-    command.addAll(
-        isCoordinator || config.laneCount() > 1
-            ? EARLY_COMPILATION_OPTIONS
-            : SINGLE_LANE_COMPILATION_OPTIONS);
+    if (isCoordinator || config.laneCount() > 1) {
+      command.addAll(EARLY_COMPILATION_OPTIONS);
+    }
     command.addAll(isCoordinator ? getCoordinatorOptions(config) : getWorkerOptions(config));
     command.addAll(extraOptions);
     String variable = isCoordinator ? "TRIVET_COORDINATOR_OPTIONS" : "TRIVET_WORKER_OPTIONS";
     Stream.of(System.getenv().getOrDefault(variable, "").split("\\s+"))
         .filter(option -> !option.isEmpty())
         .forEach(command::add);
-    Class<?> mainClass = isCoordinator ? Coordinator.class : Worker.class;
     command.add("-cp");
-    command.add(joinPaths(getClassPath(mainClass)));
-    command.add(mainClass.getName());
+    command.add(joinPaths(isCoordinator ? getOwnClassPath() : getWorkerClassPath()));
+    command.add((isCoordinator ? Coordinator.class : Worker.class).getName());
     command.add(configFile.toAbsolutePath().toString());
     return command;
   }
@@ -130,23 +123,16 @@ public final class JavaCommand {
         .map(entry -> Path.of(entry).toAbsolutePath());
   }
 
-  /**
-   * Returns the engine, the module of {@code mainClass}, and the libraries that its build lists.
-   */
-  private static Stream<Path> getClassPath(Class<?> mainClass) {
+  /** Returns the engine module and the libraries that its build lists. */
+  private static Stream<Path> getWorkerClassPath() {
     Set<String> libraryNames =
-        Stream.of(readResource(mainClass, "libraries.txt").strip().split(File.pathSeparator))
+        Stream.of(readResource(Worker.class, "libraries.txt").strip().split(File.pathSeparator))
             .map(entry -> getArtifactName(Path.of(entry)))
             .collect(Collectors.toSet());
-
+    String engine = Worker.class.getProtectionDomain().getCodeSource().getLocation().toString();
     return Stream.concat(
-        Stream.of(Worker.class, mainClass).distinct().map(JavaCommand::getModulePath),
+        Stream.of(Path.of(URI.create(engine))),
         getOwnClassPath().filter(entry -> libraryNames.contains(getArtifactName(entry))));
-  }
-
-  private static Path getModulePath(Class<?> member) {
-    return Path.of(
-        URI.create(member.getProtectionDomain().getCodeSource().getLocation().toString()));
   }
 
   private static String readResource(Class<?> owner, String name) {

@@ -18,9 +18,6 @@ record WorkerHeap(long memoryBytes, int laneCount) {
   /** Up to this size a full collection is short, and a concurrent collector's threads cost more. */
   private static final long MAX_SMALL_HEAP_BYTES = 2048 * MEGABYTE;
 
-  /** Survivors that move to untouched pages fault in the pause, for about 0.7 ms a MB. */
-  private static final long MAX_G1_YOUNG_BYTES = 256 * MEGABYTE;
-
   private static final long MAX_REGION_BYTES = 32 * MEGABYTE;
   private static final int MIN_REGION_COUNT = 128;
 
@@ -51,7 +48,6 @@ record WorkerHeap(long memoryBytes, int laneCount) {
           "-XX:-UseAdaptiveSizePolicy",
           formatSize("-Xmn", youngBytes));
     }
-    long maxYoungBytes = Math.min(youngBytes / 2, MAX_G1_YOUNG_BYTES);
     return List.of(
         "-XX:+UseG1GC",
         "-XX:MaxGCPauseMillis=30",
@@ -60,8 +56,8 @@ record WorkerHeap(long memoryBytes, int laneCount) {
             "-XX:G1HeapRegionSize=",
             Math.min(MAX_REGION_BYTES, Long.highestOneBit(heapBytes / MIN_REGION_COUNT))),
         // While a table is built the whole young generation survives, so its size bounds the pause.
-        formatSize("-XX:NewSize=", maxYoungBytes / 2),
-        formatSize("-XX:MaxNewSize=", maxYoungBytes),
+        formatSize("-XX:NewSize=", youngBytes / 4),
+        formatSize("-XX:MaxNewSize=", youngBytes / 2),
         "-XX:MaxTenuringThreshold=1",
         "-XX:G1ReservePercent=3");
   }

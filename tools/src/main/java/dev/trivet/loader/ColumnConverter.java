@@ -13,14 +13,13 @@ import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.copy.FieldParser;
 import dev.trivet.copy.ValueErrors;
-import dev.trivet.expression.evaluator.CompiledExpression;
-import dev.trivet.expression.evaluator.ExpressionCompiler;
-import dev.trivet.expression.resolver.Casts;
-import dev.trivet.expression.text.TextFormat;
-import dev.trivet.expression.value.Infinities;
-import dev.trivet.expression.value.TypeRanges;
+import dev.trivet.expression.Casts;
+import dev.trivet.expression.CompiledExpression;
+import dev.trivet.expression.ExpressionCompiler;
+import dev.trivet.expression.TextFormat;
+import dev.trivet.expression.TypeRanges;
 import dev.trivet.plan.Column;
-import dev.trivet.storage.table.TableLayout.ColumnLayout;
+import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -100,19 +99,11 @@ final class ColumnConverter {
 
   private Function<Batch, Vector> createCast() {
     DataType source = decoder.getType();
-    if (column.type().equals(DataType.TIME)
-        && !source.equals(DataType.TIME)
-        && !parsers.options().allowRounding()) {
-      throw new TrivetException(
-          SqlState.DATATYPE_MISMATCH,
-          "column \"%s\" is of type time, but the file has %s; --allow-rounding keeps only the time of day"
-              .formatted(column.name(), source));
-    }
     CompiledExpression expression = compileCast(source, column.type());
     CompiledExpression inverse =
         needsRoundTrip(source, column.type()) ? compileCast(column.type(), source) : null;
     return batch -> {
-      // A writer may store a value beyond the precision that it declares.
+      // A writer may store a value beyond the precision that it declares, or an infinite date.
       if (batch.getColumn(0) instanceof LongVector longs && source.isOrderedLong()) {
         checkRange(source, longs, batch.rowCount());
         checkCalendar(source, longs, batch.rowCount());
@@ -189,9 +180,7 @@ final class ColumnConverter {
     long maximum = TypeRanges.getMaximum(type);
     long[] values = vector.values();
     for (int row = 0; row < rowCount; row++) {
-      if ((values[row] < minimum || values[row] > maximum)
-          && !vector.isNull(row)
-          && !Infinities.isInfinite(type, values[row])) {
+      if ((values[row] < minimum || values[row] > maximum) && !vector.isNull(row)) {
         throw new TrivetException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, type + " out of range");
       }
     }

@@ -9,7 +9,7 @@ import dev.trivet.copy.RecordReader;
 import dev.trivet.copy.TextRecord;
 import dev.trivet.copy.ValueErrors;
 import dev.trivet.loader.DataFile.Split;
-import dev.trivet.storage.table.TableLayout.ColumnLayout;
+import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,11 +29,7 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
     if (!options.header()) {
       throw createFormatError("--create needs a header row");
     }
-    CsvHeader header = new HeaderFinder(path, options).findByShape();
-    listener.reportNotice(
-        "%s: line %d is taken as the header, and is not loaded: %s"
-            .formatted(path, header.lineNumber(), header.names()));
-    return header.names();
+    return new HeaderFinder(path, options).findByShape().names();
   }
 
   @Override
@@ -53,12 +49,6 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
               && !record.isNull(field)) {
             String name = columns.get(column).name();
             String text = record.getText(field);
-            if (!header.isConfirmed()
-                && !text.isBlank()
-                && text.equals(header.names().get(field))) {
-              throw HeaderFinder.createDataHeaderError(
-                  header.lineNumber(), text, "recurs on line " + lineNumber);
-            }
             inferences
                 .computeIfAbsent(name, _ -> new TypeInference(fileParsers))
                 .addText(
@@ -106,9 +96,7 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
         ? finder.findByNames(new ColumnMatcher(columns))
         : new CsvHeader(
             finder.findDelimiter(columns.size()),
-            /* recordIndex= */ -1,
-            /* lineNumber= */ 0,
-            /* isConfirmed= */ true,
+            -1,
             columns.stream().map(ColumnLayout::name).toList());
   }
 

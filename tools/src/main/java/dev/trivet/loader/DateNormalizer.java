@@ -2,8 +2,8 @@ package dev.trivet.loader;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVector;
-import dev.trivet.expression.text.TextFormat;
-import dev.trivet.expression.value.Constants;
+import dev.trivet.expression.Constants;
+import dev.trivet.expression.TextFormat;
 import dev.trivet.loader.FileOptions.DateOrder;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
@@ -18,19 +18,12 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
   private static final int YEAR_DIGITS = 4;
   private static final int MAX_MONTH = 12;
   private static final Pattern NANOSECONDS = Pattern.compile("\\.\\d{6}0*[1-9]");
-  private static final Pattern TIME_ONLY = Pattern.compile("(?i)t?[\\d:.]+ *([ap]m)?");
   private static final int DATE_LENGTH = "2024-01-31".length();
   private static final int MINUTES_LENGTH = "2024-01-31 10:00".length();
   private static final int MICROSECONDS_LENGTH = "2024-01-31 10:00:00.123456".length();
 
   /** Returns whether the text is in ISO order, and has no part that the type would discard. */
   boolean isPlain(byte[] data, int start, int end) {
-    if (type.kind() == DataType.Kind.TIME) {
-      return allowRounding
-          || (end - start == "10:00:00".length()
-              && data[start + 2] == ':'
-              && data[start + 5] == ':');
-    }
     if (!startsWithYear(data, start, end)) {
       return false;
     }
@@ -55,21 +48,18 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
 
   String normalize(String text) {
     String reordered = reorderFields(text);
-    if (!allowRounding
-        && (reordered.length() > DATE_LENGTH || type.kind() == DataType.Kind.TIME)
-        && !isExact(reordered)) {
+    if (!allowRounding && reordered.length() > DATE_LENGTH && !isExact(reordered)) {
       throw new InexactValueException(type);
     }
     return reordered;
   }
 
-  /** A date discards the time of day, a timestamp the offset, and a time also the date. */
+  /** A date discards the time of day, and a timestamp the offset from UTC. */
   private boolean isExact(String text) {
     long value = parseAs(type, text);
     return !NANOSECONDS.matcher(text).find()
         && switch (type.kind()) {
           case DATE -> TimeUnit.DAYS.toMicros(value) == parseAs(DataType.TIMESTAMP, text);
-          case TIME -> TIME_ONLY.matcher(text).matches();
           case TIMESTAMP -> value == parseAs(DataType.TIMESTAMPTZ, text);
           default -> true;
         };

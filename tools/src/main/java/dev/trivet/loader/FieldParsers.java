@@ -8,7 +8,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.copy.FieldParser;
 import dev.trivet.copy.TextRecord;
-import dev.trivet.expression.text.TextFormat;
+import dev.trivet.expression.TextFormat;
 import java.time.ZoneOffset;
 import java.util.function.UnaryOperator;
 
@@ -40,7 +40,7 @@ record FieldParsers(
     TextFormat format = new TextFormat(type, ZoneOffset.UTC);
     return switch (type.kind()) {
       case CHAR, VARCHAR, TEXT -> createStringParser(format);
-      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> {
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> {
         DateNormalizer dates =
             new DateNormalizer(type, options.dateOrder(), options.allowRounding());
         yield new NormalizingParser(dates::isPlain, dates::normalize, format);

@@ -2,9 +2,9 @@ package dev.trivet.loader;
 
 import dev.hardwood.HardwoodContext;
 import dev.trivet.loader.DataFile.Split;
-import dev.trivet.session.statement.LoadTicket;
-import dev.trivet.storage.load.WriteSummary;
-import dev.trivet.storage.table.TableLayout.ColumnLayout;
+import dev.trivet.session.LoadTicket;
+import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.WriteSummary;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;

@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Finds the delimiter and the header among a file's first records. Neither the header nor a row
@@ -20,10 +19,6 @@ final class HeaderFinder {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_SEARCHED_RECORDS = 20;
   private static final Pattern NUMBER_OR_DATE = Pattern.compile("[-+.\\h]*\\d[-+\\d.,:/'\\hTZeE]*");
-
-  /** An email address, a URL, and a code with several digits. */
-  private static final List<Pattern> VALUE_FORMATS =
-      Stream.of("[^\\s@]+@\\S+", "\\w+://\\S+", "(?=.*\\d\\d)\\S+").map(Pattern::compile).toList();
 
   private final FileOptions options;
 
@@ -36,15 +31,15 @@ final class HeaderFinder {
     }
 
     boolean isNumberOrDate(int field) {
-      return matchesFormat(field, NUMBER_OR_DATE);
+      return field < fields.size() && NUMBER_OR_DATE.matcher(fields.get(field)).matches();
     }
 
     boolean isBlank(int field) {
       return field >= fields.size() || fields.get(field).isBlank();
     }
 
-    boolean matchesFormat(int field, Pattern format) {
-      return field < fields.size() && format.matcher(fields.get(field)).matches();
+    CsvHeader toHeader() {
+      return new CsvHeader(delimiter, recordIndex, fields);
     }
   }
 
@@ -89,7 +84,7 @@ final class HeaderFinder {
                 .formatted(row.lineNumber, header.lineNumber));
       }
     }
-    return createHeader(header);
+    return header.toHeader();
   }
 
   /** Returns the header for a new table: the first row of several fields, or else the first row. */
@@ -109,7 +104,7 @@ final class HeaderFinder {
     if (options.headerLine() == null) {
       checkUnambiguous(header);
     }
-    return createHeader(header);
+    return header.toHeader();
   }
 
   /** Returns the first delimiter that gives a row {@code fieldCount} fields. */
@@ -119,21 +114,6 @@ final class HeaderFinder {
         .map(Row::delimiter)
         .findFirst()
         .orElse(options.delimiter() == null ? DELIMITERS.getFirst() : options.delimiter());
-  }
-
-  /** Returns the error for a supposed header whose field {@code text} shows it to be data. */
-  static TrivetException createDataHeaderError(long lineNumber, String text, String evidence) {
-    return createError(
-        "line %d may be data: its \"%s\" %s; if it is the header, use --header-line %1$d;"
-                .formatted(lineNumber, text, evidence)
-            + " if the file has none, create the table and use --no-header");
-  }
-
-  private CsvHeader createHeader(Row row) {
-    List<Row> below = getRowsBelow(row);
-    boolean isConfirmed =
-        options.headerLine() != null || (!below.isEmpty() && hasTypedColumn(below));
-    return new CsvHeader(row.delimiter, row.recordIndex, row.lineNumber, isConfirmed, row.fields);
   }
 
   private void readRows(Path file, char delimiter) throws IOException {
@@ -195,22 +175,6 @@ final class HeaderFinder {
         && !below.isEmpty()
         && hasBlankRowBetween(header, below.getFirst())) {
       throw createAmbiguousHeader(header, below.getFirst());
-    }
-    if (!below.isEmpty() && !hasTypedColumn(below)) {
-      rejectValueFormats(header, below);
-    }
-  }
-
-  private static void rejectValueFormats(Row header, List<Row> below) {
-    for (int index = 0; index < header.fields.size(); index++) {
-      int field = index;
-      for (Pattern format : VALUE_FORMATS) {
-        if (header.matchesFormat(field, format)
-            && below.stream().allMatch(row -> row.matchesFormat(field, format))) {
-          throw createDataHeaderError(
-              header.lineNumber, header.fields.get(field), "has the format of the values below it");
-        }
-      }
     }
   }
 

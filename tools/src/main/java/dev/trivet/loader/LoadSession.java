@@ -1,14 +1,11 @@
 package dev.trivet.loader;
 
-import static dev.trivet.sql.Identifiers.delimitName;
-
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.rpc.Serialization;
-import dev.trivet.session.statement.LoadTicket;
-import dev.trivet.sql.ast.QualifiedName;
-import dev.trivet.storage.load.WriteSummary;
-import dev.trivet.storage.table.TableLayout.ColumnLayout;
+import dev.trivet.io.Serialization;
+import dev.trivet.session.LoadTicket;
+import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.WriteSummary;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -16,6 +13,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
@@ -24,21 +22,22 @@ import org.postgresql.PGConnection;
 final class LoadSession implements AutoCloseable {
   private final LoadRequest request;
   private final Connection connection;
-
-  /** In SQL syntax, with the schema if the request has one. */
   private final String tableName;
 
   LoadSession(LoadRequest request) throws SQLException {
     this.request = request;
-    QualifiedName name = QualifiedName.parse(request.table());
+    String table = request.table().replaceFirst("(?i)^public\\.", "");
     tableName =
-        (name.schema() == null ? "" : delimitName(name.schema()) + ".") + delimitName(name.name());
+        table.matches("\".+\"")
+            ? table.substring(1, table.length() - 1).replace("\"\"", "\"")
+            : table.toLowerCase(Locale.ROOT);
     connection = SqlUrl.parse(request.url()).connect();
     connection.setAutoCommit(false);
   }
 
   boolean hasTable() throws SQLException {
-    return selectString("SELECT 1 WHERE to_regclass(?) IS NOT NULL", tableName).isPresent();
+    return selectString("SELECT tablename FROM pg_catalog.pg_tables WHERE tablename = ?", tableName)
+        .isPresent();
   }
 
   /** Creates the table, and returns the statement that did it. */
@@ -47,10 +46,10 @@ final class LoadSession implements AutoCloseable {
         columns.stream()
             .map(
                 column ->
-                    delimitName(ColumnMatcher.normalizeName(column.name())) + " " + column.type())
+                    quoteName(ColumnMatcher.normalizeName(column.name())) + " " + column.type())
             .collect(
                 Collectors.joining(
-                    ", ", "CREATE TABLE " + tableName + " (", ") DISTRIBUTED RANDOMLY"));
+                    ", ", "CREATE TABLE " + quoteName(tableName) + " (", ") DISTRIBUTED RANDOMLY"));
     executeSql(sql);
     return sql;
   }
@@ -64,7 +63,7 @@ final class LoadSession implements AutoCloseable {
       executeSql("SET LOCAL trivet.load_label = '" + label + "'");
     }
     if (request.replaceRows() && !isLabelCommitted()) {
-      executeSql("TRUNCATE " + tableName);
+      executeSql("TRUNCATE " + quoteName(tableName));
     }
     return selectString("CALL trivet.begin_load(?)", tableName)
         .map(text -> Serialization.fromBytes(Base64.getDecoder().decode(text), LoadTicket.class));
@@ -117,5 +116,9 @@ final class LoadSession implements AutoCloseable {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }
+  }
+
+  private static String quoteName(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
   }
 }

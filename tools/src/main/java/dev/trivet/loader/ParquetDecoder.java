@@ -13,8 +13,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
-import dev.trivet.expression.value.Constants;
-import dev.trivet.expression.value.Infinities;
+import dev.trivet.expression.Constants;
 import dev.trivet.plan.Expression.Constant;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -81,8 +80,6 @@ final class ParquetDecoder {
         copyPrimitives(reader, rowCount);
         if (logicalType instanceof LogicalType.TimestampType timestamp) {
           convertToMicroseconds(timestamp.unit(), nulls, rowCount);
-        } else if (logicalType instanceof LogicalType.TimeType time) {
-          convertToMicroseconds(time.unit(), nulls, rowCount);
         }
         yield type.isLong()
             ? new LongVector(values, nulls)
@@ -139,24 +136,10 @@ final class ParquetDecoder {
       if (nulls == null || !nulls[row]) {
         values[row] =
             unit == LogicalType.TimeUnit.MILLIS
-                ? convertMilliseconds(values[row])
+                ? TimeUnit.MILLISECONDS.toMicros(values[row])
                 : truncateNanoseconds(values[row], row);
       }
     }
-  }
-
-  /** DuckDB writes an infinity as the same integer that represents it here. */
-  private long convertMilliseconds(long value) {
-    return Infinities.isInfinite(type, value)
-        ? value
-        : excludeInfinity(TimeUnit.MILLISECONDS.toMicros(value));
-  }
-
-  /** A conversion that has saturated must fail the range check. */
-  private long excludeInfinity(long microseconds) {
-    return Infinities.isInfinite(type, microseconds)
-        ? microseconds - Long.signum(microseconds)
-        : microseconds;
   }
 
   private long truncateNanoseconds(long nanoseconds, int row) {
@@ -192,9 +175,7 @@ final class ParquetDecoder {
     if (schema.type() == PhysicalType.INT96) {
       long timeMicros = truncateNanoseconds(bytes.getLong(), row);
       return Constant.ofLong(
-          type,
-          excludeInfinity(
-              TimeUnit.DAYS.toMicros(bytes.getInt() - JULIAN_DAY_OF_1970) + timeMicros));
+          type, TimeUnit.DAYS.toMicros(bytes.getInt() - JULIAN_DAY_OF_1970) + timeMicros);
     }
     if (logicalType instanceof LogicalType.IntervalType) {
       if (bytes.getInt(0) < 0 || bytes.getInt(Integer.BYTES) < 0) {

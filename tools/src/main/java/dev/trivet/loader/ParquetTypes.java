@@ -36,7 +36,6 @@ final class ParquetTypes {
               ? DataType.NUMERIC
               : DataType.decimal(decimal.precision(), decimal.scale());
       case LogicalType.DateType _ -> DataType.DATE;
-      case LogicalType.TimeType _ -> DataType.TIME;
       case LogicalType.TimestampType timestamp ->
           timestamp.isAdjustedToUTC() ? DataType.TIMESTAMPTZ : DataType.TIMESTAMP;
       case LogicalType.IntervalType _ -> DataType.INTERVAL;
@@ -61,11 +60,6 @@ final class ParquetTypes {
       case LogicalType.DecimalType _ ->
           isBinary || type == PhysicalType.INT32 || type == PhysicalType.INT64;
       case LogicalType.DateType _ -> type == PhysicalType.INT32;
-      case LogicalType.TimeType time ->
-          type
-              == (time.unit() == LogicalType.TimeUnit.MILLIS
-                  ? PhysicalType.INT32
-                  : PhysicalType.INT64);
       case LogicalType.TimestampType _ -> type == PhysicalType.INT64;
       case LogicalType.IntervalType _ -> hasFixedLength(column, 3 * Integer.BYTES);
       case LogicalType.Float16Type _ -> hasFixedLength(column, Short.BYTES);

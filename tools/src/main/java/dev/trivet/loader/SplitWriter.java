@@ -3,13 +3,13 @@ package dev.trivet.loader;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.io.Futures;
-import dev.trivet.io.network.TransportConfig;
-import dev.trivet.io.rpc.Transport;
+import dev.trivet.io.Transport;
+import dev.trivet.io.TransportConfig;
 import dev.trivet.loader.DataFile.Split;
-import dev.trivet.session.statement.LoadTicket;
-import dev.trivet.storage.load.LoadTarget;
-import dev.trivet.storage.load.LoadWriter;
-import dev.trivet.storage.load.WriteSummary;
+import dev.trivet.session.LoadTicket;
+import dev.trivet.storage.LoadTarget;
+import dev.trivet.storage.LoadWriter;
+import dev.trivet.storage.WriteSummary;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Queue;
@@ -22,25 +22,26 @@ import java.util.stream.Stream;
 
 /** One thread's share of a load: it takes splits from a shared queue until none is left. */
 record SplitWriter(Transport transport, LoadTarget target, Queue<Split> splits) {
+  /**
+   * The heap that one thread typically needs: its write buffer, and the decoded pages that it reads
+   * ahead.
+   */
+  static final long THREAD_MEMORY_BYTES = 160 << 20;
+
+  /** A buffer grows by doubling, and partitioning copies a column at a time. */
+  private static final long WRITER_BYTES = LoadWriter.DEFAULT_BUFFER_BYTES * 5L / 2;
+
   private static final int THREADS_PER_EVENT_LOOP = 8;
 
   /** Writes all splits to the workers. The first failure stops the other threads. */
   static WriteSummary writeAll(LoadTicket ticket, List<Split> splits, LoadRequest request) {
     long threadBytes =
-        LoadWriter.estimateClientBytes(ticket.target())
-            + splits.stream().mapToLong(Split::readerBytes).reduce(0, Math::max);
+        WRITER_BYTES + splits.stream().mapToLong(Split::readerBytes).reduce(0, Math::max);
     int threadCount =
-        WriterBudget.PROCESS.reserveThreads(
-            Math.clamp(splits.size(), 1, request.threadCount()), threadBytes);
-    try {
-      return runWriters(ticket, splits, request, threadCount);
-    } finally {
-      WriterBudget.PROCESS.releaseThreads(threadCount, threadBytes);
-    }
-  }
-
-  private static WriteSummary runWriters(
-      LoadTicket ticket, List<Split> splits, LoadRequest request, int threadCount) {
+        Math.clamp(
+            Math.min(splits.size(), Runtime.getRuntime().maxMemory() / threadBytes),
+            1,
+            request.threadCount());
     TransportConfig config =
         new TransportConfig(
             "loader-" + UUID.randomUUID(),
@@ -74,7 +75,7 @@ record SplitWriter(Transport transport, LoadTarget target, Queue<Split> splits) 
   }
 
   private WriteSummary writeSplits() {
-    LoadWriter writer = new LoadWriter(transport, target, LoadWriter.getClientBufferBytes(target));
+    LoadWriter writer = new LoadWriter(transport, target, LoadWriter.DEFAULT_BUFFER_BYTES);
     for (Split split; (split = splits.poll()) != null; ) {
       writeSplit(split, writer);
     }

@@ -27,7 +27,6 @@ final class TypeInference {
   private static final String DATE =
       "(\\d{4}[./-]\\d{1,2}[./-]\\d{1,2}|\\d{1,2}[./-]\\d{1,2}[./-](\\d{2}|\\d{4})"
           + "|\\d{1,2}[ -]\\p{Alpha}{3,9}[ -]\\d{4}|\\p{Alpha}{3,9} \\d{1,2}, \\d{4})";
-  private static final String INFINITY = "|-?infinity";
   private static final String TIME =
       "[ T]([01]?\\d|2[0-3]):[0-5]\\d(:[0-5]\\d(\\.\\d+)?)?( [AP]M)?";
 
@@ -38,9 +37,9 @@ final class TypeInference {
           new Candidate(DataType.BIGINT, SIGN + "\\d+"),
           new Candidate(DataType.NUMERIC, NUMBER),
           new Candidate(DataType.DOUBLE, NUMBER + "|" + SCIENTIFIC + "|NaN|-?(Infinity|inf)"),
-          new Candidate(DataType.DATE, DATE + INFINITY),
-          new Candidate(DataType.TIMESTAMP, DATE + "(" + TIME + ")?" + INFINITY),
-          new Candidate(DataType.TIMESTAMPTZ, DATE + TIME + " ?(Z|[-+][\\d:]+)" + INFINITY));
+          new Candidate(DataType.DATE, DATE),
+          new Candidate(DataType.TIMESTAMP, DATE + "(" + TIME + ")?"),
+          new Candidate(DataType.TIMESTAMPTZ, DATE + TIME + " ?(Z|[-+][\\d:]+)"));
 
   private final List<Trial> trials = new ArrayList<>();
   private final Set<DataType> declaredTypes = new HashSet<>();

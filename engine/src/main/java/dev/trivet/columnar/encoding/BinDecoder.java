@@ -7,11 +7,10 @@ import java.util.Arrays;
 final class BinDecoder {
   private static final int GROUP_SIZE = 4;
 
-  /** Up to this mean width of the offsets, nearly every group fits one read. */
+  /** Up to this mean width of the offsets, nearly every group fits one load. */
   private static final int MAX_NARROW_MEAN_WIDTH = 11;
 
   private static final int WIDTH_MASK = 0xFF;
-  private static final boolean[] IS_NULL_BY_SIGN = {true, false};
 
   private final SymbolDecoder symbolDecoder = new SymbolDecoder();
   private long[] binMinimums = new long[0];
@@ -52,7 +51,7 @@ final class BinDecoder {
       packedBins[bin] = (minimum << Byte.SIZE) | binWidths[bin];
       isPackable &=
           (packedBins[bin] >> Byte.SIZE) == minimum
-              && binWidths[bin] <= BitPacking.MAX_SINGLE_READ_WIDTH;
+              && binWidths[bin] <= BitPacking.MAX_SINGLE_LOAD_WIDTH;
     }
     binMinimums[binCount] = 0;
     binWidths[binCount] = 0;
@@ -123,7 +122,7 @@ final class BinDecoder {
       int label = SymbolDecoder.getLabel(entries[row]);
       nulls[row] = label == nullLabel;
       if (maxWidth > 0) {
-        long bits = BitPacking.readWindow(input.data, input.position, bitOffsets[row]);
+        long bits = BitPacking.loadBits(input.data, input.position, bitOffsets[row]);
         values[row] = addOffset(packedBins[label], bits);
       } else {
         values[row] = hasValueLabels ? addToLabel(label, binMinimums[0]) : binMinimums[label];
@@ -170,7 +169,7 @@ final class BinDecoder {
     int row = 0;
     while (isPackable && row < count) {
       row = hasNarrowOffsets ? addOffsetGroups(input, entries, row, count) : row;
-      // The tail, or a group that is too wide for one read.
+      // The tail, or a group that is too wide for one load.
       int end = hasNarrowOffsets ? Math.min(row + GROUP_SIZE, count) : count;
       addSingleOffsets(input, entries, row, end);
       row = end;
@@ -190,13 +189,13 @@ final class BinDecoder {
     int bitOffset = input.bitOffset;
     for (int row = firstRow; row < endRow; row++) {
       long bin = bins[SymbolDecoder.getLabel(entries[row])];
-      output[row] = addOffset(bin, BitPacking.readWindow(data, start, bitOffset));
+      output[row] = addOffset(bin, BitPacking.loadBits(data, start, bitOffset));
       bitOffset += (int) bin & WIDTH_MASK;
     }
     input.skipBits(bitOffset - input.bitOffset);
   }
 
-  /** Decodes four rows per read for as long as they fit one, and returns the next row. */
+  /** Decodes four rows per load for as long as they fit one, and returns the next row. */
   private int addOffsetGroups(ByteInput input, int[] entries, int firstRow, int count) {
     long[] output = values;
     long[] bins = packedBins;
@@ -210,11 +209,11 @@ final class BinDecoder {
       long bin2 = bins[SymbolDecoder.getLabel(entries[row + 2])];
       long bin3 = bins[SymbolDecoder.getLabel(entries[row + 3])];
       int width = (int) (bin0 + bin1 + bin2 + bin3) & WIDTH_MASK;
-      if (width > BitPacking.MAX_SINGLE_READ_WIDTH) {
+      if (width > BitPacking.MAX_SINGLE_LOAD_WIDTH) {
         break;
       }
       // A shift uses only the low six bits of its distance, which are the bin's width.
-      long bits = BitPacking.readWindow(data, start, bitOffset);
+      long bits = BitPacking.loadBits(data, start, bitOffset);
       output[row] = addOffset(bin0, bits);
       bits >>>= bin0;
       output[row + 1] = addOffset(bin1, bits);
@@ -235,8 +234,7 @@ final class BinDecoder {
     boolean[] output = nulls;
     int nullLabel = getLabel(binCount);
     for (int row = 0; row < count; row++) {
-      // A comparison would compile to a branch. No label exceeds that of NULL.
-      output[row] = IS_NULL_BY_SIGN[(SymbolDecoder.getLabel(entries[row]) - nullLabel) >>> 31];
+      output[row] = SymbolDecoder.getLabel(entries[row]) == nullLabel;
     }
   }
 }

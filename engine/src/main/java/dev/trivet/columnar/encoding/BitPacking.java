@@ -5,12 +5,12 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** Fixed-width bit fields. One unaligned read per value keeps the kernel small for every width. */
+/** Fixed-width bit fields. One unaligned load per value keeps the kernel small for every width. */
 final class BitPacking {
   static final int PADDING_BYTES = Long.BYTES;
 
-  /** The widest field that one read covers at every bit offset. */
-  static final int MAX_SINGLE_READ_WIDTH = 57;
+  /** The widest field that one load covers at every bit offset. */
+  static final int MAX_SINGLE_LOAD_WIDTH = 57;
 
   static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -31,14 +31,14 @@ final class BitPacking {
   }
 
   /** Returns at least 57 valid bits that start {@code bitOffset} bits after {@code start}. */
-  static long readWindow(byte[] data, int start, int bitOffset) {
+  static long loadBits(byte[] data, int start, int bitOffset) {
     return (long) LONG_VIEW.get(data, start + (bitOffset >>> 3)) >>> (bitOffset & 7);
   }
 
   /** Returns a field of 0 to 64 bits. */
   static long readField(byte[] data, int start, int bitOffset, int width) {
-    long bits = readWindow(data, start, bitOffset);
-    if (width <= MAX_SINGLE_READ_WIDTH) {
+    long bits = loadBits(data, start, bitOffset);
+    if (width <= MAX_SINGLE_LOAD_WIDTH) {
       return bits & ((1L << width) - 1);
     }
     long nextByte = Byte.toUnsignedLong(data[start + (bitOffset >>> 3) + Long.BYTES]);
@@ -120,16 +120,16 @@ final class BitPacking {
     input.position += Math.ceilDiv(Math.multiplyExact(count, width), Byte.SIZE);
     if (width == 0) {
       Arrays.fill(values, offset, offset + count, base);
-    } else if (width <= MAX_SINGLE_READ_WIDTH) {
+    } else if (width <= MAX_SINGLE_LOAD_WIDTH) {
       long mask = (1L << width) - 1;
-      int first = 2 * width > MAX_SINGLE_READ_WIDTH ? 0 : count & -2;
+      int first = 2 * width > MAX_SINGLE_LOAD_WIDTH ? 0 : count & -2;
       for (int i = 0, bitOffset = 0; i < first; i += 2, bitOffset += 2 * width) {
-        long bits = readWindow(data, start, bitOffset);
+        long bits = loadBits(data, start, bitOffset);
         values[offset + i] = base + (bits & mask);
         values[offset + i + 1] = base + ((bits >>> width) & mask);
       }
       for (int i = first; i < count; i++) {
-        values[offset + i] = base + (readWindow(data, start, i * width) & mask);
+        values[offset + i] = base + (loadBits(data, start, i * width) & mask);
       }
     } else {
       for (int i = 0; i < count; i++) {

@@ -71,7 +71,7 @@ public final class ByteOutput {
     writeVarLong((value << 1) ^ (value >> 63));
   }
 
-  /** Writes the zero bytes that let a decoder read a whole word at the last bit field. */
+  /** Writes the zero bytes that let a decoder load a whole word at the last bit field. */
   public void writePadding() {
     writeBytes(new byte[BitPacking.PADDING_BYTES], 0, BitPacking.PADDING_BYTES);
   }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChunkDecoder {
   private final boolean isLong;
   private final LongDecoder longDecoder = new LongDecoder();
-  private final StringDecoder stringDecoder = new StringDecoder();
+  private final FlatStringDecoder stringDecoder = new FlatStringDecoder();
   private @Nullable Dictionary dictionary;
 
   public ChunkDecoder(boolean isLong) {
@@ -32,21 +32,18 @@ public final class ChunkDecoder {
 
   /**
    * Returns a page of the current chunk, valid until the next call. All pages of a chunk share one
-   * dictionary, or one pattern, or all are flat.
+   * dictionary, or all are flat.
    */
   public Vector readPage(ByteInput input, PageRows rows) {
     if (!isLong && dictionary == null) {
-      return stringDecoder.readPage(input, rows);
+      return stringDecoder.readPage(input, rows.rowCount());
     }
     return applyDictionary(longDecoder.readPage(input, rows));
   }
 
   /** Returns the last page as runs, or null unless it is stored so. */
   public @Nullable PageRuns getRuns() {
-    if (!isLong && dictionary == null) {
-      return stringDecoder.getRuns();
-    }
-    PageRuns runs = longDecoder.getRuns();
+    PageRuns runs = isLong || dictionary != null ? longDecoder.getRuns() : null;
     return runs == null
         ? null
         : new PageRuns(runs.count(), applyDictionary((LongVector) runs.values()), runs.lengths());
@@ -64,8 +61,8 @@ public final class ChunkDecoder {
       return null;
     }
     // A dictionary never changes, so it gets a decoder, and thus arrays, of its own.
-    StringDecoder entryDecoder = new StringDecoder();
+    FlatStringDecoder entryDecoder = new FlatStringDecoder();
     entryDecoder.readModel(input);
-    return new Dictionary(entryDecoder.readPage(input, PageRows.ofAll(size)), size);
+    return new Dictionary(entryDecoder.readPage(input, size), size);
   }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * of the residuals. Page: the run count and lengths if flagged, the transform's base, the
  * residuals.
  */
-final class LongEncoder implements PageEncoder {
+final class LongEncoder {
   static final int TRANSFORM_MASK = 3;
   static final int HAS_NULLS = 4;
   static final int HAS_DIVISOR = 8;
@@ -34,13 +34,7 @@ final class LongEncoder implements PageEncoder {
     residualEncoder = new BinEncoder(input.values(), input.nulls(), input.getRowCount(), sorter);
   }
 
-  @Override
-  public double estimateBitCount() {
-    return cascade.bitCount();
-  }
-
-  @Override
-  public void writeModel(ByteOutput output) {
+  void writeModel(ByteOutput output) {
     output.writeByte(
         cascade.transform().ordinal()
             | (residualEncoder.hasNulls() ? HAS_NULLS : 0)
@@ -55,8 +49,7 @@ final class LongEncoder implements PageEncoder {
     residualEncoder.writeModel(output);
   }
 
-  @Override
-  public void writePage(int page, ByteOutput output) {
+  void writePage(int page, ByteOutput output) {
     int start = cascade.input().pageStarts()[page];
     int end = cascade.input().pageStarts()[page + 1];
     if (lengthEncoder != null) {

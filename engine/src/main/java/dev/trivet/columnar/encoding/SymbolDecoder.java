@@ -90,7 +90,7 @@ final class SymbolDecoder {
   /** Returns the number of bits read. */
   private static int decodeEntries(
       byte[] data, int start, int[] table, int stateBits, int[] output, int count) {
-    long bits = BitPacking.readWindow(data, start, 0);
+    long bits = BitPacking.loadBits(data, start, 0);
     int stateMask = (1 << stateBits) - 1;
     int entry0 = table[(int) bits & stateMask];
     int entry1 = table[(int) (bits >>> stateBits) & stateMask];

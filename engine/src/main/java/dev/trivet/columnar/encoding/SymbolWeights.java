@@ -9,7 +9,7 @@ import java.util.PriorityQueue;
  * 2^stateBits} states belong to a symbol.
  */
 record SymbolWeights(int stateBits, int[] weights) {
-  /** Four states are refilled from one 57-bit read, and a decoding table fits 32 KB. */
+  /** Four states are refilled from one 57-bit load, and a decoding table fits 32 KB. */
   static final int MAX_STATE_BITS = 13;
 
   static final int MAX_SYMBOL_COUNT = 1 << (MAX_STATE_BITS - 1);

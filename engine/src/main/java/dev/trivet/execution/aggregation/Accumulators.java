@@ -2,9 +2,7 @@ package dev.trivet.execution.aggregation;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
-import dev.trivet.plan.MomentStep;
 import java.util.List;
 
 /** Chooses the accumulator of a call. */
@@ -17,20 +15,19 @@ public final class Accumulators {
       throw new IllegalArgumentException("DISTINCT was not rewritten into grouping: " + call);
     }
     CallInput input = new CallInput(call, columns);
-    if (call.function() == AggregateKind.COUNT) {
+    if (call.function().equals("count")) {
       return new CountAccumulator(input);
     }
     DataType type = call.arguments().getFirst().type();
     DataType resultType = call.output().type();
     return switch (call.function()) {
-      case AggregateKind.SUM -> createSum(input, type, resultType);
-      case AggregateKind.MIN, AggregateKind.BOOL_AND, AggregateKind.ANY_VALUE ->
-          createExtreme(input, type, false);
-      case AggregateKind.MAX, AggregateKind.BOOL_OR -> createExtreme(input, type, true);
-      case AggregateKind.AVG -> new AverageAccumulator(input, call, columns);
-      case AggregateKind.STRING_AGG ->
+      case "sum" -> createSum(input, type, resultType);
+      case "min", "bool_and", "any_value" -> createExtreme(input, type, false);
+      case "max", "bool_or" -> createExtreme(input, type, true);
+      case "avg" -> new AverageAccumulator(input, call, columns);
+      case "string_agg" ->
           new ReducingAccumulator<>(input, resultType, new Reducers.Concatenation());
-      default -> createStatistic(input, MomentStep.of(call.function(), type), type, resultType);
+      default -> createStatistic(input, call.function(), type, resultType);
     };
   }
 
@@ -50,8 +47,8 @@ public final class Accumulators {
   }
 
   private static Accumulator createStatistic(
-      CallInput input, MomentStep function, DataType type, DataType resultType) {
-    if (!function.isExact()) {
+      CallInput input, String function, DataType type, DataType resultType) {
+    if (!Decomposer.hasExactMoments(function, type)) {
       return new FloatMomentsAccumulator(input, function, resultType);
     }
     return type.isLong()

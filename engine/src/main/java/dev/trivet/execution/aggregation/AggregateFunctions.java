@@ -10,15 +10,12 @@ import static dev.trivet.columnar.DataType.TEXT;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
-import dev.trivet.plan.AggregateKind.Family;
 import dev.trivet.plan.ColumnAllocator;
-import dev.trivet.plan.SetFunction;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +30,32 @@ import org.jspecify.annotations.Nullable;
  * sum that does not fit it is an error.
  */
 public final class AggregateFunctions {
-  private static final Map<String, AggregateKind> KINDS_BY_NAME = indexKinds();
+  static final Set<String> VARIANCES = Set.of("var_pop", "var_samp", "stddev_pop", "stddev_samp");
+  static final Set<String> REGRESSIONS =
+      Set.of(
+          "corr",
+          "covar_pop",
+          "covar_samp",
+          "regr_avgx",
+          "regr_avgy",
+          "regr_count",
+          "regr_intercept",
+          "regr_r2",
+          "regr_slope",
+          "regr_sxx",
+          "regr_sxy",
+          "regr_syy");
+  private static final Set<String> ORDERED_SETS =
+      Set.of("percentile_cont", "percentile_disc", "mode");
+  private static final Set<String> GENERAL =
+      Set.of("count", "sum", "avg", "min", "max", "any_value", "bool_and", "bool_or", "string_agg");
+  private static final Map<String, String> ALIASES =
+      Map.of("every", "bool_and", "stddev", "stddev_samp", "variance", "var_samp");
 
-  public static final Set<String> NAMES = KINDS_BY_NAME.keySet();
+  public static final Set<String> NAMES =
+      Stream.of(GENERAL, ALIASES.keySet(), VARIANCES, REGRESSIONS, ORDERED_SETS)
+          .flatMap(Set::stream)
+          .collect(Collectors.toUnmodifiableSet());
 
   private AggregateFunctions() {}
 
@@ -45,12 +65,7 @@ public final class AggregateFunctions {
 
   /** Returns whether {@code name} requires {@code WITHIN GROUP}. */
   public static boolean isOrderedSet(String name) {
-    AggregateKind kind = KINDS_BY_NAME.get(name);
-    return kind != null && isOrderedSet(kind);
-  }
-
-  public static boolean isOrderedSet(SetFunction function) {
-    return function instanceof AggregateKind kind && kind.getFamily() == Family.ORDERED_SET;
+    return ORDERED_SETS.contains(name);
   }
 
   /**
@@ -59,14 +74,10 @@ public final class AggregateFunctions {
    * @throws dev.trivet.columnar.TrivetException with UNDEFINED_FUNCTION if there is none
    */
   public static Signature resolve(String name, List<DataType> argumentTypes) {
-    AggregateKind function = KINDS_BY_NAME.get(name);
-    if (function == null) {
-      throw Signature.createUndefinedError(name, argumentTypes);
-    }
+    String function = ALIASES.getOrDefault(name, name);
     Signature signature =
         switch (argumentTypes.size()) {
-          case 0 ->
-              function == AggregateKind.COUNT ? new Signature(function, List.of(), BIGINT) : null;
+          case 0 -> function.equals("count") ? new Signature(function, List.of(), BIGINT) : null;
           case 1 -> resolveUnary(function, argumentTypes.getFirst());
           case 2 -> resolveBinary(function, argumentTypes.getFirst(), argumentTypes.getLast());
           default -> null;
@@ -87,8 +98,8 @@ public final class AggregateFunctions {
         : Optional.of(new Decomposer(call, allocator).decompose());
   }
 
-  static boolean needsAllRows(SetFunction function) {
-    return isOrderedSet(function) || function == AggregateKind.STRING_AGG;
+  static boolean needsAllRows(String function) {
+    return isOrderedSet(function) || function.equals("string_agg");
   }
 
   static @Nullable DataType findSumType(DataType type) {
@@ -100,25 +111,22 @@ public final class AggregateFunctions {
     };
   }
 
-  private static @Nullable Signature resolveUnary(AggregateKind function, DataType givenType) {
-    if (givenType.equals(DataType.TIME)
-        && (function == AggregateKind.SUM || function == AggregateKind.AVG)) {
-      return resolveUnary(function, INTERVAL);
-    }
+  private static @Nullable Signature resolveUnary(String function, DataType givenType) {
     DataType type = Signature.resolveUnknown(givenType);
     DataType resultType =
         switch (function) {
-          case COUNT -> BIGINT;
-          case SUM -> findSumType(type);
-          case AVG -> type.equals(INTERVAL) ? INTERVAL : findStatisticType(type);
-          case MIN, MAX -> type.equals(BOOLEAN) ? null : type.kind() == Kind.VARCHAR ? TEXT : type;
-          case ANY_VALUE, MODE -> type;
-          case BOOL_AND, BOOL_OR -> {
+          case "count" -> BIGINT;
+          case "sum" -> findSumType(type);
+          case "avg" -> type.equals(INTERVAL) ? INTERVAL : findStatisticType(type);
+          case "min", "max" ->
+              type.equals(BOOLEAN) ? null : type.kind() == Kind.VARCHAR ? TEXT : type;
+          case "any_value", "mode" -> type;
+          case "bool_and", "bool_or" -> {
             type = BOOLEAN;
             yield givenType.equals(BOOLEAN) || isUnknown(givenType) ? BOOLEAN : null;
           }
           default ->
-              function.getFamily() == Family.VARIANCE
+              VARIANCES.contains(function)
                   ? findStatisticType(isUnknown(givenType) ? DOUBLE : type)
                   : null;
         };
@@ -129,8 +137,8 @@ public final class AggregateFunctions {
   }
 
   private static @Nullable Signature resolveBinary(
-      AggregateKind function, DataType first, DataType second) {
-    if (function == AggregateKind.STRING_AGG) {
+      String function, DataType first, DataType second) {
+    if (function.equals("string_agg")) {
       boolean areStrings =
           Signature.resolveUnknown(first).isString() && Signature.resolveUnknown(second).isString();
       return areStrings ? new Signature(function, List.of(TEXT, TEXT), TEXT) : null;
@@ -138,21 +146,15 @@ public final class AggregateFunctions {
     if (!isCastableToDouble(first)) {
       return null;
     }
-    if (function == AggregateKind.PERCENTILE_CONT && second.equals(DataType.TIME)) {
-      return resolveBinary(function, first, INTERVAL);
-    }
-    if (function == AggregateKind.PERCENTILE_DISC
-        || (function == AggregateKind.PERCENTILE_CONT && second.equals(INTERVAL))) {
+    if (function.equals("percentile_disc")
+        || (function.equals("percentile_cont") && second.equals(INTERVAL))) {
       DataType type = Signature.resolveUnknown(second);
       return new Signature(function, List.of(DOUBLE, type), type);
     }
     if (isCastableToDouble(second)
-        && (function == AggregateKind.PERCENTILE_CONT
-            || function.getFamily() == Family.REGRESSION)) {
+        && (function.equals("percentile_cont") || REGRESSIONS.contains(function))) {
       return new Signature(
-          function,
-          List.of(DOUBLE, DOUBLE),
-          function == AggregateKind.REGR_COUNT ? BIGINT : DOUBLE);
+          function, List.of(DOUBLE, DOUBLE), function.equals("regr_count") ? BIGINT : DOUBLE);
     }
     return null;
   }
@@ -171,19 +173,5 @@ public final class AggregateFunctions {
 
   private static boolean isUnknown(DataType type) {
     return type.kind() == Kind.UNKNOWN;
-  }
-
-  private static Map<String, AggregateKind> indexKinds() {
-    Map<String, AggregateKind> kinds =
-        new HashMap<>(
-            Map.of(
-                "every",
-                AggregateKind.BOOL_AND,
-                "stddev",
-                AggregateKind.STDDEV_SAMP,
-                "variance",
-                AggregateKind.VAR_SAMP));
-    Stream.of(AggregateKind.values()).forEach(kind -> kinds.put(kind.toString(), kind));
-    return Map.copyOf(kinds);
   }
 }

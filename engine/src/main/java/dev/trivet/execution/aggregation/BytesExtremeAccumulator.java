@@ -72,25 +72,6 @@ final class BytesExtremeAccumulator extends ReducingAccumulator<BytesVector> {
     return super.getRetainedBytes() + (long) prefixes.length * Long.BYTES;
   }
 
-  /** Rejects flat text by its prefixes, without a dispatch on the type for each row. */
-  @Override
-  public void add(Batch batch, int[] groups) {
-    if (!extreme.type.isKeyCompatible(DataType.TEXT)
-        || !(input.getArgument(batch, 0) instanceof BytesVector strings)) {
-      super.add(batch, groups);
-      return;
-    }
-    byte[] data = strings.data();
-    int[] offsets = strings.offsets();
-    long inversion = extreme.isMaximum ? -1 : 0;
-    for (int row = 0; row < batch.rowCount(); row++) {
-      long prefix = KeyPrefixes.encodeString(data, offsets[row], offsets[row + 1] - offsets[row]);
-      if ((prefix ^ inversion) <= prefixes[groups[row]]) {
-        addRow(groups[row], batch, row);
-      }
-    }
-  }
-
   /** A merge leaves the target's prefix, which then only rejects fewer rows. */
   @Override
   void accumulate(int group, Batch batch, int row) {

@@ -4,16 +4,12 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A call's columns in the input, and the rows that it skips for its filter or a NULL argument. */
 final class CallInput {
-  /** A comparison that yields a boolean would compile to a branch. */
-  private static final boolean[] IS_SKIPPED_BY_FILTER_VALUE = {true, false};
-
   private final int[] argumentIndexes;
   private final int[] strictIndexes;
   private final int filterIndex;
@@ -23,9 +19,7 @@ final class CallInput {
     argumentIndexes = Column.findIndexes(call.arguments(), columns);
     // A NULL delimiter stands for an empty one.
     strictIndexes =
-        call.function() == AggregateKind.STRING_AGG
-            ? new int[] {argumentIndexes[0]}
-            : argumentIndexes;
+        call.function().equals("string_agg") ? new int[] {argumentIndexes[0]} : argumentIndexes;
     filterIndex = call.filter() == null ? -1 : call.filter().findIndex(columns);
   }
 
@@ -48,7 +42,7 @@ final class CallInput {
       LongVector filter = (LongVector) batch.getColumn(filterIndex);
       long[] values = filter.values();
       for (int row = 0; row < rowCount; row++) {
-        skipped[row] = IS_SKIPPED_BY_FILTER_VALUE[(int) values[row] & 1];
+        skipped[row] = values[row] == 0;
       }
       flags = unite(skipped, filter.nulls(), rowCount);
     }

@@ -34,7 +34,7 @@ final class CountAccumulator extends Accumulator {
       }
     } else {
       for (int row = 0; row < rowCount; row++) {
-        states[groups[row]] += (skipped[row] ? 1 : 0) ^ 1;
+        states[groups[row]] += skipped[row] ? 0 : 1;
       }
     }
   }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
@@ -12,9 +11,6 @@ import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Cast;
 import dev.trivet.plan.Expression.Coalesce;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.Intrinsic;
-import dev.trivet.plan.MomentStep;
-import dev.trivet.plan.SetFunction;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,6 +23,11 @@ import java.util.List;
  * moments into the result.
  */
 final class Decomposer {
+  private static final String EXACT_FORM = ":exact:";
+  private static final String FLOAT_FORM = ":float:";
+  private static final String PARTIAL_STEP = "partial";
+  private static final String MERGE_STEP = "merge";
+  private static final String FINAL_STEP = "final";
 
   /** The sum of wider values could exceed 38 digits although their average does not. */
   private static final int MAX_SUMMED_PRECISION = 24;
@@ -41,24 +42,35 @@ final class Decomposer {
     this.allocator = allocator;
   }
 
+  static String getBaseFunction(String function) {
+    int separator = function.indexOf(':');
+    return separator < 0 ? function : function.substring(0, separator);
+  }
+
+  /** Returns whether the argument of {@code function} is encoded moments. */
+  static boolean readsMoments(String function) {
+    return function.endsWith(":" + MERGE_STEP) || function.endsWith(":" + FINAL_STEP);
+  }
+
+  /** Returns whether the result of {@code function} is encoded moments. */
+  static boolean writesMoments(String function) {
+    return function.endsWith(":" + PARTIAL_STEP) || function.endsWith(":" + MERGE_STEP);
+  }
+
+  static boolean hasExactMoments(String function, DataType argumentType) {
+    return readsMoments(function) ? function.contains(EXACT_FORM) : !argumentType.isFloatingPoint();
+  }
+
   Decomposition decompose() {
-    SetFunction function = call.function();
+    String function = call.function();
     DataType type = call.output().type();
     Expression result =
         switch (function) {
-          case AggregateKind.COUNT ->
-              new Coalesce(
-                  List.of(
-                      addSteps(AggregateKind.COUNT, type, AggregateKind.SUM, type),
-                      Constant.ofLong(type, 0)));
-          case AggregateKind.SUM,
-              AggregateKind.MIN,
-              AggregateKind.MAX,
-              AggregateKind.ANY_VALUE,
-              AggregateKind.BOOL_AND,
-              AggregateKind.BOOL_OR ->
+          case "count" ->
+              new Coalesce(List.of(addSteps("count", type, "sum", type), Constant.ofLong(type, 0)));
+          case "sum", "min", "max", "any_value", "bool_and", "bool_or" ->
               addSteps(function, type, function, type);
-          case AggregateKind.AVG -> decomposeAverage(type);
+          case "avg" -> decomposeAverage(type);
           default -> decomposeStatistic(function, type);
         };
     return new Decomposition(List.copyOf(partialCalls), List.copyOf(finalCalls), result);
@@ -70,25 +82,26 @@ final class Decomposer {
         argumentType.precision() > MAX_SUMMED_PRECISION
             ? DataType.NUMERIC
             : requireNonNull(AggregateFunctions.findSumType(argumentType));
-    Column sum = addSteps(AggregateKind.SUM, sumType, AggregateKind.SUM, sumType);
-    Column count =
-        addSteps(AggregateKind.COUNT, DataType.BIGINT, AggregateKind.SUM, DataType.BIGINT);
+    Column sum = addSteps("sum", sumType, "sum", sumType);
+    Column count = addSteps("count", DataType.BIGINT, "sum", DataType.BIGINT);
     // The sum is NULL where the count is 0, so the division cannot fail.
     DataType divisorType = type.equals(DataType.NUMERIC) ? type : DataType.DOUBLE;
     Expression dividend = sumType.equals(type) ? sum : new Cast(sum, type);
-    return new Call(Intrinsic.DIVIDE, List.of(dividend, new Cast(count, divisorType)), type);
+    return new Call("/", List.of(dividend, new Cast(count, divisorType)), type);
   }
 
-  private Expression decomposeStatistic(SetFunction function, DataType type) {
-    MomentStep step = MomentStep.of(function, call.arguments().getFirst().type());
-    return addSteps(step.getFirstPart(), DataType.TEXT, step.getSecondPart(), type);
+  private Expression decomposeStatistic(String function, DataType type) {
+    boolean isExact = hasExactMoments(function, call.arguments().getFirst().type());
+    String prefix = getBaseFunction(function) + (isExact ? EXACT_FORM : FLOAT_FORM);
+    return addSteps(
+        prefix + (readsMoments(function) ? MERGE_STEP : PARTIAL_STEP),
+        DataType.TEXT,
+        prefix + (writesMoments(function) ? MERGE_STEP : FINAL_STEP),
+        type);
   }
 
   private Column addSteps(
-      SetFunction partialFunction,
-      DataType partialType,
-      SetFunction finalFunction,
-      DataType finalType) {
+      String partialFunction, DataType partialType, String finalFunction, DataType finalType) {
     Column partial = allocator.allocate(call.output().name(), partialType);
     Column result = allocator.allocate(call.output().name(), finalType);
     partialCalls.add(

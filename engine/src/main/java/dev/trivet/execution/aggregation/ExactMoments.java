@@ -7,9 +7,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Decimals;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
-import dev.trivet.expression.value.NumericMath;
-import dev.trivet.plan.AggregateKind;
-import dev.trivet.plan.MomentStep;
+import dev.trivet.expression.NumericMath;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -21,11 +19,8 @@ record ExactMoments(long count, BigDecimal sum, BigDecimal squareSum) {
   static final int SIZE_BYTES = 2 * Reducer.OBJECT_BYTES;
 
   /** Follows PostgreSQL's numeric_stddev_internal, which also decides the result's scale. */
-  @Nullable BigDecimal computeResult(AggregateKind function) {
-    long freedom =
-        function == AggregateKind.VAR_SAMP || function == AggregateKind.STDDEV_SAMP
-            ? count - 1
-            : count;
+  @Nullable BigDecimal computeResult(String function) {
+    long freedom = function.endsWith("_samp") ? count - 1 : count;
     if (freedom == 0) {
       return null;
     }
@@ -36,7 +31,7 @@ record ExactMoments(long count, BigDecimal sum, BigDecimal squareSum) {
     }
     BigDecimal variance =
         NumericMath.divide(numerator, rowCount.multiply(BigDecimal.valueOf(freedom)));
-    if (function == AggregateKind.VAR_POP || function == AggregateKind.VAR_SAMP) {
+    if (function.startsWith("var_")) {
       return variance;
     }
     MathContext digits =
@@ -46,14 +41,14 @@ record ExactMoments(long count, BigDecimal sum, BigDecimal squareSum) {
 
   /** Any step of a function (see {@link Decomposer}) whose original argument is exact. */
   static final class MomentReducer implements Reducer<ExactMoments> {
-    private final MomentStep function;
+    private final String function;
     private final DataType type;
     private final boolean readsMoments;
 
-    MomentReducer(MomentStep function, DataType type) {
+    MomentReducer(String function, DataType type) {
       this.function = function;
       this.type = type;
-      readsMoments = function.readsMoments();
+      readsMoments = Decomposer.readsMoments(function);
     }
 
     @Override
@@ -80,12 +75,12 @@ record ExactMoments(long count, BigDecimal sum, BigDecimal squareSum) {
 
     @Override
     public void write(ExactMoments state, VectorBuilder results) {
-      if (function.writesMoments()) {
+      if (Decomposer.writesMoments(function)) {
         String text = state.count + " " + state.sum + " " + state.squareSum;
         ((BytesVectorBuilder) results).append(text.getBytes(StandardCharsets.US_ASCII));
         return;
       }
-      BigDecimal result = state.computeResult(function.statistic());
+      BigDecimal result = state.computeResult(Decomposer.getBaseFunction(function));
       if (result == null) {
         results.appendNull();
       } else {

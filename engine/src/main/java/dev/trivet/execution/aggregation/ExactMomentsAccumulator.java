@@ -2,7 +2,6 @@ package dev.trivet.execution.aggregation;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
-import dev.trivet.plan.MomentStep;
 import java.math.BigDecimal;
 import java.util.Arrays;
 
@@ -18,8 +17,7 @@ final class ExactMomentsAccumulator extends PendingSumAccumulator<ExactMoments> 
 
   private final int scale;
 
-  ExactMomentsAccumulator(
-      CallInput input, MomentStep function, DataType type, DataType resultType) {
+  ExactMomentsAccumulator(CallInput input, String function, DataType type, DataType resultType) {
     super(input, resultType, new ExactMoments.MomentReducer(function, type), FIELD_COUNT);
     scale = type.scale();
   }

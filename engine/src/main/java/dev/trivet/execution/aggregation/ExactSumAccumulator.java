@@ -8,8 +8,8 @@ import dev.trivet.columnar.Decimals;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
-import dev.trivet.expression.value.NumericMath;
-import dev.trivet.expression.value.TypeRanges;
+import dev.trivet.expression.NumericMath;
+import dev.trivet.expression.TypeRanges;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -29,7 +29,7 @@ final class ExactSumAccumulator extends Accumulator {
   private final VectorBuilder results;
   private long[] states = new long[0];
   private @Nullable BigInteger[] carries = new BigInteger[0];
-  private long[] fetchedStates = new long[0];
+  private long[] loadedStates = new long[0];
   private long[] output = new long[0];
   private boolean[] outputNulls = new boolean[0];
 
@@ -55,7 +55,7 @@ final class ExactSumAccumulator extends Accumulator {
     boolean[] skipped = input.findSkippedRows(batch);
     int rowCount = batch.rowCount();
     if (states.length > MAX_CACHED_STATE_COUNT) {
-      fetchStates(groups, rowCount);
+      loadStates(groups, rowCount);
     }
     for (int row = 0; row < rowCount; row++) {
       row =
@@ -69,14 +69,14 @@ final class ExactSumAccumulator extends Accumulator {
   }
 
   /** Brings states into the cache with a loop short enough for many misses to overlap. */
-  private void fetchStates(int[] groups, int rowCount) {
-    if (fetchedStates.length < rowCount) {
-      fetchedStates = new long[rowCount];
+  private void loadStates(int[] groups, int rowCount) {
+    if (loadedStates.length < rowCount) {
+      loadedStates = new long[rowCount];
     }
     long[] sums = states;
-    long[] fetched = fetchedStates;
+    long[] loaded = loadedStates;
     for (int row = 0; row < rowCount; row++) {
-      fetched[row] = sums[groups[row]];
+      loaded[row] = sums[groups[row]];
     }
   }
 
@@ -97,7 +97,7 @@ final class ExactSumAccumulator extends Accumulator {
     long[] sums = states;
     for (int row = start; row < end; row++) {
       int group = groups[row];
-      long inclusion = (skipped[row] ? 1 : 0) ^ 1;
+      long inclusion = (skipped[row] ? 1L : 0L) ^ 1;
       long value = values[row] & -inclusion;
       if (overflows(sums[group], value)) {
         return row;

@@ -1,7 +1,5 @@
 package dev.trivet.execution.aggregation;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
@@ -10,12 +8,11 @@ import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.SpillFile;
 import dev.trivet.execution.SpillPartitions;
-import dev.trivet.execution.StoredRowFormat;
 import dev.trivet.plan.PlanNode;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Once its table outgrows the processor's cache, its input goes through {@link PartitionBuffers}
  * for as long as there is memory for them. A table that grows further stops admitting groups, and
- * each partition then gets a table of its own. If nearly all keys are new, a worker with much
- * memory first only fills the buffers. If the input ends meanwhile, one cached table serves each
- * partition in turn.
+ * each partition then gets a table of its own.
  *
  * <p>When its memory runs out it admits no more groups. Rows of the admitted groups are still
  * aggregated, and all others are spilled by hash partition. Each partition is then aggregated in
@@ -38,20 +33,6 @@ final class FinalAggregation implements BatchSink {
   /** Copying the arrays of more groups, in batches, would delay a garbage collection's start. */
   private static final int MAX_TABLE_BATCH_COUNT = 511;
 
-  /** Each partition's buffer holds at least a batch, so a small worker affords no more. */
-  private static final int MIN_PARTITION_COUNT = 64;
-
-  private static final long MIN_AMPLE_BUFFER_BYTES = 64 << 20;
-
-  /** So many buffered rows for each group use every cache line of a partition several times. */
-  private static final int MIN_ROWS_PER_GROUP = 2;
-
-  private static final int AMPLE_ROWS_PER_GROUP = 8;
-  private static final int UNLIMITED_ROWS_PER_GROUP = 1 << 20;
-
-  /** If the first rows repeat their keys more often, the groups are much smaller than the input. */
-  private static final double MAX_DEFERRED_ROWS_PER_GROUP = 1.1;
-
   private static final int MIN_SPILL_PARTITION_COUNT = 4;
   private static final int MAX_SPILL_PARTITION_COUNT = 32;
 
@@ -60,7 +41,6 @@ final class FinalAggregation implements BatchSink {
   private final OperatorContext context;
   private final BatchSink downstream;
   private final int level;
-
   private @Nullable GroupStates states;
 
   /** By partition, the groups that {@link #states} was too large for. */
@@ -70,18 +50,11 @@ final class FinalAggregation implements BatchSink {
   private SpillPartitions.@Nullable Writer spillWriter;
   private final MemoryReservation bufferMemory;
   private @Nullable PartitionBuffers buffers;
-  private int partitionCount;
 
   /** False once the buffers are to be drained and dropped. */
   private boolean mayBuffer = true;
 
   private boolean areBuffersDropped;
-
-  /** The rows that the buffers collect for each known group. */
-  private int rowsPerGroup = MIN_ROWS_PER_GROUP;
-
-  private boolean isFinishing;
-  private long unbufferedRowCount;
 
   FinalAggregation(
       PlanNode.Aggregate node,
@@ -103,9 +76,10 @@ final class FinalAggregation implements BatchSink {
     int batchRowCount = context.getBatchRowCount();
     if (buffers == null) {
       aggregate(groups, batch);
-      unbufferedRowCount += batch.rowCount();
-      if (mayBuffer && groups.getGroupCount() >= PARTITIONING_BATCH_COUNT * batchRowCount) {
-        startPartitioning(groups);
+      if (mayBuffer
+          && groups.getGroupCount() >= PARTITIONING_BATCH_COUNT * batchRowCount
+          && groups.tryPartition()) {
+        buffers = new PartitionBuffers(fields, batchRowCount, this::aggregatePartition);
       }
       return;
     }
@@ -114,24 +88,15 @@ final class FinalAggregation implements BatchSink {
       buffers.drain(1);
       return;
     }
-
+    // About two rows for each group use every cache line of a partition several times.
     long groupCount = groups.getGroupCount();
     for (GroupStates overflow : overflowStates.values()) {
       groupCount += overflow.getGroupCount();
     }
-    buffers.drain(
-        Math.clamp(rowsPerGroup * groupCount / partitionCount, batchRowCount, Integer.MAX_VALUE));
-    if (rowsPerGroup == MIN_ROWS_PER_GROUP) {
-      if (!tryReserveBuffers(Long.MAX_VALUE)) {
-        dropBuffers();
-      }
-      return;
-    }
-    buffers.shrinkTo(context.getInputBufferBytes());
-    if (!tryReserveBuffers(context.getInputBufferBytes())) {
-      rowsPerGroup = MIN_ROWS_PER_GROUP;
-      finishPartitions(buffers, _ -> {});
-      buffers = createBuffers();
+    buffers.drain((int) Math.max(batchRowCount, 2 * groupCount / GroupIndex.PARTITION_COUNT));
+    long bytes = buffers.getRetainedBytes();
+    if (!mayBuffer || (bytes > bufferMemory.getBytes() && !bufferMemory.tryResize(bytes))) {
+      dropBuffers();
     }
   }
 
@@ -156,68 +121,10 @@ final class FinalAggregation implements BatchSink {
     return states;
   }
 
-  private void startPartitioning(GroupStates groups) {
-    if (context.getInputBufferBytes() >= MIN_AMPLE_BUFFER_BYTES) {
-      boolean repeatsKeys =
-          unbufferedRowCount > groups.getGroupCount() * MAX_DEFERRED_ROWS_PER_GROUP;
-      rowsPerGroup = repeatsKeys ? AMPLE_ROWS_PER_GROUP : UNLIMITED_ROWS_PER_GROUP;
-    }
-    partitionCount = defersRows() ? GroupIndex.MAX_PARTITION_COUNT : MIN_PARTITION_COUNT;
-    if (groups.tryPartition(partitionCount)) {
-      buffers = createBuffers();
-    }
-  }
-
-  private boolean defersRows() {
-    return rowsPerGroup == UNLIMITED_ROWS_PER_GROUP;
-  }
-
-  private PartitionBuffers createBuffers() {
-    return new PartitionBuffers(
-        fields, partitionCount, context.getBatchRowCount(), this::aggregatePartition);
-  }
-
-  private boolean tryReserveBuffers(long maxBytes) {
-    long bytes = requireNonNull(buffers).getRetainedBytes();
-    return mayBuffer
-        && bytes <= maxBytes
-        && (bytes <= bufferMemory.getBytes() || bufferMemory.tryResize(bytes));
-  }
-
-  /** Aggregates all buffered rows, and returns each partition's memory as it goes. */
-  private void finishPartitions(PartitionBuffers source, IntConsumer afterPartition) {
-    for (int partition = 0; partition < partitionCount; partition++) {
-      source.finishPartition(partition);
-      bufferMemory.resize(Math.min(bufferMemory.getBytes(), source.getRetainedBytes()));
-      afterPartition.accept(partition);
-    }
-  }
-
-  /** Emits the table of a finished partition, and passes it on to the next one if that has none. */
-  private void emitPartition(int partition) {
-    GroupStates groups = overflowStates.remove(partition);
-    if (groups == null) {
-      return;
-    }
-    groups.emit(downstream);
-    if (canReuseTables() && !overflowStates.containsKey(partition + 1)) {
-      groups.clear();
-      overflowStates.put(partition + 1, groups);
-    } else {
-      groups.close();
-    }
-  }
-
-  private boolean canReuseTables() {
-    return node.calls().stream()
-        .noneMatch(call -> AggregateFunctions.needsAllRows(call.function()));
-  }
-
   private void aggregatePartition(Batch batch, int partition) {
     context.checkpoint();
     GroupStates groups = getStates();
-    if (!(isFinishing && defersRows())
-        && groups.getGroupCount() <= MAX_TABLE_BATCH_COUNT * context.getBatchRowCount()) {
+    if (groups.getGroupCount() <= MAX_TABLE_BATCH_COUNT * context.getBatchRowCount()) {
       aggregate(groups, batch);
       return;
     }
@@ -239,7 +146,7 @@ final class FinalAggregation implements BatchSink {
               + overflowStates.values().stream().mapToLong(GroupStates::getReservedBytes).sum();
       long affordableCount = tableBytes / 8 / bufferBytes;
       int count = Math.clamp(affordableCount, MIN_SPILL_PARTITION_COUNT, MAX_SPILL_PARTITION_COUNT);
-      partitions = new SpillPartitions(context, StoredRowFormat.ofFields(fields), count, level);
+      partitions = new SpillPartitions(context, Field.getTypes(fields), count, level);
       spillWriter = partitions.openWriter();
     }
     if (spillWriter == null) {
@@ -266,21 +173,17 @@ final class FinalAggregation implements BatchSink {
     if (buffers != null) {
       buffers.drain(1);
       // Rows must still reach their partition's table, but no longer wait in the buffers.
-      buffers = overflowStates.isEmpty() ? null : createBuffers();
+      buffers =
+          overflowStates.isEmpty()
+              ? null
+              : new PartitionBuffers(fields, context.getBatchRowCount(), this::aggregatePartition);
       areBuffersDropped = true;
     }
     bufferMemory.close();
   }
 
   private void emitGroups() {
-    isFinishing = true;
-    if (buffers != null) {
-      finishPartitions(buffers, this::emitPartition);
-      buffers = null;
-    }
-    bufferMemory.close();
-    overflowStates.values().forEach(GroupStates::close);
-    overflowStates.clear();
+    dropBuffers();
     List<SpillFile> files = partitions == null ? List.of() : partitions.finish();
     if (states != null || node.keys().isEmpty()) {
       try (GroupStates groups = getStates()) {
@@ -288,7 +191,13 @@ final class FinalAggregation implements BatchSink {
       }
       states = null;
     }
-
+    for (Iterator<GroupStates> tables = overflowStates.values().iterator();
+        tables.hasNext();
+        tables.remove()) {
+      try (GroupStates groups = tables.next()) {
+        groups.emit(downstream);
+      }
+    }
     for (SpillFile file : files) {
       FinalAggregation partition =
           new FinalAggregation(node, fields, context, downstream, level + 1);

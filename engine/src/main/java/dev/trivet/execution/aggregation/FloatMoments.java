@@ -2,7 +2,6 @@ package dev.trivet.execution.aggregation;
 
 import static dev.trivet.execution.aggregation.FloatSumAccumulator.checkOverflow;
 
-import dev.trivet.plan.AggregateKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,23 +76,23 @@ record FloatMoments(long count, double meanX, double meanY, double sxx, double s
         sxy + other.sxy + weight * deltaX * deltaY);
   }
 
-  @Nullable Double computeResult(AggregateKind function) {
+  @Nullable Double computeResult(String function) {
     return switch (function) {
-      case VAR_POP -> sxx / count;
-      case VAR_SAMP -> count == 1 ? null : sxx / (count - 1);
-      case STDDEV_POP -> Math.sqrt(sxx / count);
-      case STDDEV_SAMP -> count == 1 ? null : Math.sqrt(sxx / (count - 1));
-      case COVAR_POP -> sxy / count;
-      case COVAR_SAMP -> count == 1 ? null : sxy / (count - 1);
-      case CORR -> sxx == 0 || syy == 0 ? null : sxy / Math.sqrt(sxx * syy);
-      case REGR_AVGX -> meanX;
-      case REGR_AVGY -> meanY;
-      case REGR_SXX -> sxx;
-      case REGR_SYY -> syy;
-      case REGR_SXY -> sxy;
-      case REGR_SLOPE -> sxx == 0 ? null : sxy / sxx;
-      case REGR_INTERCEPT -> sxx == 0 ? null : meanY - meanX * sxy / sxx;
-      case REGR_R2 -> sxx == 0 ? null : syy == 0 ? 1 : sxy * sxy / (sxx * syy);
+      case "var_pop" -> sxx / count;
+      case "var_samp" -> count == 1 ? null : sxx / (count - 1);
+      case "stddev_pop" -> Math.sqrt(sxx / count);
+      case "stddev_samp" -> count == 1 ? null : Math.sqrt(sxx / (count - 1));
+      case "covar_pop" -> sxy / count;
+      case "covar_samp" -> count == 1 ? null : sxy / (count - 1);
+      case "corr" -> sxx == 0 || syy == 0 ? null : sxy / Math.sqrt(sxx * syy);
+      case "regr_avgx" -> meanX;
+      case "regr_avgy" -> meanY;
+      case "regr_sxx" -> sxx;
+      case "regr_syy" -> syy;
+      case "regr_sxy" -> sxy;
+      case "regr_slope" -> sxx == 0 ? null : sxy / sxx;
+      case "regr_intercept" -> sxx == 0 ? null : meanY - meanX * sxy / sxx;
+      case "regr_r2" -> sxx == 0 ? null : syy == 0 ? 1 : sxy * sxy / (sxx * syy);
       default -> throw new IllegalArgumentException("unknown aggregate function " + function);
     };
   }

@@ -9,14 +9,12 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVectorBuilder;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
-import dev.trivet.plan.AggregateKind;
-import dev.trivet.plan.MomentStep;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Any step (see {@link Decomposer}) of a statistic whose original arguments are doubles. */
 final class FloatMomentsAccumulator extends Accumulator {
-  private final AggregateKind function;
+  private final String function;
   private final boolean readsMoments;
   private final int lastArgument;
   private final VectorBuilder results;
@@ -24,11 +22,11 @@ final class FloatMomentsAccumulator extends Accumulator {
   /** The fields of each group's {@link FloatMoments}. */
   private double[] states = new double[0];
 
-  FloatMomentsAccumulator(CallInput input, MomentStep step, DataType resultType) {
+  FloatMomentsAccumulator(CallInput input, String step, DataType resultType) {
     super(input);
-    function = step.statistic();
-    readsMoments = step.readsMoments();
-    lastArgument = function.getFamily() == AggregateKind.Family.REGRESSION ? 1 : 0;
+    function = Decomposer.getBaseFunction(step);
+    readsMoments = Decomposer.readsMoments(step);
+    lastArgument = AggregateFunctions.REGRESSIONS.contains(function) ? 1 : 0;
     results = VectorBuilder.create(resultType);
   }
 
@@ -116,7 +114,7 @@ final class FloatMomentsAccumulator extends Accumulator {
   }
 
   private void appendResult(FloatMoments state, LongVectorBuilder output) {
-    if (function == AggregateKind.REGR_COUNT) {
+    if (function.equals("regr_count")) {
       output.append(state.count());
       return;
     }

@@ -14,7 +14,7 @@ final class GroupIndex {
   static final int ABSENT = -1;
   static final int MAX_TAG_BITS = Long.SIZE - SlotTable.GROUP_BITS;
   static final int MAX_GROUP_COUNT = 1 << (SlotTable.GROUP_BITS - 1);
-  static final int MAX_PARTITION_COUNT = 256;
+  static final int PARTITION_COUNT = 64;
   private static final int MIN_DIRECT_LENGTH = 1 << 16;
 
   private final int tagBits;
@@ -32,10 +32,8 @@ final class GroupIndex {
   }
 
   /** The multiplier differs from that of {@link SlotTable}, so a partition uses all its slots. */
-  static int getPartition(long tag, int partitionCount) {
-    long hash = tag * 0xD6E8FEB86659FD93L;
-    return (int) (hash >>> Long.numberOfLeadingZeros(MAX_PARTITION_COUNT - 1))
-        & (partitionCount - 1);
+  static int getPartition(long tag) {
+    return (int) ((tag * 0xD6E8FEB86659FD93L) >>> Long.numberOfLeadingZeros(PARTITION_COUNT - 1));
   }
 
   int getGroupCount() {
@@ -65,10 +63,10 @@ final class GroupIndex {
     }
   }
 
-  /** Distributes the only hash table over {@code partitionCount} tables, a power of two. */
-  void partition(int partitionCount) {
+  /** Distributes the only hash table over {@link #PARTITION_COUNT} tables. */
+  void partition() {
     SlotTable whole = tables[0];
-    tables = new SlotTable[partitionCount];
+    tables = new SlotTable[PARTITION_COUNT];
     Arrays.setAll(tables, _ -> new SlotTable());
     whole.forEachEntry((tag, group) -> getTable(tag).add(tag, group));
   }
@@ -94,7 +92,7 @@ final class GroupIndex {
     int signs =
         isDirect
             ? readDirectSlots(tags, rowCount, groups)
-            : getTable(tags[0]).readInitialSlots(tags, rowCount, groups);
+            : getTable(tags[0]).readHomeSlots(tags, rowCount, groups);
     int missCount = signs < 0 ? selectMisses(groups, rowCount, newRows) : 0;
     for (int i = 0; i < missCount; i++) {
       int row = newRows[i];
@@ -115,7 +113,7 @@ final class GroupIndex {
   }
 
   private SlotTable getTable(long tag) {
-    return tables[getPartition(tag, tables.length)];
+    return tables[getPartition(tag) & (tables.length - 1)];
   }
 
   private int countGroup(int group) {

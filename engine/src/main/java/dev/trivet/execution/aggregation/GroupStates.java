@@ -78,8 +78,8 @@ final class GroupStates implements AutoCloseable {
   }
 
   /** Partitions the hash table, once. Returns false if the keys index an array instead. */
-  boolean tryPartition(int partitionCount) {
-    return table.tryPartition(partitionCount);
+  boolean tryPartition() {
+    return table.tryPartition();
   }
 
   /** Returns the tag of each row's key, valid until the next call of any method. */

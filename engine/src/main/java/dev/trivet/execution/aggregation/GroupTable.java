@@ -84,9 +84,9 @@ public final class GroupTable {
     index.grow(capacity);
   }
 
-  boolean tryPartition(int partitionCount) {
+  boolean tryPartition() {
     if (!index.isDirect()) {
-      index.partition(partitionCount);
+      index.partition();
     }
     return !index.isDirect();
   }
@@ -216,16 +216,16 @@ public final class GroupTable {
   private boolean matchWords(long[] words, long[] storedWords, int rowCount) {
     long difference = 0;
     for (int row = 0; row < rowCount; row++) {
-      // All ones if the row has a group. A branch would be unpredictable.
-      int mask = ~groups[row] >> (Integer.SIZE - 1);
-      difference |= (words[row] ^ storedWords[groups[row] & mask]) & mask;
+      if (groups[row] != GroupIndex.ABSENT) {
+        difference |= words[row] ^ storedWords[groups[row]];
+      }
     }
     return difference == 0;
   }
 
   private boolean matchStrings(Vector strings, Vector stored, int rowCount) {
     if (getGroupCount() > MAX_CACHED_GROUP_COUNT) {
-      fetchStrings((BytesVector) stored, rowCount);
+      loadStrings((BytesVector) stored, rowCount);
     }
     for (int row = 0; row < rowCount; row++) {
       if (groups[row] != GroupIndex.ABSENT && !isSameString(strings, row, stored, groups[row])) {
@@ -236,7 +236,7 @@ public final class GroupTable {
   }
 
   /** Brings the groups' keys into the cache with a loop short enough for many misses to overlap. */
-  private void fetchStrings(BytesVector stored, int rowCount) {
+  private void loadStrings(BytesVector stored, int rowCount) {
     byte[] data = stored.data();
     int[] offsets = stored.offsets();
     int[] scratch = rows;

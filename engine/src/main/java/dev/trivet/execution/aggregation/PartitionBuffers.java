@@ -1,8 +1,9 @@
 package dev.trivet.execution.aggregation;
 
+import static dev.trivet.execution.aggregation.GroupIndex.PARTITION_COUNT;
+
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
-import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.RowPacker;
@@ -14,76 +15,50 @@ import java.util.function.ObjIntConsumer;
 /**
  * Delays the input of a large aggregate, packed, and passes it on one {@link GroupIndex} partition
  * at a time. A partition's slots and states then fit the processor's cache, and each cache line is
- * fetched once for many rows. The rows of a group keep their order.
+ * loaded once for many rows. The rows of a group keep their order.
  */
 final class PartitionBuffers {
   private final int batchRowCount;
   private final ObjIntConsumer<Batch> consumer;
   private final RowPacker packer;
   private final RowUnpacker unpacker;
-  private final BatchBuilder[] buffers;
+  private final BatchBuilder[] buffers = new BatchBuilder[PARTITION_COUNT];
   private final BatchBuilder output;
-  private final int[] ends;
-  private final List<DataType> packedTypes;
-  private int nextReleasedPartition;
+  private final int[] ends = new int[PARTITION_COUNT];
   private int[] sortedRows = new int[0];
 
-  PartitionBuffers(
-      List<Field> fields, int partitionCount, int batchRowCount, ObjIntConsumer<Batch> consumer) {
+  PartitionBuffers(List<Field> fields, int batchRowCount, ObjIntConsumer<Batch> consumer) {
     this.batchRowCount = batchRowCount;
     this.consumer = consumer;
     RowLayout layout = new RowLayout(fields);
-    packedTypes = layout.getPackedTypes();
     packer = new RowPacker(layout);
     unpacker = new RowUnpacker(layout);
-    ends = new int[partitionCount];
-    buffers = new BatchBuilder[partitionCount];
-    Arrays.setAll(buffers, _ -> new BatchBuilder(packedTypes));
-    output = new BatchBuilder(packedTypes);
+    Arrays.setAll(buffers, _ -> new BatchBuilder(layout.getPackedTypes()));
+    output = new BatchBuilder(layout.getPackedTypes());
   }
 
   /** Buffers {@code batch}, whose rows have {@code tags}. */
   void add(Batch batch, long[] tags) {
     sortByPartition(tags, batch.rowCount());
     Batch packed = packer.pack(batch);
-    for (int partition = 0, start = 0; partition < ends.length; start = ends[partition++]) {
+    for (int partition = 0, start = 0; partition < PARTITION_COUNT; start = ends[partition++]) {
       buffers[partition].appendRows(packed, sortedRows, start, ends[partition]);
     }
   }
 
   /** Passes on the rows of each partition that has at least {@code minRowCount}. */
   void drain(int minRowCount) {
-    for (int partition = 0; partition < ends.length; partition++) {
-      if (buffers[partition].getRowCount() >= minRowCount) {
-        drainPartition(partition);
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      BatchBuilder buffer = buffers[partition];
+      if (buffer.getRowCount() >= minRowCount) {
+        Batch rows = buffer.build();
+        for (int start = 0; start < rows.rowCount(); start += batchRowCount) {
+          output.clear();
+          output.appendRange(rows, start, Math.min(rows.rowCount(), start + batchRowCount));
+          consumer.accept(unpacker.unpack(output.build()), partition);
+        }
+        buffer.clear();
       }
-    }
-  }
-
-  private void drainPartition(int partition) {
-    Batch rows = buffers[partition].build();
-    for (int start = 0; start < rows.rowCount(); start += batchRowCount) {
-      output.clear();
-      output.appendRange(rows, start, Math.min(rows.rowCount(), start + batchRowCount));
-      consumer.accept(unpacker.unpack(output.build()), partition);
-    }
-    buffers[partition].clear();
-  }
-
-  /** Passes on the last rows of {@code partition}, and releases its buffer. */
-  void finishPartition(int partition) {
-    drainPartition(partition);
-    buffers[partition] = new BatchBuilder(packedTypes);
-  }
-
-  /**
-   * Passes on partitions in turn until at most {@code maxBytes} are retained. Passing on all of
-   * them takes seconds, in which this lane would block the exchange that feeds every other.
-   */
-  void shrinkTo(long maxBytes) {
-    for (int i = 0; i < buffers.length && getRetainedBytes() > maxBytes; i++) {
-      finishPartition(nextReleasedPartition);
-      nextReleasedPartition = (nextReleasedPartition + 1) % buffers.length;
     }
   }
 
@@ -102,15 +77,15 @@ final class PartitionBuffers {
     }
     Arrays.fill(ends, 0);
     for (int row = 0; row < rowCount; row++) {
-      ends[GroupIndex.getPartition(tags[row], ends.length)]++;
+      ends[GroupIndex.getPartition(tags[row])]++;
     }
-    for (int partition = 0, start = 0; partition < ends.length; partition++) {
+    for (int partition = 0, start = 0; partition < PARTITION_COUNT; partition++) {
       int count = ends[partition];
       ends[partition] = start;
       start += count;
     }
     for (int row = 0; row < rowCount; row++) {
-      sortedRows[ends[GroupIndex.getPartition(tags[row], ends.length)]++] = row;
+      sortedRows[ends[GroupIndex.getPartition(tags[row])]++] = row;
     }
   }
 }

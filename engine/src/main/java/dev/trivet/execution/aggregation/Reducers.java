@@ -9,8 +9,7 @@ import dev.trivet.columnar.Interval;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.VectorBuilder;
-import dev.trivet.expression.datetime.Intervals;
-import dev.trivet.expression.value.NumericMath;
+import dev.trivet.expression.NumericMath;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 
@@ -46,7 +45,10 @@ final class Reducers {
     @Override
     public Interval combine(Interval first, Interval second) {
       try {
-        return Intervals.add(first, second);
+        return new Interval(
+            Math.addExact(first.months(), second.months()),
+            Math.addExact(first.days(), second.days()),
+            Math.addExact(first.microseconds(), second.microseconds()));
       } catch (ArithmeticException overflow) {
         throw new TrivetException(
             SqlState.DATETIME_FIELD_OVERFLOW, "interval out of range", overflow);

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.plan.SetFunction;
 import java.util.List;
 
 /**
@@ -14,7 +13,7 @@ import java.util.List;
  * @param function the canonical name, which the plan's call must use
  * @param argumentTypes the type to which the binder casts each argument
  */
-public record Signature(SetFunction function, List<DataType> argumentTypes, DataType resultType) {
+public record Signature(String function, List<DataType> argumentTypes, DataType resultType) {
   /** Returns PostgreSQL's error for a call that matches no signature. */
   public static TrivetException createUndefinedError(String name, List<DataType> argumentTypes) {
     String arguments =

@@ -43,17 +43,17 @@ final class SlotTable {
   }
 
   /**
-   * Sets each row's group if its tag is in its initial slot, and otherwise -1. No branch or store
+   * Sets each row's group if its tag is in its home slot, and otherwise -1. No branch or store
    * address depends on a slot, so the cache misses of many rows overlap.
    *
    * @return a negative number if any row missed
    */
-  int readInitialSlots(long[] tags, int rowCount, int[] groups) {
+  int readHomeSlots(long[] tags, int rowCount, int[] groups) {
     long[] table = slots;
     int signs = 0;
     for (int row = 0; row < rowCount; row++) {
       long tag = tags[row];
-      long entry = table[getInitialSlot(tag)];
+      long entry = table[getHomeSlot(tag)];
       int group = getGroup(entry) | (int) (-((entry >>> GROUP_BITS) ^ tag) >> 63);
       groups[row] = group;
       signs |= group;
@@ -63,7 +63,7 @@ final class SlotTable {
 
   /** Returns the first group with {@code tag}, or else adds and returns {@code newGroup}. */
   int findOrAdd(long tag, int newGroup) {
-    int slot = getInitialSlot(tag);
+    int slot = getHomeSlot(tag);
     for (; slots[slot] != 0; slot = getNextSlot(slot)) {
       if (slots[slot] >>> GROUP_BITS == tag) {
         return getGroup(slots[slot]);
@@ -74,7 +74,7 @@ final class SlotTable {
 
   /** Like {@link #findOrAdd(long, int)}, among the groups that satisfy {@code hasKey}. */
   int findOrAdd(long tag, IntPredicate hasKey, int newGroup) {
-    int slot = getInitialSlot(tag);
+    int slot = getHomeSlot(tag);
     for (; slots[slot] != 0; slot = getNextSlot(slot)) {
       if (slots[slot] >>> GROUP_BITS == tag && hasKey.test(getGroup(slots[slot]))) {
         return getGroup(slots[slot]);
@@ -115,14 +115,14 @@ final class SlotTable {
   }
 
   private int findEmptySlot(long tag) {
-    int slot = getInitialSlot(tag);
+    int slot = getHomeSlot(tag);
     while (slots[slot] != 0) {
       slot = getNextSlot(slot);
     }
     return slot;
   }
 
-  private int getInitialSlot(long tag) {
+  private int getHomeSlot(long tag) {
     return (int) ((tag * MULTIPLIER) >>> shift);
   }
 

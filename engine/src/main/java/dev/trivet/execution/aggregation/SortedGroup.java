@@ -11,12 +11,11 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.execution.sort.RowCursor;
-import dev.trivet.expression.evaluator.ExpressionCompiler;
-import dev.trivet.expression.resolver.ConstantFolder;
-import dev.trivet.expression.resolver.Functions;
-import dev.trivet.expression.value.Constants;
+import dev.trivet.expression.ConstantFolder;
+import dev.trivet.expression.Constants;
+import dev.trivet.expression.ExpressionCompiler;
+import dev.trivet.expression.Functions;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import java.io.ByteArrayOutputStream;
@@ -38,9 +37,9 @@ record SortedGroup(RowCursor cursor, long start, long count) {
   void appendResult(AggregateCall call, VectorBuilder results) {
     DataType type = call.arguments().getLast().type();
     switch (call.function()) {
-      case AggregateKind.STRING_AGG -> ((BytesVectorBuilder) results).append(concatenate());
-      case AggregateKind.MODE -> results.appendRow(findMode(type), 0);
-      case AggregateKind.PERCENTILE_DISC -> {
+      case "string_agg" -> ((BytesVectorBuilder) results).append(concatenate());
+      case "mode" -> results.appendRow(findMode(type), 0);
+      case "percentile_disc" -> {
         long index = Math.max(0, (long) Math.ceil(getFraction() * count) - 1);
         Constants.append(getValue(type, 1, index), results);
       }

@@ -7,9 +7,6 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.encoding.ByteOutput;
-import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.PlanNode.Exchange;
-import dev.trivet.plan.Plans;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -40,23 +37,10 @@ public final class FilterKeySender implements BatchSink {
     keys = new FilterKeys(types);
   }
 
-  /**
-   * Returns a sink of keys for each of a task's {@code senders}. The tasks that can hold rows of
-   * {@code source} get equal shares of {@code maxKeyCount}.
-   */
+  /** Returns a sink of keys for each of a task's {@code senders}. */
   public static List<BatchSink> create(
-      PlanNode source,
-      List<DataType> types,
-      List<BatchSink> senders,
-      long maxKeyCount,
-      int taskCount) {
-    int sourceTaskCount =
-        Plans.listProbePath(source).stream()
-            .filter(Exchange.class::isInstance)
-            .findFirst()
-            .map(exchange -> ((Exchange) exchange).routing().countTargets(taskCount))
-            .orElse(taskCount);
-    AtomicLong remainingKeyCount = new AtomicLong(maxKeyCount / sourceTaskCount);
+      List<DataType> types, List<BatchSink> senders, long maxKeyCount, int taskCount) {
+    AtomicLong remainingKeyCount = new AtomicLong(maxKeyCount / taskCount);
     boolean sortsKeys = taskCount >= MIN_SORTING_TASK_COUNT;
     return senders.stream()
         .<BatchSink>map(sender -> new FilterKeySender(types, sender, remainingKeyCount, sortsKeys))

@@ -1,6 +1,5 @@
 package dev.trivet.execution.join;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.execution.LaneTeam;
@@ -97,17 +96,9 @@ final class HybridBuild {
 
   private final class Lane {
     private BuildRows resident;
-
-    @GuardedBy("this")
     private int appliedResidentCount = PARTITION_COUNT;
-
-    @GuardedBy("this")
     private long reportedBytes;
-
-    @GuardedBy("this")
     private @Nullable RowSpiller spiller;
-
-    @GuardedBy("this")
     private long[] codes = new long[0];
 
     Lane(BuildRows resident) {
@@ -120,7 +111,6 @@ final class HybridBuild {
       reportBytes();
     }
 
-    @SuppressWarnings("GuardedBy") // The callback runs before the lock is released.
     synchronized void applyEvictions() {
       if (appliedResidentCount > residentCount.get()) {
         appliedResidentCount = residentCount.get();
@@ -135,14 +125,12 @@ final class HybridBuild {
       }
     }
 
-    @GuardedBy("this")
     private void reportBytes() {
       long bytes = resident.getTableBytes();
       tableBytes.addAndGet(bytes - reportedBytes);
       reportedBytes = bytes;
     }
 
-    @GuardedBy("this")
     private void distributeRows(Batch packed) {
       if (appliedResidentCount == PARTITION_COUNT) {
         resident.add(packed);

@@ -1,7 +1,6 @@
 package dev.trivet.execution.join;
 
 import dev.trivet.columnar.Field;
-import dev.trivet.columnar.PatternLayout;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expressions;
@@ -19,16 +18,12 @@ public final class JoinSpec {
   /** A hashed key that is compared as bytes: its probe column, and its string in a build row. */
   record StringKey(int probeIndex, int stringIndex) {}
 
-  /** A hashed key that is compared as the words of its pattern. */
-  record PatternKey(int probeIndex, int payloadIndex, PatternLayout layout) {}
-
   final Join join;
   final List<Column> probeColumns;
   final int[] probeKeyIndexes;
   final int[] buildKeyIndexes;
   final KeyFormat keyFormat;
   final List<StringKey> stringKeys = new ArrayList<>();
-  final List<PatternKey> patternKeys = new ArrayList<>();
 
   /** The other hashed keys, which an expression compares. */
   final List<JoinKey> expressionKeys = new ArrayList<>();
@@ -85,13 +80,9 @@ public final class JoinSpec {
     }
     for (int keyIndex : keyFormat.hashedKeys) {
       JoinKey key = join.keys().get(keyIndex);
-      int payloadIndex = payloadColumns.indexOf(key.right());
-      int stringIndex = stringIndexes[payloadIndex];
-      PatternLayout pattern = keyFormat.patterns[keyIndex];
+      int stringIndex = stringIndexes[payloadColumns.indexOf(key.right())];
       if (stringIndex >= 0 && KeyFormat.isPhysicalEquality(key)) {
         stringKeys.add(new StringKey(probeKeyIndexes[keyIndex], stringIndex));
-      } else if (pattern != null && KeyFormat.isPhysicalEquality(key)) {
-        patternKeys.add(new PatternKey(probeKeyIndexes[keyIndex], payloadIndex, pattern));
       } else {
         expressionKeys.add(key);
       }

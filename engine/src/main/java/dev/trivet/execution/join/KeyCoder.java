@@ -8,8 +8,6 @@ import dev.trivet.columnar.DictionaryEncoder;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
-import dev.trivet.columnar.PatternLayout;
-import dev.trivet.columnar.StringPacker;
 import dev.trivet.columnar.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +24,6 @@ final class KeyCoder {
   private final KeyFormat format;
   private final KeyHasher hasher;
   private final @Nullable DictionaryEncoder[] encoders;
-  private final @Nullable StringPacker[] packers;
   private int @Nullable [] orderedExactKeys;
   private long[] codes = new long[0];
 
@@ -42,10 +39,7 @@ final class KeyCoder {
     }
     hasher = new KeyHasher(hashedTypes, hashedIndexes);
     encoders = new DictionaryEncoder[keyIndexes.length];
-    packers = new StringPacker[keyIndexes.length];
     for (int key : format.exactKeys) {
-      PatternLayout pattern = format.patterns[key];
-      packers[key] = pattern == null ? null : new StringPacker(pattern);
       Dictionary dictionary = format.dictionaries[key];
       encoders[key] = dictionary == null ? null : new DictionaryEncoder(dictionary);
     }
@@ -88,12 +82,7 @@ final class KeyCoder {
     for (int key : orderedExactKeys) {
       Vector column = batch.getColumn(keyIndexes[key]);
       DictionaryEncoder encoder = encoders[key];
-      StringPacker packer = packers[key];
-      if (packer != null) {
-        // An exact key has too few bits for a second word.
-        long[] words = packer.pack((ByteStringVector) column, rowCount)[0];
-        addKey(codes, words, 0, Long.MAX_VALUE, shift, rowCount);
-      } else if (encoder == null) {
+      if (encoder == null) {
         Domain domain = format.fields.get(key).domain();
         long range = domain.maximum() - domain.minimum();
         addKey(codes, ((LongVector) column).values(), domain.minimum(), range, shift, rowCount);

@@ -1,6 +1,5 @@
 package dev.trivet.execution.join;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
@@ -22,10 +21,7 @@ public final class KeyFilterBuilder {
   private final long maxKeyCount;
   private final LaneTeam team;
   private final List<FilterKeys> lanes;
-
-  @GuardedBy("this")
   private long keyCount;
-
   private volatile boolean isAbandoned;
   private volatile boolean hasMessages;
 

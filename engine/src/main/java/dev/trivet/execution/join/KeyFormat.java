@@ -2,14 +2,12 @@ package dev.trivet.execution.join;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.Keys;
-import dev.trivet.columnar.PatternLayout;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.Vector;
 import dev.trivet.plan.PlanNode.JoinKey;
@@ -48,10 +46,6 @@ final class KeyFormat {
   /** The domain of each exact string key. */
   final @Nullable Dictionary[] dictionaries;
 
-  /** The layout of each key whose domain has a pattern. */
-  final @Nullable PatternLayout[] patterns;
-
-  @GuardedBy("this")
   private int @Nullable [] orderedExactKeys;
 
   /** {@code hashedCodeBits} is the code's width if any key is hashed. */
@@ -75,10 +69,6 @@ final class KeyFormat {
     hashedKeys = IntStream.range(0, keys.size()).filter(key -> !candidates.contains(key)).toArray();
     codeBits = isExact ? totalBits : hashedCodeBits;
     hashBits = codeBits - totalBits;
-    patterns = new PatternLayout[keys.size()];
-    for (int key = 0; key < patterns.length; key++) {
-      patterns[key] = RowLayout.createPatternLayout(fields.get(key));
-    }
     dictionaries = new Dictionary[keys.size()];
     for (int key : exactKeys) {
       List<Bytes> values = fields.get(key).domain().values();

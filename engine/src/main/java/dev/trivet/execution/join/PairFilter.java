@@ -2,15 +2,13 @@ package dev.trivet.execution.join;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
-import dev.trivet.expression.evaluator.CompiledFilter;
-import dev.trivet.expression.evaluator.ExpressionCompiler;
+import dev.trivet.expression.CompiledFilter;
+import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expressions;
-import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.PlanNode.JoinKey;
-import dev.trivet.plan.ScalarFunction;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +33,7 @@ final class PairFilter {
   static @Nullable PairFilter create(JoinSpec spec, JoinTable table) {
     List<Expression> conjuncts = new ArrayList<>();
     for (JoinKey key : spec.expressionKeys) {
-      ScalarFunction function = key.nullSafe() ? Intrinsic.IS_NOT_DISTINCT_FROM : Intrinsic.EQUAL;
+      String function = key.nullSafe() ? "is_not_distinct_from" : "=";
       conjuncts.add(new Call(function, List.of(key.left(), key.right()), DataType.BOOLEAN));
     }
     conjuncts.addAll(Expressions.splitConjuncts(spec.join.residual()));

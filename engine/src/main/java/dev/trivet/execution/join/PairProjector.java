@@ -110,7 +110,7 @@ final class PairProjector {
   private Batch projectPairs(
       Batch probe, int @Nullable [] probeRows, int[] buildRows, int count, boolean mayBeMissing) {
     if (readsPayload) {
-      payload.fetch(buildRows, count, mayBeMissing);
+      payload.load(buildRows, count, mayBeMissing);
     }
     Vector[] output = new Vector[probeIndexes.length];
     for (int i : readOrder) {
@@ -127,7 +127,7 @@ final class PairProjector {
   }
 
   private Batch projectBuildSlice(int[] buildRows, int count) {
-    payload.fetch(buildRows, count, /* mayBeMissing= */ false);
+    payload.load(buildRows, count, /* mayBeMissing= */ false);
     Vector[] output = new Vector[probeIndexes.length];
     for (int i : readOrder) {
       output[i] =

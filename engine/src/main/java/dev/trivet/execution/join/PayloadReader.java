@@ -5,7 +5,6 @@ import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.LongVector;
-import dev.trivet.columnar.PackedStrings;
 import dev.trivet.columnar.RowUnpacker;
 import dev.trivet.columnar.Vector;
 import java.util.Arrays;
@@ -36,7 +35,7 @@ final class PayloadReader {
   }
 
   /** Selects the rows that {@link #readColumn} returns, and invalidates its earlier results. */
-  void fetch(int[] newRows, int count, boolean mayBeMissing) {
+  void load(int[] newRows, int count, boolean mayBeMissing) {
     Vector[] columns = new Vector[words.length];
     gatherer.selectRows(newRows, count);
     // The comparison of string keys has just read the records.
@@ -60,7 +59,7 @@ final class PayloadReader {
   int[] measureStrings(int[] newRows, int count) {
     int[] totals = new int[count];
     if (strings.length > 0) {
-      fetch(newRows, count, /* mayBeMissing= */ true);
+      load(newRows, count, /* mayBeMissing= */ true);
     }
     for (int column = 0; column < strings.length; column++) {
       cursor.addLengths(column, totals);
@@ -86,10 +85,7 @@ final class PayloadReader {
       case DictionaryVector coded ->
           new DictionaryVector(
               coded.codes(), coded.dictionary(), markMissing(payloadIndex, vector));
-      case BytesVector flat ->
-          flat.getCompact() instanceof PackedStrings packedStrings
-              ? new BytesVector(packedStrings, markMissing(payloadIndex, vector))
-              : flat;
+      case BytesVector flat -> flat;
     };
   }
 

@@ -80,7 +80,7 @@ public final class ProbeGroup {
   private final class Prober implements BatchSink {
     private final int lane;
     private final BatchSink downstream;
-
+    private final KeyCoder coder = new KeyCoder(spec, spec.probeKeyIndexes);
     private final @Nullable RowPacker packer;
     private final @Nullable RowSpiller spiller;
     private @Nullable TableProber tableProber;
@@ -95,15 +95,13 @@ public final class ProbeGroup {
 
     @Override
     public void accept(Batch batch) {
-      TableProber prober = requireNonNull(tableProber);
-      if (spiller == null || packer == null) {
-        prober.probe(batch);
-        return;
-      }
-      long[] codes = prober.encodeKeys(batch);
-      Batch resident = spiller.spillRows(batch, packer.pack(batch), codes, build.residentCount);
+      Batch resident =
+          spiller == null || packer == null
+              ? batch
+              : spiller.spillRows(
+                  batch, packer.pack(batch), coder.encode(batch), build.residentCount);
       if (resident.rowCount() > 0) {
-        prober.probe(resident, codes);
+        requireNonNull(tableProber).probe(resident);
       }
     }
 

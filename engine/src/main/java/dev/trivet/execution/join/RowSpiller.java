@@ -17,8 +17,7 @@ final class RowSpiller {
 
   /**
    * Writes the rows of {@code packed} whose partition is not among the first {@code residentCount},
-   * and returns the others from {@code batch}. Their codes move to the front of {@code codes}. Rows
-   * with a negative code count as resident.
+   * and returns the others from {@code batch}. Rows with a negative code count as resident.
    */
   Batch spillRows(Batch batch, Batch packed, long[] codes, int residentCount) {
     int[] partitions = writer.assignPartitions(codes, batch.rowCount());
@@ -26,10 +25,6 @@ final class RowSpiller {
       partitions[row] = codes[row] < 0 ? SpillPartitions.RESIDENT : partitions[row];
     }
     int count = writer.spillRows(packed, residentCount);
-    int[] rows = writer.getResidentRows();
-    for (int i = 0; i < count; i++) {
-      codes[i] = codes[rows[i]];
-    }
-    return gatherer.filter(batch, rows, count);
+    return gatherer.filter(batch, writer.getResidentRows(), count);
   }
 }

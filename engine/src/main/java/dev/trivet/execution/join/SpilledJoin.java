@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins spilled partitions one after another, each on all lanes. The team's leader runs it. */
 final class SpilledJoin {
-  /** This much of a partition is fetched without asking, so that any grant makes progress. */
+  /** This much of a partition is loaded without asking, so that any grant makes progress. */
   private static final int MIN_PIECE_BYTES = 8 << 10;
 
   /** A null file has no rows. */

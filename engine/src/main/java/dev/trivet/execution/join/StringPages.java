@@ -1,6 +1,5 @@
 package dev.trivet.execution.join;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -29,13 +28,8 @@ final class StringPages {
   /** The limit for all pages of the table. A larger record has a page of its own. */
   final int maxPageBytes;
 
-  @GuardedBy("this")
   private byte[][] pages;
-
-  @GuardedBy("this")
   private int pageCount = 1;
-
-  @GuardedBy("this")
   private long retainedBytes;
 
   StringPages(int stringCount, int maxPageBytes) {

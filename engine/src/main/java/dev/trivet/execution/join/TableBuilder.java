@@ -1,7 +1,7 @@
 package dev.trivet.execution.join;
 
 import dev.trivet.execution.LaneTeam;
-import dev.trivet.io.scheduling.TimeSlice;
+import dev.trivet.io.TimeSlice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;

@@ -52,10 +52,7 @@ final class TableProber {
     output = (pairs, _) -> downstream.accept(pairs);
     finder = new RowFinder(table);
     filter = PairFilter.create(spec, table);
-    comparator =
-        spec.stringKeys.isEmpty() && spec.patternKeys.isEmpty()
-            ? null
-            : new KeyComparator(spec, table);
+    comparator = spec.stringKeys.isEmpty() ? null : new KeyComparator(spec, table);
     trustsCodes = comparator == null && filter == null;
     projector = new PairProjector(spec, table, spec.join.outputs());
     needsOneMatch = type == JoinType.SEMI || type == JoinType.ANTI || type == JoinType.MARK;
@@ -75,24 +72,15 @@ final class TableProber {
 
   /** Joins a batch whose rows can match only this table. */
   void probe(Batch batch) {
+    int rowCount = batch.rowCount();
+    reserveRows(rowCount);
+    Arrays.fill(matches, 0, type == JoinType.INNER ? 0 : rowCount, -1);
     if (entryMatcher != null && batch.getColumn(keyIndexes[0]) instanceof DictionaryVector keys) {
-      clearMatches(batch.rowCount());
-      entryMatcher.findRanges(keys, batch.rowCount(), probeRows, buildRows);
+      entryMatcher.findRanges(keys, rowCount, probeRows, buildRows);
       joinFirstPairs(batch, null);
-    } else {
-      probe(batch, encodeKeys(batch));
+      return;
     }
-  }
-
-  /** Returns the rows' codes, in an array that is valid until the next call. */
-  long[] encodeKeys(Batch batch) {
-    return coder.encode(batch);
-  }
-
-  /** Like {@link #probe(Batch)}, for rows that have {@code codes}. */
-  void probe(Batch batch, long[] codes) {
-    clearMatches(batch.rowCount());
-    findRanges(codes, batch.rowCount());
+    long[] codes = findRanges(batch);
     if (table.summary.hasUniqueCodes() || (needsOneMatch && trustsCodes)) {
       joinFirstPairs(batch, comparator);
     } else {
@@ -132,8 +120,7 @@ final class TableProber {
    */
   void probePiece(Batch batch, boolean[] matched, boolean isLastPiece) {
     reserveRows(batch.rowCount());
-    long[] codes = encodeKeys(batch);
-    findRanges(codes, batch.rowCount());
+    long[] codes = findRanges(batch);
     for (int row = 0; row < batch.rowCount(); row++) {
       matches[row] = matched[row] ? 0 : -1;
     }
@@ -164,13 +151,11 @@ final class TableProber {
     }
   }
 
-  private void clearMatches(int rowCount) {
-    reserveRows(rowCount);
-    Arrays.fill(matches, 0, type == JoinType.INNER ? 0 : rowCount, -1);
-  }
-
-  private void findRanges(long[] codes, int rowCount) {
-    finder.findRanges(codes, rowCount, !emitsPairs || table.summary.hasUniqueCodes());
+  /** Returns the rows' codes. */
+  private long[] findRanges(Batch batch) {
+    long[] codes = coder.encode(batch);
+    finder.findRanges(codes, batch.rowCount(), !emitsPairs || table.summary.hasUniqueCodes());
+    return codes;
   }
 
   private int countMatchingRows(int rowCount) {

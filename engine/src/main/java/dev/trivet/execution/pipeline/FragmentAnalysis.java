@@ -16,17 +16,15 @@ import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.PerBucket;
-import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.ProbeRanges;
 import dev.trivet.plan.Routing;
 import dev.trivet.plan.RuntimeFilter;
-import dev.trivet.storage.scan.ScanFilter;
+import dev.trivet.storage.ScanFilter;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,7 +46,6 @@ public final class FragmentAnalysis {
   private final List<ExchangeSpec> exchanges = new ArrayList<>();
   private final Map<Integer, JoinSpec> joins = new HashMap<>();
   private final Map<Integer, Level> filterLevels = new HashMap<>();
-  private final IdentityHashMap<Scan, Integer> buildDepths = new IdentityHashMap<>();
 
   public FragmentAnalysis(Fragment fragment, @Nullable ProbeRanges ranges) {
     root = fragment.root();
@@ -56,7 +53,7 @@ public final class FragmentAnalysis {
     rangeNode = ranges == null ? null : ranges.findNode(root);
     threshold = fragment.findTopBounds().map(TopThreshold::new).orElse(null);
     counters = new ProgressCounters(root);
-    visit(root, Level.TASK, 0);
+    visit(root, Level.TASK);
   }
 
   /** Returns the plan's exchanges, and those of its global runtime filters. */
@@ -66,14 +63,6 @@ public final class FragmentAnalysis {
 
   public ProgressCounters getCounters() {
     return counters;
-  }
-
-  /**
-   * Returns how many hash tables must be finished, one after another, from {@code scan} on. A table
-   * for one bucket does not count.
-   */
-  public int getBuildDepth(Scan scan) {
-    return requireNonNull(buildDepths.get(scan));
   }
 
   public @Nullable TopThreshold getThreshold() {
@@ -91,17 +80,6 @@ public final class FragmentAnalysis {
         Expressions.findColumns(bound).stream()
             .anyMatch(column -> fields.get(node.outputs().indexOf(column)).domain().nullable());
     return Optional.of(new ThresholdFilter(threshold, bound, columns, isNullable));
-  }
-
-  /** Returns whether the rows of {@code scan} stream into a LIMIT without an order. */
-  public boolean mayEndEarly(PlanNode.Scan scan) {
-    return Plans.findNodes(root, Sort.class).stream()
-        .filter(sort -> sort.keys().isEmpty() && sort.limit() != Sort.NO_LIMIT)
-        .map(Plans::listProbePath)
-        .anyMatch(
-            path ->
-                path.getLast().equals(scan)
-                    && path.stream().noneMatch(PlanNode.Aggregate.class::isInstance));
   }
 
   PlanNode getRoot() {
@@ -154,7 +132,7 @@ public final class FragmentAnalysis {
     return filter.global() && !join.isReplicated();
   }
 
-  private void visit(PlanNode node, Level outerLevel, int buildDepth) {
+  private void visit(PlanNode node, Level outerLevel) {
     Level level = findRanges(node) == null ? outerLevel : Level.RANGE;
     int rangeCount = level == Level.RANGE ? requireNonNull(ranges).rangeCount() : 1;
     if (rangeCount == 0) {
@@ -165,12 +143,10 @@ public final class FragmentAnalysis {
       case Join join -> {
         Level buildLevel = level == Level.RANGE ? Level.TASK : level;
         addJoin(join, buildLevel);
-        visit(join.left(), level, buildDepth);
-        boolean isPerBucket = level == Level.BUCKET && !join.isReplicated();
-        visit(join.right(), buildLevel, isPerBucket ? buildDepth : buildDepth + 1);
+        visit(join.left(), level);
+        visit(join.right(), buildLevel);
         return;
       }
-      case Scan scan -> buildDepths.put(scan, buildDepth);
       case PerBucket _ -> childLevel = Level.BUCKET;
       case Exchange exchange -> {
         List<Column> keys =
@@ -188,7 +164,7 @@ public final class FragmentAnalysis {
       default -> {}
     }
     for (PlanNode child : node.children()) {
-      visit(child, childLevel, buildDepth);
+      visit(child, childLevel);
     }
   }
 

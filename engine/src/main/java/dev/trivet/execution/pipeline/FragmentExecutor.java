@@ -8,8 +8,8 @@ import dev.trivet.columnar.BatchSplitter;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.ThreadScope;
 import dev.trivet.execution.join.KeyFilter;
-import dev.trivet.expression.resolver.ConstantFolder;
-import dev.trivet.expression.value.Constants;
+import dev.trivet.expression.ConstantFolder;
+import dev.trivet.expression.Constants;
 import dev.trivet.io.Futures;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -26,9 +26,10 @@ import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.ProbeRanges;
 import dev.trivet.plan.RuntimeFilter;
 import dev.trivet.plan.TaskLayout;
-import dev.trivet.storage.scan.ScanFilter;
+import dev.trivet.storage.ScanFilter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,9 @@ public final class FragmentExecutor {
   private final int[] localTasks;
   private final ThreadScope threads;
   private final Set<BatchReader> unstartedReaders = ConcurrentHashMap.newKeySet();
+  private final long startNanos = System.nanoTime();
+  private final Map<Integer, Long> rowCounts = new ConcurrentHashMap<>();
+  private final Map<Integer, Double> finishSeconds = new ConcurrentHashMap<>();
 
   /** Creates an executor of the tasks of {@code nodeId}. Failing {@code threads} cancels it. */
   public FragmentExecutor(
@@ -92,6 +96,16 @@ public final class FragmentExecutor {
       unstartedReaders.forEach(BatchReader::close);
     }
     threads.run(lastStep);
+  }
+
+  /** Returns the output rows of each join and exchange, by identifier. */
+  public Map<Integer, Long> getRowCounts() {
+    return rowCounts;
+  }
+
+  /** Returns when each join and exchange last finished, from this executor's creation. */
+  public Map<Integer, Double> getFinishSeconds() {
+    return finishSeconds;
   }
 
   int getTaskCount() {
@@ -204,6 +218,30 @@ public final class FragmentExecutor {
                 }));
   }
 
+  /** Returns sinks that record the statistics of join or exchange {@code id}. */
+  List<BatchSink> countRows(int id, List<BatchSink> sinks) {
+    return LaneSinks.wrapEach(sinks, sink -> countLaneRows(id, sink));
+  }
+
+  private BatchSink countLaneRows(int id, BatchSink sink) {
+    return new ForwardingSink(sink) {
+      private long rowCount;
+
+      @Override
+      public void accept(Batch batch) {
+        rowCount += batch.rowCount();
+        downstream.accept(batch);
+      }
+
+      @Override
+      public void finish() {
+        rowCounts.merge(id, rowCount, Long::sum);
+        finishSeconds.put(id, (System.nanoTime() - startNanos) / 1e9);
+        downstream.finish();
+      }
+    };
+  }
+
   private Pipeline prepareExchange(Exchange exchange, Scope scope) {
     Pipeline input = prepare(exchange.input(), scope);
     int id = FragmentAnalysis.getExchangeId(exchange, scope.rangeIndex);
@@ -211,7 +249,9 @@ public final class FragmentExecutor {
       fork(() -> input.run(inputs.openSenders(id, scope.task)));
       drainReaders(
           inputs.openReceivers(id, scope.task),
-          scope.getRanges().orderStage(exchange, scope.rangeIndex, sinks));
+          scope
+              .getRanges()
+              .orderStage(exchange, scope.rangeIndex, countRows(exchange.id(), sinks)));
     };
   }
 

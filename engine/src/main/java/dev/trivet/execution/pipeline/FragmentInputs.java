@@ -4,7 +4,7 @@ import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.storage.scan.ScanFilter;
+import dev.trivet.storage.ScanFilter;
 import java.util.List;
 import java.util.function.Supplier;
 

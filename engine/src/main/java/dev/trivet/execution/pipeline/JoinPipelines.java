@@ -37,11 +37,13 @@ final class JoinPipelines {
     RangeSequence ranges = scope.getRanges();
     ranges.addBuild(build);
     Pipeline left = executor.prepare(join.left(), scope);
-    return sinks ->
-        left.run(
-            isPerBucket
-                ? openBucketProbers(join, build, sinks)
-                : openProbers(join, Futures.await(build), ranges, sinks));
+    return sinks -> {
+      List<BatchSink> counted = executor.countRows(join.id(), sinks);
+      left.run(
+          isPerBucket
+              ? openBucketProbers(join, build, counted)
+              : openProbers(join, Futures.await(build), ranges, counted));
+    };
   }
 
   /** Does not wait, so that a bucket's scan reads ahead while the bucket's tables are built. */
@@ -147,7 +149,7 @@ final class JoinPipelines {
                     join, taskScope, build, executor.getLocalTaskCount() * scope.getRangeCount());
             executor.drainReaders(
                 executor.inputs.openReceivers(broadcast.id(), taskScope.task),
-                executor.analysis.getCounters().countRows(broadcast, 1, limitRows(join, builders)));
+                executor.countRows(broadcast.id(), limitRows(join, builders)));
           });
     }
     return build;

@@ -6,15 +6,11 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.PlanNode.Exchange;
-import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
-import dev.trivet.storage.scan.ScanCounters;
-import java.util.HashMap;
+import dev.trivet.storage.ScanCounters;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -22,16 +18,8 @@ import java.util.function.Function;
 /** Counts a worker's part of a {@link FragmentProgress}. Any thread may read it. */
 public final class ProgressCounters {
   private record NodeCounters(
-      AtomicLong rowCount,
-      AtomicLong rangeFinishCount,
-      AtomicLong finishCount,
-      AtomicLong lastFinishNanos) {
-    NodeCounters() {
-      this(new AtomicLong(), new AtomicLong(), new AtomicLong(), new AtomicLong());
-    }
-  }
+      AtomicLong rowCount, AtomicLong rangeFinishCount, AtomicLong finishCount) {}
 
-  private final long startNanos = System.nanoTime();
   private final IdentityHashMap<PlanNode, NodeCounters> countersByNode = new IdentityHashMap<>();
   private final IdentityHashMap<Scan, ScanCounters> countersByScan = new IdentityHashMap<>();
   private final List<NodeCounters> nodes;
@@ -40,7 +28,12 @@ public final class ProgressCounters {
   ProgressCounters(PlanNode root) {
     nodes =
         Plans.findNodes(root, PlanNode.class).stream()
-            .map(node -> countersByNode.computeIfAbsent(node, _ -> new NodeCounters()))
+            .map(
+                node ->
+                    countersByNode.computeIfAbsent(
+                        node,
+                        _ ->
+                            new NodeCounters(new AtomicLong(), new AtomicLong(), new AtomicLong())))
             .toList();
     scans =
         Plans.findNodes(root, Scan.class).stream()
@@ -64,16 +57,6 @@ public final class ProgressCounters {
         readRowCounts);
   }
 
-  /** Returns the output rows of each join and exchange that has run, by identifier. */
-  public Map<Integer, Long> getRowCounts() {
-    return readById(counters -> counters.rowCount.get());
-  }
-
-  /** Returns when each of them last finished, from the creation of these counters. */
-  public Map<Integer, Double> getFinishSeconds() {
-    return readById(counters -> counters.lastFinishNanos.get() / 1e9);
-  }
-
   /**
    * Returns {@code sinks}, with what they receive counted as the output of {@code node}. A task has
    * finished once its {@code rangeCount} ranges have.
@@ -93,7 +76,6 @@ public final class ProgressCounters {
 
               @Override
               public void finish() {
-                counters.lastFinishNanos.set(System.nanoTime() - startNanos);
                 // A node that its consumer stopped has more rows than were counted.
                 if (downstream.needsInput()
                     && openCount.decrementAndGet() == 0
@@ -103,21 +85,6 @@ public final class ProgressCounters {
                 downstream.finish();
               }
             });
-  }
-
-  private <T> Map<Integer, T> readById(Function<NodeCounters, T> reader) {
-    Map<Integer, T> values = new HashMap<>();
-    countersByNode.forEach(
-        (node, counters) -> {
-          if (counters.lastFinishNanos.get() > 0) {
-            switch (node) {
-              case Join join -> values.put(join.id(), reader.apply(counters));
-              case Exchange exchange -> values.put(exchange.id(), reader.apply(counters));
-              default -> {}
-            }
-          }
-        });
-    return values;
   }
 
   private static <T> long[] readCounts(List<T> owners, Function<T, AtomicLong> counter) {

@@ -2,7 +2,7 @@ package dev.trivet.execution.pipeline;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
-import dev.trivet.expression.evaluator.CompiledProjections;
+import dev.trivet.expression.CompiledProjections;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import java.util.List;

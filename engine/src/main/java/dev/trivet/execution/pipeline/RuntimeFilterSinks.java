@@ -91,7 +91,6 @@ final class RuntimeFilterSinks {
                   createCollectors(filter, types, /* receivesMessages= */ true)));
     }
     return FilterKeySender.create(
-        join.right(),
         types,
         executor.inputs.openSenders(exchangeId, scope.task),
         executor.context.getMaxFilterKeyCount(),

@@ -1,6 +1,5 @@
 package dev.trivet.execution.pipeline;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.LongVector;
@@ -18,8 +17,6 @@ public final class TopThreshold {
   final TopBounds bounds;
 
   private final AtomicLong threshold = new AtomicLong(Long.MIN_VALUE);
-
-  @GuardedBy("this")
   private final PriorityQueue<Long> bestScores = new PriorityQueue<>();
 
   TopThreshold(TopBounds bounds) {

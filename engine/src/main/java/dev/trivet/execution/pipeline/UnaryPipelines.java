@@ -7,6 +7,7 @@ import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.aggregation.AggregationOperator;
 import dev.trivet.execution.sort.ParallelSort;
 import dev.trivet.execution.sort.SortOperator;
+import dev.trivet.execution.sort.TopFilterOperator;
 import dev.trivet.execution.window.RankFilterOperator;
 import dev.trivet.execution.window.WindowOperator;
 import dev.trivet.plan.Column;
@@ -17,7 +18,6 @@ import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.RankFilter;
-import dev.trivet.plan.PlanNode.Series;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
@@ -97,13 +97,12 @@ final class UnaryPipelines {
     return switch (node) {
       case Filter filter -> FilterOperator.create(filter, sink);
       case Project project -> new ProjectOperator(List.of(project.expressions()), columns, sink);
-      case Series series -> new SeriesOperator(series, context, sink);
       case Expand expand -> new ProjectOperator(expand.projections(), columns, sink);
       // Its input was gathered on task 0; elsewhere it would invent a row from no input.
       case Aggregate total when total.keys().isEmpty() && !total.partial() && task != 0 -> sink;
       case Aggregate aggregate -> AggregationOperator.create(aggregate, fields, context, sink);
       case Sort sort -> SortOperator.create(sort, fields, context, sink);
-      case TopFilter top -> RankFilterOperator.createTop(top, fields, context, sink);
+      case TopFilter top -> new TopFilterOperator(top, context, sink);
       case RankFilter filter -> RankFilterOperator.createPartial(filter, fields, context, sink);
       case Window window -> WindowOperator.create(window, fields, context, sink);
       case Shared _, PerBucket _, Exchange _ ->

@@ -9,7 +9,6 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.SpillFile;
-import dev.trivet.execution.StoredRowFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -20,44 +19,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * An external merge sort. Add all rows, then call either {@link #openReader} or {@link
  * #materialize}, once.
- *
- * <p>The buffer is sorted whenever it is full, so no array delays a garbage collection. Those runs
- * stay in memory, encoded, until it is exhausted. They are then merged into one run on disk.
  */
 public final class ExternalSorter implements AutoCloseable {
-  private static final long MIN_BUFFER_BYTES = 2 << 20;
-  private static final long MAX_BUFFER_BYTES = 64 << 20;
-
-  /** In batches, so that small test batches reach it. */
-  private static final int MAX_BUFFER_BATCH_COUNT = 511;
-
-  private static final int MAX_RESIDENT_RUN_COUNT = 256;
+  /** Keeps every array of the buffer far below the JVM's size limit. */
+  private static final long MAX_BUFFER_BYTES = 1L << 30;
 
   private static final int MIN_FAN_IN = 4;
   private static final int MAX_RUN_COUNT = 128;
   private static final int MIN_RUN_ROW_COUNT = 64;
 
   private final List<DataType> types;
-  private final StoredRowFormat format;
   private final RowOrder order;
   private final long limit;
   private final OperatorContext context;
   private final MemoryReservation memory;
   private final ThresholdFilter threshold;
   private final List<SpillFile> runs = new ArrayList<>();
-  private final List<SpillFile> residentRuns = new ArrayList<>();
-
   private BatchBuilder buffer;
 
   /** Only the first {@code limit} rows of the output are guaranteed; the rest may be missing. */
   public ExternalSorter(List<DataType> types, RowOrder order, long limit, OperatorContext context) {
-    this(StoredRowFormat.ofTypes(types), order, limit, context);
-  }
-
-  public ExternalSorter(
-      StoredRowFormat format, RowOrder order, long limit, OperatorContext context) {
-    this.types = format.rowTypes();
-    this.format = format;
+    this.types = types;
     this.order = order;
     this.limit = limit;
     this.context = context;
@@ -76,41 +58,36 @@ public final class ExternalSorter implements AutoCloseable {
     long bytes =
         buffer.getRetainedBytes()
             + growthBytes
-            + (long) buffer.getRowCount() * RowSorter.BYTES_PER_ROW
-            + (long) residentRuns.size() * SpillFile.BUFFER_BYTES;
+            + (long) buffer.getRowCount() * RowSorter.BYTES_PER_ROW;
     if (buffer.getRowCount() < MIN_RUN_ROW_COUNT && bytes <= SpillFile.BUFFER_BYTES) {
       // A spill needs as much memory, and small batches would otherwise get a file each.
       memory.resize(Math.max(bytes, memory.getBytes()));
-    } else if (bytes > memory.getBytes() && !memory.tryResize(bytes)) {
-      releaseMemory();
-    } else if (buffer.getRowCount() > MAX_BUFFER_BATCH_COUNT * context.getBatchRowCount()
-        || buffer.getRetainedBytes()
-            > Math.clamp(context.getInputBufferBytes(), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES)) {
-      residentRuns.add(writeBuffer(/* isResident= */ true));
-      if (residentRuns.getLast().getBytes() > 0 || residentRuns.size() == MAX_RESIDENT_RUN_COUNT) {
-        releaseMemory();
-      }
+    } else if (bytes > MAX_BUFFER_BYTES
+        || (bytes > memory.getBytes() && !memory.tryResize(bytes))) {
+      spillBuffer();
+      mergeRunsDownTo(MAX_RUN_COUNT);
+      memory.close();
     }
   }
 
   /** Returns the sorted rows. */
   public BatchReader openReader() {
-    if (runs.isEmpty() && residentRuns.isEmpty()) {
+    if (runs.isEmpty()) {
       return readBuffer(reorderBuffer());
     }
-    combineResidentRows(/* isResident= */ !residentRuns.isEmpty());
+    spillBuffer();
     mergeRunsDownTo(reserveFanIn());
     return openMerge(runs);
   }
 
   /** Returns a source of independent cursors over the sorted rows. */
   public Supplier<RowCursor> materialize() {
-    if (runs.isEmpty() && residentRuns.isEmpty()) {
+    if (runs.isEmpty()) {
       int[] sortedRows = reorderBuffer();
       RowCursor cursor = new RowCursor.InMemory(buffer.build(), sortedRows);
       return () -> cursor;
     }
-    combineResidentRows(/* isResident= */ !residentRuns.isEmpty());
+    spillBuffer();
     mergeRunsDownTo(1);
     memory.close();
     SpillFile file = runs.getFirst();
@@ -119,8 +96,8 @@ public final class ExternalSorter implements AutoCloseable {
 
   @Override
   public void close() {
-    closeRuns(runs);
-    closeRuns(residentRuns);
+    runs.forEach(SpillFile::close);
+    runs.clear();
     buffer = new BatchBuilder(types);
     memory.close();
   }
@@ -174,32 +151,12 @@ public final class ExternalSorter implements AutoCloseable {
     };
   }
 
-  private void releaseMemory() {
-    combineResidentRows(/* isResident= */ false);
-    mergeRunsDownTo(MAX_RUN_COUNT);
-    memory.close();
-  }
-
-  /** Moves the rows of the buffer and of {@link #residentRuns} to a new member of {@link #runs}. */
-  private void combineResidentRows(boolean isResident) {
-    memory.resize(memory.getBytes() + SpillFile.BUFFER_BYTES);
-    boolean needsMerge = !residentRuns.isEmpty();
+  private void spillBuffer() {
     if (buffer.getRowCount() > 0) {
-      (needsMerge ? residentRuns : runs).add(writeBuffer(needsMerge || isResident));
+      memory.resize(memory.getBytes() + SpillFile.BUFFER_BYTES);
+      runs.add(writeRun(readBuffer(sortAndTruncate(buffer.build()))));
+      buffer = new BatchBuilder(types);
     }
-    if (needsMerge) {
-      var merger =
-          new RangeMerger(
-              openReaders(residentRuns), types, order, 0, limit, context.getBatchRowCount());
-      runs.add(writeRun(merger.openReader(context::checkpoint), isResident));
-      closeRuns(residentRuns);
-    }
-  }
-
-  private SpillFile writeBuffer(boolean isResident) {
-    SpillFile run = writeRun(readBuffer(sortAndTruncate(buffer.build())), isResident);
-    buffer = new BatchBuilder(types);
-    return run;
   }
 
   /** Merges the smallest runs first, which rewrites the fewest rows. */
@@ -210,9 +167,9 @@ public final class ExternalSorter implements AutoCloseable {
       boolean isStillAdding = runCount == MAX_RUN_COUNT;
       List<SpillFile> inputs =
           runs.subList(0, isStillAdding ? fanIn : Math.min(fanIn, runs.size() - runCount + 1));
-      SpillFile merged =
-          writeRun(openMerge(inputs), /* isResident= */ inputs.size() == runs.size());
-      closeRuns(inputs);
+      SpillFile merged = writeRun(openMerge(inputs));
+      inputs.forEach(SpillFile::close);
+      inputs.clear();
       runs.add(merged);
     }
   }
@@ -229,20 +186,12 @@ public final class ExternalSorter implements AutoCloseable {
   }
 
   private BatchReader openMerge(List<SpillFile> inputs) {
-    return new MergingReader(openReaders(inputs), types, order, context.getBatchRowCount());
+    List<BatchReader> readers = inputs.stream().map(SpillFile::openReader).toList();
+    return new MergingReader(readers, types, order, context.getBatchRowCount());
   }
 
-  private static List<BatchReader> openReaders(List<SpillFile> files) {
-    return files.stream().map(SpillFile::openReader).toList();
-  }
-
-  private static void closeRuns(List<SpillFile> files) {
-    files.forEach(SpillFile::close);
-    files.clear();
-  }
-
-  private SpillFile writeRun(BatchReader rows, boolean isResident) {
-    SpillFile run = format.createSpillFile(context, isResident);
+  private SpillFile writeRun(BatchReader rows) {
+    SpillFile run = context.createSpillFile(types);
     try (rows) {
       rows.transferTo(new LimitSink(0, limit, run));
     }

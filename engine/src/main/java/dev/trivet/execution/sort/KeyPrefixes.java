@@ -56,8 +56,7 @@ public final class KeyPrefixes {
     return bits ^ ((bits >> 63) & Long.MAX_VALUE);
   }
 
-  /** Returns the prefix of a string without padding. */
-  public static long encodeString(byte[] data, int start, int length) {
+  private static long encodeString(byte[] data, int start, int length) {
     long prefix = ByteRanges.readPrefix(data, start, Math.min(length, STRING_BYTES));
     return (prefix | Math.min(length, STRING_BYTES + 1)) ^ Long.MIN_VALUE;
   }

@@ -81,7 +81,7 @@ public final class MergingReader implements BatchReader {
     int start = input.row;
     int end = Math.min(input.batch.rowCount(), start + batchRowCount - output.getRowCount());
     do {
-      input.row = heapSize == 1 ? end : input.row + 1;
+      input.row++;
     } while (input.row < end && siftDown(0) == 0);
     output.appendRange(input.batch, start, input.row);
     if (input.row < end) {

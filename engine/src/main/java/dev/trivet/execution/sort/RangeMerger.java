@@ -1,15 +1,12 @@
 package dev.trivet.execution.sort;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.DataType;
 import dev.trivet.io.Futures;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
@@ -33,22 +30,14 @@ public final class RangeMerger {
   private final long endRow;
   private final int batchRowCount;
   private final int inputCount;
-
-  @GuardedBy("this")
   private final List<Input> unstartedInputs = new ArrayList<>();
 
   /** The inputs that have rows left, by the last row of their next slice. */
   private final PriorityQueue<Input> inputs;
 
-  @GuardedBy("this")
   private long cutRowCount;
-
-  @GuardedBy("this")
   private boolean isExhausted;
-
-  @GuardedBy("this")
   private CompletableFuture<Void> lastPublication = CompletableFuture.completedFuture(null);
-
   private volatile boolean isStopped;
 
   private record Range(
@@ -101,18 +90,6 @@ public final class RangeMerger {
     }
   }
 
-  /** Returns the merged rows, for a single thread. The inputs stay open. */
-  BatchReader openReader(Runnable checkpoint) {
-    Deque<Batch> batches = new ArrayDeque<>();
-    return () -> {
-      for (Range range; batches.isEmpty() && (range = takeRange()) != null; ) {
-        checkpoint.run();
-        batches.addAll(sortRange(range, checkpoint));
-      }
-      return batches.poll();
-    };
-  }
-
   /** A reader that fails leaves the inputs inconsistent, so no other thread may cut after it. */
   private synchronized @Nullable Range takeRange() {
     Range range = null;
@@ -124,7 +101,6 @@ public final class RangeMerger {
     }
   }
 
-  @GuardedBy("this")
   private @Nullable Range cutRange() {
     unstartedInputs.stream().filter(Input::findNextSlice).forEach(inputs::add);
     unstartedInputs.clear();
@@ -151,7 +127,6 @@ public final class RangeMerger {
   }
 
   /** Adds the other inputs' rows that precede the last row that {@code bound} has moved. */
-  @GuardedBy("this")
   private void completeRange(Input bound, BatchBuilder rows) {
     for (Input input : inputs) {
       int low = input.row;

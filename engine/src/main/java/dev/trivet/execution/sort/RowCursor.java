@@ -10,11 +10,8 @@ public interface RowCursor extends AutoCloseable {
   /** Returns the batch that holds the row of the last {@link #seek}, valid until the next one. */
   Batch getBatch();
 
-  /**
-   * Moves to {@code position}, fills {@code rows} with the indexes of the rows from there on that
-   * the batch holds, and returns their number.
-   */
-  int listRows(long position, int[] rows);
+  /** Returns whether the row at {@code position} is in the current batch. */
+  boolean isBuffered(long position);
 
   @Override
   default void close() {}
@@ -27,10 +24,8 @@ public interface RowCursor extends AutoCloseable {
     }
 
     @Override
-    public int listRows(long position, int[] indexes) {
-      int count = Math.min(indexes.length, sortedRows.length - (int) position);
-      System.arraycopy(sortedRows, (int) position, indexes, 0, count);
-      return count;
+    public boolean isBuffered(long position) {
+      return position < sortedRows.length;
     }
 
     @Override

@@ -1,7 +1,6 @@
 package dev.trivet.execution.sort;
 
 import dev.trivet.columnar.Batch;
-import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import java.util.Arrays;
 
@@ -9,16 +8,12 @@ import java.util.Arrays;
  * Sorts the row numbers of one batch, most significant key first.
  *
  * <p>Each step packs the differing high bits of a range's key prefixes above the row numbers, sorts
- * those longs, and refines each run of ties. Further keys of longs join a step while they fit. Rows
- * are compared one by one only in short runs.
+ * those longs, and refines each run of ties. Rows are compared one by one only in short runs.
  */
 public final class RowSorter {
-  public static final int BYTES_PER_ROW = Integer.BYTES + 2 * Long.BYTES;
+  public static final int BYTES_PER_ROW = Integer.BYTES + Long.BYTES;
 
   private static final int MIN_PREFIX_SORT_LENGTH = 8;
-
-  /** In a shorter range, reading a key that no tie may need costs more than it can save. */
-  private static final int MIN_MULTIPLE_KEY_LENGTH = 256;
 
   /** Bounds the recursion, which long common string prefixes and many keys deepen. */
   private static final int MAX_DEPTH = 48;
@@ -29,7 +24,6 @@ public final class RowSorter {
   private final int[] rows;
   private final long[] entries;
   private final int rowBits;
-  private final EntrySorter entrySorter;
 
   public RowSorter(Batch batch, RowOrder order, Runnable checkpoint) {
     this.batch = batch;
@@ -38,7 +32,6 @@ public final class RowSorter {
     rows = new int[batch.rowCount()];
     entries = new long[batch.rowCount()];
     rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(batch.rowCount());
-    entrySorter = new EntrySorter(entries, rowBits);
   }
 
   int[] sort() {
@@ -108,13 +101,8 @@ public final class RowSorter {
     if (end - start >= Batch.DEFAULT_ROW_COUNT) {
       checkpoint.run();
     }
-    int prefixBits = packPrefixes(start, end, order.keys()[keyIndex], offset);
-    int droppedBits = Math.max(0, prefixBits + rowBits - (Long.SIZE - 1));
-    int lastKeyIndex = appendKeys(start, end, keyIndex, Long.SIZE - 1 - rowBits - prefixBits);
-    for (int i = start; i < end; i++) {
-      entries[i] = ((entries[i] >>> droppedBits) << rowBits) | rows[i];
-    }
-    entrySorter.sortRange(start, end);
+    int droppedBits = packPrefixes(start, end, order.keys()[keyIndex], offset);
+    Arrays.sort(entries, start, end);
     long rowMask = (1L << rowBits) - 1;
     for (int i = start; i < end; i++) {
       rows[i] = (int) (entries[i] & rowMask);
@@ -127,73 +115,29 @@ public final class RowSorter {
       if (i - tieStart > 1 && droppedBits > 0) {
         sortByPrefix(tieStart, i, keyIndex, offset, depth + 1);
       } else if (i - tieStart > 1) {
-        sortEqualPrefixes(tieStart, i, lastKeyIndex, offset, depth + 1);
+        sortEqualPrefixes(tieStart, i, keyIndex, offset, depth + 1);
       }
       tieStart = i;
     }
   }
 
-  /**
-   * Fills the range's entries with each prefix's distance from the lowest, and returns their bits.
-   */
+  /** Fills the range's non-negative entries, and returns how many low prefix bits did not fit. */
   private int packPrefixes(int start, int end, RowOrder.Key key, int offset) {
     Vector vector = batch.getColumn(key.index());
     long inversion = key.descending() ? -1 : 0;
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
-    long[] values = key.type().isOrderedLong() ? ((LongVector) vector).values() : null;
     for (int i = start; i < end; i++) {
-      long prefix =
-          inversion
-              ^ (values != null
-                  ? values[rows[i]]
-                  : KeyPrefixes.getPrefix(key.type(), vector, rows[i], offset));
+      long prefix = KeyPrefixes.getPrefix(key.type(), vector, rows[i], offset) ^ inversion;
       entries[i] = prefix;
       minimum = Math.min(minimum, prefix);
       maximum = Math.max(maximum, prefix);
     }
+    int droppedBits = Math.max(0, rowBits + 1 - Long.numberOfLeadingZeros(maximum - minimum));
     for (int i = start; i < end; i++) {
-      entries[i] -= minimum;
+      entries[i] = (((entries[i] - minimum) >>> droppedBits) << rowBits) | rows[i];
     }
-    return Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
-  }
-
-  /** Appends whole keys after {@code keyIndex} to the entries, and returns the last one's index. */
-  private int appendKeys(int start, int end, int keyIndex, int maxBits) {
-    RowOrder.Key[] keys = order.keys();
-    if (end - start < MIN_MULTIPLE_KEY_LENGTH || !keys[keyIndex].type().isLong()) {
-      return keyIndex;
-    }
-    int next = keyIndex + 1;
-    for (int freeBits = maxBits; freeBits > 0 && next < keys.length; next++) {
-      Vector vector = batch.getColumn(keys[next].index());
-      if (!keys[next].type().isOrderedLong() || vector.nulls() != null) {
-        break;
-      }
-      freeBits -=
-          appendValues(
-              start, end, ((LongVector) vector).values(), keys[next].descending(), freeBits);
-      if (freeBits < 0) {
-        break;
-      }
-    }
-    return next - 1;
-  }
-
-  /** Returns the bits that the values need. If they exceed {@code maxBits}, appends nothing. */
-  private int appendValues(int start, int end, long[] values, boolean descending, int maxBits) {
-    long minimum = Long.MAX_VALUE;
-    long maximum = Long.MIN_VALUE;
-    for (int i = start; i < end; i++) {
-      minimum = Math.min(minimum, values[rows[i]]);
-      maximum = Math.max(maximum, values[rows[i]]);
-    }
-    int bits = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
-    for (int i = start; bits <= maxBits && i < end; i++) {
-      long value = values[rows[i]];
-      entries[i] = (entries[i] << bits) | (descending ? maximum - value : value - minimum);
-    }
-    return bits;
+    return droppedBits;
   }
 
   private void sortEqualPrefixes(int start, int end, int keyIndex, int offset, int depth) {

@@ -58,16 +58,7 @@ final class SpilledRowCursor implements RowCursor {
   }
 
   @Override
-  public int listRows(long position, int[] rows) {
-    int firstRow = seek(position);
-    int count = Math.min(rows.length, batch.rowCount() - firstRow);
-    for (int i = 0; i < count; i++) {
-      rows[i] = firstRow + i;
-    }
-    return count;
-  }
-
-  private boolean isBuffered(long position) {
+  public boolean isBuffered(long position) {
     return position >= batchStart && position < batchStart + batch.rowCount();
   }
 

@@ -11,10 +11,9 @@ import dev.trivet.columnar.Keys;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.sort.RowCursor;
-import dev.trivet.expression.evaluator.CompiledExpression;
-import dev.trivet.expression.evaluator.ExpressionCompiler;
-import dev.trivet.expression.resolver.Functions;
-import dev.trivet.expression.value.Infinities;
+import dev.trivet.expression.CompiledExpression;
+import dev.trivet.expression.ExpressionCompiler;
+import dev.trivet.expression.Functions;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.SortKey;
 import dev.trivet.plan.WindowCall.Bound;
@@ -86,11 +85,7 @@ final class RangeBound implements FrameBound {
   private int compareToLimit(Vector keys, int row, int limitRow) {
     DataType type = key.column().type();
     if (type.kind() == Kind.DATE && limitType.kind() != Kind.DATE) {
-      long day = ((LongVector) keys).values()[row];
-      long microseconds =
-          Infinities.isInfinite(type, day)
-              ? Infinities.getValue(limitType, day > 0)
-              : day * Interval.MICROSECONDS_PER_DAY;
+      long microseconds = ((LongVector) keys).values()[row] * Interval.MICROSECONDS_PER_DAY;
       return Long.compare(microseconds, ((LongVector) limits).values()[limitRow]);
     }
     boolean haveSameForm =

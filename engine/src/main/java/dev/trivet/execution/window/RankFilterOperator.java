@@ -7,9 +7,7 @@ import dev.trivet.columnar.Field;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.aggregation.ReductionPolicy;
-import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.RankFilter;
-import dev.trivet.plan.RankLimit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,14 +51,6 @@ public final class RankFilterOperator implements BatchSink {
   public static BatchSink createPartial(
       RankFilter node, List<Field> fields, OperatorContext context, BatchSink downstream) {
     return new RankFilterOperator(node, fields, new ReductionPolicy(), context, downstream);
-  }
-
-  /** Creates the operator of a {@link PlanNode.TopFilter}: a limit on the rank in one partition. */
-  public static BatchSink createTop(
-      PlanNode.TopFilter node, List<Field> fields, OperatorContext context, BatchSink downstream) {
-    RankLimit limit = new RankLimit(RankLimit.Function.RANK, node.limit());
-    RankFilter filter = new RankFilter(node.input(), List.of(), List.of(node.key()), limit);
-    return createFinal(filter, fields, context, downstream);
   }
 
   /** Creates an operator that holds its rows for as long as it has memory. */

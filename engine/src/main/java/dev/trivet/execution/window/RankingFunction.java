@@ -7,12 +7,20 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.WindowCall;
-import dev.trivet.plan.WindowKind;
+import java.util.Locale;
 
 /** The functions of a row's position in its partition. */
 final class RankingFunction implements WindowFunction {
+  private enum Kind {
+    ROW_NUMBER,
+    RANK,
+    DENSE_RANK,
+    PERCENT_RANK,
+    CUME_DIST,
+    NTILE
+  }
 
-  private final WindowKind kind;
+  private final Kind kind;
   private final int[] argumentIndexes;
   private final LongVectorBuilder results = new LongVectorBuilder();
 
@@ -20,7 +28,7 @@ final class RankingFunction implements WindowFunction {
   private long tileCount;
 
   RankingFunction(WindowCall call, SortedInput input) {
-    kind = (WindowKind) call.function();
+    kind = Kind.valueOf(call.function().toUpperCase(Locale.ROOT));
     argumentIndexes = Column.findIndexes(call.arguments(), input.getColumns());
   }
 
@@ -39,7 +47,6 @@ final class RankingFunction implements WindowFunction {
       case PERCENT_RANK -> appendRatio(precedingCount, Math.max(1, size - 1));
       case CUME_DIST -> appendRatio(current.peerEnd - current.partitionStart, size);
       case NTILE -> appendTile(current, index, size);
-      default -> throw new IllegalStateException("unexpected function " + kind);
     }
   }
 

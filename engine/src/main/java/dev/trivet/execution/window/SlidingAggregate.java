@@ -15,11 +15,11 @@ import java.util.List;
  *
  * <p>This is a queue of two stacks. The frame is split into a front, for which the aggregate of
  * every suffix is known, and a back with one running aggregate. When the frame's start passes the
- * split, the whole frame becomes the front. Only one tile of the front has a suffix for each row at
- * a time; the other tiles have one each, so a frame may be far larger than memory.
+ * split, the whole frame becomes the front. Only one block of the front has a suffix for each row
+ * at a time; the other blocks have one each, so a frame may be far larger than memory.
  *
- * <p>The accumulator's groups are, in order: the batch's results, the fetched tile's row suffixes,
- * the back, and the tile suffixes.
+ * <p>The accumulator's groups are, in order: the batch's results, the loaded block's row suffixes,
+ * the back, and the block suffixes.
  */
 final class SlidingAggregate implements WindowFunction {
   private final SortedInput input;
@@ -29,14 +29,14 @@ final class SlidingAggregate implements WindowFunction {
   private final MemoryReservation memory;
   private final RowCursor backCursor;
   private final RowCursor frontCursor;
-  private final RowCursor tileCursor;
-  private final int tileLength;
+  private final RowCursor blockCursor;
+  private final int blockLength;
   private final int backGroup;
   private int capacity;
   private long frontStart;
   private long split;
   private long backEnd;
-  private int fetchedTile;
+  private int loadedBlock;
 
   SlidingAggregate(WindowCall call, SortedInput input) {
     this.input = input;
@@ -50,16 +50,16 @@ final class SlidingAggregate implements WindowFunction {
     memory = input.createReservation();
     backCursor = input.openCursor();
     frontCursor = input.openCursor();
-    tileCursor = input.openCursor();
-    tileLength = input.getBatchRowCount();
-    backGroup = 2 * tileLength;
+    blockCursor = input.openCursor();
+    blockLength = input.getBatchRowCount();
+    backGroup = 2 * blockLength;
     ensureCapacity(backGroup + 1);
   }
 
   @Override
   public void evaluateRow(CurrentRow current) {
     if (current.row == 0) {
-      accumulator.reset(0, tileLength);
+      accumulator.reset(0, blockLength);
     }
     long start = startBound.findPosition(current);
     long end = endBound.findPosition(current);
@@ -95,33 +95,33 @@ final class SlidingAggregate implements WindowFunction {
     frontStart = start;
     split = end;
     backEnd = end;
-    fetchedTile = -1;
-    int tileCount = Math.toIntExact(Math.ceilDiv(end - start, tileLength));
-    // Tile 0 needs no suffix of its own, and the group after the last tile stays empty.
-    int groupEnd = backGroup + tileCount + 1;
+    loadedBlock = -1;
+    int blockCount = Math.toIntExact(Math.ceilDiv(end - start, blockLength));
+    // Block 0 needs no suffix of its own, and the group after the last block stays empty.
+    int groupEnd = backGroup + blockCount + 1;
     ensureCapacity(groupEnd);
     accumulator.reset(backGroup, groupEnd);
-    for (long position = start + tileLength; position < end; position++) {
-      addRow(backGroup + (int) ((position - start) / tileLength), frontCursor, position);
+    for (long position = start + blockLength; position < end; position++) {
+      addRow(backGroup + (int) ((position - start) / blockLength), frontCursor, position);
     }
     mergeSuffixes(backGroup + 1, groupEnd);
   }
 
   /** Returns the group that holds the rows from {@code start} up to the split. */
   private int findSuffix(long start) {
-    int tile = (int) ((start - frontStart) / tileLength);
-    long tileStart = frontStart + (long) tile * tileLength;
-    if (tile != fetchedTile) {
-      int rowCount = (int) Math.min(tileLength, split - tileStart);
-      accumulator.reset(tileLength, tileLength + rowCount);
+    int block = (int) ((start - frontStart) / blockLength);
+    long blockStart = frontStart + (long) block * blockLength;
+    if (block != loadedBlock) {
+      int rowCount = (int) Math.min(blockLength, split - blockStart);
+      accumulator.reset(blockLength, blockLength + rowCount);
       for (int i = 0; i < rowCount; i++) {
-        addRow(tileLength + i, tileCursor, tileStart + i);
+        addRow(blockLength + i, blockCursor, blockStart + i);
       }
-      accumulator.merge(tileLength + rowCount - 1, backGroup + tile + 1);
-      mergeSuffixes(tileLength, tileLength + rowCount);
-      fetchedTile = tile;
+      accumulator.merge(blockLength + rowCount - 1, backGroup + block + 1);
+      mergeSuffixes(blockLength, blockLength + rowCount);
+      loadedBlock = block;
     }
-    return tileLength + (int) (start - tileStart);
+    return blockLength + (int) (start - blockStart);
   }
 
   private void mergeSuffixes(int firstGroup, int groupEnd) {

@@ -31,11 +31,11 @@ final class SortedInput implements AutoCloseable {
     this.context = context;
   }
 
-  /** Returns the order of the sorted rows, without the last {@code omittedKeyCount} keys. */
-  static RowOrder getRowOrder(PlanNode.Window node, int omittedKeyCount) {
-    List<SortKey> keys = node.order().subList(0, node.order().size() - omittedKeyCount);
+  /** Returns the order of the sorted rows, in which exactly the peers are equal. */
+  static RowOrder getPeerOrder(PlanNode.Window node) {
     return RowOrder.of(
-        Stream.concat(getPartitionKeys(node), keys.stream()).toList(), node.input().outputs());
+        Stream.concat(getPartitionKeys(node), node.order().stream()).toList(),
+        node.input().outputs());
   }
 
   List<Column> getColumns() {
@@ -75,8 +75,7 @@ final class SortedInput implements AutoCloseable {
   }
 
   RunScanner scanPeerGroups() {
-    int tieKeyCount = node.calls().isEmpty() ? 0 : node.calls().getFirst().frame().tieKeyCount();
-    return new RunScanner(this, getRowOrder(node, tieKeyCount));
+    return new RunScanner(this, getPeerOrder(node));
   }
 
   @Override

@@ -9,14 +9,21 @@ import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.execution.sort.RowCursor;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.WindowCall;
-import dev.trivet.plan.WindowKind;
+import java.util.Locale;
 
 /** The functions that return their argument at another row. */
 final class ValueFunction implements WindowFunction {
+  private enum Kind {
+    LAG,
+    LEAD,
+    FIRST_VALUE,
+    LAST_VALUE,
+    NTH_VALUE
+  }
 
   private static final long NO_ROW = -1;
 
-  private final WindowKind kind;
+  private final Kind kind;
   private final int[] argumentIndexes;
   private final RowCursor cursor;
   private final FrameBound start;
@@ -24,7 +31,7 @@ final class ValueFunction implements WindowFunction {
   private final VectorBuilder results;
 
   ValueFunction(WindowCall call, SortedInput input) {
-    kind = (WindowKind) call.function();
+    kind = Kind.valueOf(call.function().toUpperCase(Locale.ROOT));
     argumentIndexes = Column.findIndexes(call.arguments(), input.getColumns());
     cursor = input.openCursor();
     start = FrameBound.createStart(call.frame(), input);
@@ -67,8 +74,8 @@ final class ValueFunction implements WindowFunction {
   }
 
   private long findPosition(CurrentRow current, long offset) {
-    if (kind == WindowKind.LAG || kind == WindowKind.LEAD) {
-      long position = current.position + (kind == WindowKind.LAG ? -offset : offset);
+    if (kind == Kind.LAG || kind == Kind.LEAD) {
+      long position = current.position + (kind == Kind.LAG ? -offset : offset);
       return position >= current.partitionStart && position < current.partitionEnd
           ? position
           : NO_ROW;
@@ -83,6 +90,6 @@ final class ValueFunction implements WindowFunction {
     if (frameEnd - frameStart < offset) {
       return NO_ROW;
     }
-    return kind == WindowKind.LAST_VALUE ? frameEnd - 1 : frameStart + offset - 1;
+    return kind == Kind.LAST_VALUE ? frameEnd - 1 : frameStart + offset - 1;
   }
 }

@@ -2,20 +2,15 @@ package dev.trivet.execution.window;
 
 import dev.trivet.columnar.Vector;
 import dev.trivet.plan.WindowCall;
-import dev.trivet.plan.WindowKind;
 
 /** Evaluates one call on every sorted row, in order. */
 interface WindowFunction {
   static WindowFunction create(WindowCall call, SortedInput input) {
     return switch (call.function()) {
-      case WindowKind.LAG,
-          WindowKind.LEAD,
-          WindowKind.FIRST_VALUE,
-          WindowKind.LAST_VALUE,
-          WindowKind.NTH_VALUE ->
+      case "lag", "lead", "first_value", "last_value", "nth_value" ->
           new ValueFunction(call, input);
       default ->
-          call.function() instanceof WindowKind
+          WindowFunctions.isWindowFunction(call.function())
               ? new RankingFunction(call, input)
               : new SlidingAggregate(call, input);
     };

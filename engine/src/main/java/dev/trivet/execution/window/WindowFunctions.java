@@ -10,22 +10,27 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.aggregation.AggregateFunctions;
 import dev.trivet.execution.aggregation.Signature;
-import dev.trivet.expression.resolver.Casts;
+import dev.trivet.expression.Casts;
 import dev.trivet.plan.Column;
-import dev.trivet.plan.WindowKind;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that accept {@code OVER}, with PostgreSQL's argument and result types. */
 public final class WindowFunctions {
   public static final Set<String> NAMES =
-      Stream.of(WindowKind.values())
-          .map(WindowKind::toString)
-          .collect(Collectors.toUnmodifiableSet());
+      Set.of(
+          "row_number",
+          "rank",
+          "dense_rank",
+          "percent_rank",
+          "cume_dist",
+          "ntile",
+          "lag",
+          "lead",
+          "first_value",
+          "last_value",
+          "nth_value");
 
   private WindowFunctions() {}
 
@@ -48,38 +53,34 @@ public final class WindowFunctions {
     if (!isWindowFunction(name)) {
       return AggregateFunctions.resolve(name, argumentTypes);
     }
-    WindowKind function = WindowKind.valueOf(name.toUpperCase(Locale.ROOT));
     Signature signature =
-        argumentTypes.isEmpty()
-            ? resolveRanking(function)
-            : resolveWithArguments(function, argumentTypes);
+        argumentTypes.isEmpty() ? resolveRanking(name) : resolveWithArguments(name, argumentTypes);
     if (signature == null) {
       throw Signature.createUndefinedError(name, argumentTypes);
     }
     return signature;
   }
 
-  private static @Nullable Signature resolveRanking(WindowKind function) {
-    return switch (function) {
-      case ROW_NUMBER, RANK, DENSE_RANK -> new Signature(function, List.of(), BIGINT);
-      case PERCENT_RANK, CUME_DIST -> new Signature(function, List.of(), DOUBLE);
+  private static @Nullable Signature resolveRanking(String name) {
+    return switch (name) {
+      case "row_number", "rank", "dense_rank" -> new Signature(name, List.of(), BIGINT);
+      case "percent_rank", "cume_dist" -> new Signature(name, List.of(), DOUBLE);
       default -> null;
     };
   }
 
-  private static @Nullable Signature resolveWithArguments(
-      WindowKind function, List<DataType> types) {
+  private static @Nullable Signature resolveWithArguments(String name, List<DataType> types) {
     int count = types.size();
-    if (function == WindowKind.NTILE) {
+    if (name.equals("ntile")) {
       return count == 1 && isCastableToInteger(types.getFirst())
-          ? new Signature(function, List.of(INTEGER), INTEGER)
+          ? new Signature(name, List.of(INTEGER), INTEGER)
           : null;
     }
     boolean hasValidCount =
-        switch (function) {
-          case LAG, LEAD -> count <= 3;
-          case FIRST_VALUE, LAST_VALUE -> count == 1;
-          case NTH_VALUE -> count == 2;
+        switch (name) {
+          case "lag", "lead" -> count <= 3;
+          case "first_value", "last_value" -> count == 1;
+          case "nth_value" -> count == 2;
           default -> false;
         };
     if (!hasValidCount || (count > 1 && !isCastableToInteger(types.get(1)))) {
@@ -93,9 +94,9 @@ public final class WindowFunctions {
       if (!Casts.haveCommonType(results)) {
         return null;
       }
-      type = Casts.findCommonType(function.toString(), results);
+      type = Casts.findCommonType(name, results);
     }
-    return new Signature(function, List.of(type, INTEGER, type).subList(0, count), type);
+    return new Signature(name, List.of(type, INTEGER, type).subList(0, count), type);
   }
 
   private static boolean isCastableToInteger(DataType type) {

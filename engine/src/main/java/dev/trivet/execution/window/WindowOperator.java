@@ -7,7 +7,6 @@ import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.OperatorContext;
-import dev.trivet.execution.StoredRowFormat;
 import dev.trivet.execution.sort.ExternalSorter;
 import dev.trivet.execution.sort.RowCursor;
 import dev.trivet.plan.PlanNode;
@@ -32,8 +31,8 @@ public final class WindowOperator implements BatchSink {
     this.downstream = downstream;
     sorter =
         new ExternalSorter(
-            StoredRowFormat.ofFields(fields),
-            SortedInput.getRowOrder(node, 0),
+            Field.getTypes(fields),
+            SortedInput.getPeerOrder(node),
             PlanNode.Sort.NO_LIMIT,
             context);
     hasStringResults = node.calls().stream().anyMatch(call -> call.output().type().isString());
@@ -87,7 +86,10 @@ public final class WindowOperator implements BatchSink {
     long position = 0;
     while (position < rowCount && downstream.needsInput()) {
       context.checkpoint();
-      int count = cursor.listRows(position, rows);
+      int count = 0;
+      do {
+        rows[count] = cursor.seek(position + count);
+      } while (++count < rows.length && cursor.isBuffered(position + count));
       count = BatchSizes.findEnd(cursor.getBatch(), rows, 0, count);
       Batch output = evaluate(functions, current, gatherer.gather(cursor.getBatch(), rows, count));
       position += output.rowCount();

@@ -14,7 +14,6 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.OperatorDriver;
 import dev.trivet.execution.TestOperatorContext;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.PlanNode;
@@ -128,7 +127,7 @@ class AggregateFunctionsTest {
     AggregateCall narrowed =
         new AggregateCall(
             allocator.allocate("sum", BIGINT),
-            AggregateKind.SUM,
+            "sum",
             List.of(allocator.allocate("value", BIGINT)),
             false,
             null,

@@ -13,7 +13,6 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.execution.OperatorDriver;
 import dev.trivet.execution.TestOperatorContext;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.PlanNode;
@@ -118,23 +117,6 @@ class AggregationOperatorTest {
     assertThat(context.getSpillFileCount() > 0).isEqualTo(spills);
   }
 
-  /** The buffered rows need about 1 MB, so the small grant ends the deferral early. */
-  @ParameterizedTest
-  @CsvSource({"100000000, 5000, false", "400000, 300, false", "400000, 5000, true"})
-  void deferredRowsMatchModel(long memoryBytes, int keyCount, boolean spills) {
-    Random random = new Random(4);
-    List<List<Object>> rows = createRows(random, 20_000);
-    for (int i = 0; i < rows.size(); i++) {
-      rows.get(i).set(medium.id(), i < 200 ? i : random.nextLong(keyCount));
-    }
-    TestOperatorContext context = new TestOperatorContext(2, memoryBytes);
-    context.setAggregationBufferBytes(1 << 30);
-    assertSameRows(
-        aggregate(createNode(List.of(medium), calls, false), fields, rows, context),
-        computeExpected(rows, List.of(medium)));
-    assertThat(context.getSpillFileCount() > 0).isEqualTo(spills);
-  }
-
   @Test
   void partialStepCombinesAHotKeyAmongDistinctOnes() {
     List<Column> keys = List.of(wide);
@@ -160,7 +142,7 @@ class AggregationOperatorTest {
     AggregateCall concatenation =
         new AggregateCall(
             allocator.allocate("texts", DataType.TEXT),
-            AggregateKind.STRING_AGG,
+            "string_agg",
             List.of(text, text),
             false,
             null,
@@ -240,7 +222,7 @@ class AggregationOperatorTest {
     Signature signature = AggregateFunctions.resolve(function, Column.getTypes(List.of(arguments)));
     return new AggregateCall(
         allocator.allocate(function, signature.resultType()),
-        signature.function(),
+        function,
         List.of(arguments),
         false,
         filter,

@@ -20,7 +20,6 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
@@ -156,7 +155,7 @@ class JoinOperatorTest {
       Scenario scenario, TestOperatorContext context, long maxResidentBytes, int laneCount) {
     Expression residual =
         scenario.hasResidual
-            ? new Call(Intrinsic.LESS, List.of(LEFT.get(1), RIGHT.get(1)), DataType.BOOLEAN)
+            ? new Call("<", List.of(LEFT.get(1), RIGHT.get(1)), DataType.BOOLEAN)
             : Constant.TRUE;
     List<Column> outputs =
         switch (scenario.type) {

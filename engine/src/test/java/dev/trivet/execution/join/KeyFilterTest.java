@@ -14,9 +14,7 @@ import dev.trivet.columnar.Vector;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.Sizing;
-import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.Routing;
-import dev.trivet.storage.scan.ScanFilter;
+import dev.trivet.storage.ScanFilter;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -32,8 +30,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyFilterTest {
-  private static final PlanNode DISTRIBUTED_SOURCE = new PlanNode.Values(List.of(), List.of());
-
   @ParameterizedTest
   @CsvSource({"1, 100000", "1, 4000000000000", "2, 100000"})
   void passesEveryKeyAndFewOthers(int keyCount, long range) {
@@ -138,20 +134,7 @@ class KeyFilterTest {
     assertThat(filter.select(createBatch(1, new long[] {0, Long.MAX_VALUE}), new int[2])).isZero();
   }
 
-  @Test
-  void theOnlyTaskWithBuildRowsMaySendAllKeys() {
-    Batch keys = createBatch(1, new long[] {1, 2, 3, 4, 5, 6});
-    PlanNode gather = new PlanNode.Exchange(1, DISTRIBUTED_SOURCE, new Routing.Gather());
-
-    assertThat(receiveFilter(keys, sendKeys(gather, keys, 4, 2))).isPresent();
-    assertThat(receiveFilter(keys, sendKeys(keys, 4, 2))).isEmpty();
-  }
-
   private static Batch sendKeys(Batch keys, int taskCount, long maxTaskKeyCount) {
-    return sendKeys(DISTRIBUTED_SOURCE, keys, taskCount, maxTaskKeyCount);
-  }
-
-  private static Batch sendKeys(PlanNode source, Batch keys, int taskCount, long maxTaskKeyCount) {
     BatchBuilder messages = new BatchBuilder(Field.getTypes(FilterKeySender.FIELDS));
     BatchSink exchange =
         new BatchSink() {
@@ -165,7 +148,7 @@ class KeyFilterTest {
         };
     BatchSink sender =
         FilterKeySender.create(
-                source, getTypes(keys), List.of(exchange), maxTaskKeyCount * taskCount, taskCount)
+                getTypes(keys), List.of(exchange), maxTaskKeyCount * taskCount, taskCount)
             .getFirst();
     sender.accept(keys);
     sender.finish();

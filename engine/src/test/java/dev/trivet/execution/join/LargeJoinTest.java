@@ -23,10 +23,10 @@ import dev.trivet.execution.ExecutionContext;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
 import dev.trivet.execution.TestOperatorContext;
+import dev.trivet.io.CpuScheduler;
+import dev.trivet.io.Disk;
+import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.io.scheduling.CpuScheduler;
-import dev.trivet.io.scheduling.IoAccount;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.JoinType;
@@ -94,7 +94,6 @@ class LargeJoinTest {
 
   @ParameterizedTest
   @MethodSource("listCases")
-  @Tag("external")
   void fullJoinMatchesAHashMap(KeyDistribution keys, DataType keyType) {
     long expected = computeExpectedChecksum(keys);
     for (int laneCount : new int[] {1, 3}) {

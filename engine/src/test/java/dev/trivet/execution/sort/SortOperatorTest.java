@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,28 +55,6 @@ class SortOperatorTest {
               sort(rows, keys, offset, limit, new TestOperatorContext(batchRowCount, memoryBytes)))
           .as("%s offset %d limit %d", keys, offset, limit)
           .isEqualTo(expected);
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 100000000, false", "1, 400000, true", "2048, 100000000, false"})
-  void mergesResidentRunsOfSeveralLongKeys(int batchRowCount, long memoryBytes, boolean spills) {
-    Random random = new Random(1);
-    List<List<Object>> rows =
-        LongStream.range(0, 6000).mapToObj(row -> createRow(row, random)).toList();
-    for (int valueBits : new int[] {3, 45, 60}) {
-      for (List<Object> row : rows) {
-        row.set(1, random.nextLong(-2, 3));
-        row.set(2, random.nextLong(-4, 4) << (valueBits - 3));
-      }
-      List<SortKey> keys =
-          Stream.of(1, 2, 0)
-              .map(index -> new SortKey(COLUMNS.get(index), random.nextBoolean(), false))
-              .toList();
-      TestOperatorContext context = new TestOperatorContext(batchRowCount, memoryBytes);
-      assertThat(sort(rows, keys, 0, PlanNode.Sort.NO_LIMIT, context))
-          .isEqualTo(rows.stream().sorted(createComparator(keys)).toList());
-      assertThat(context.getSpillFileCount() > 0).isEqualTo(spills);
     }
   }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.columnar.DataType;
 import dev.trivet.execution.OperatorDriver;
 import dev.trivet.execution.TestOperatorContext;
-import dev.trivet.execution.aggregation.Signature;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.PlanNode;
@@ -159,11 +158,12 @@ class WindowOperatorTest {
 
   private static void addCall(
       List<WindowCall> calls, Frame frame, String function, Column... arguments) {
-    Signature signature = WindowFunctions.resolve(function, Column.getTypes(List.of(arguments)));
+    DataType type =
+        WindowFunctions.resolve(function, Column.getTypes(List.of(arguments))).resultType();
     calls.add(
         new WindowCall(
-            new Column(COLUMNS.size() + calls.size(), function, signature.resultType()),
-            signature.function(),
+            new Column(COLUMNS.size() + calls.size(), function, type),
+            function,
             List.of(arguments),
             null,
             frame));

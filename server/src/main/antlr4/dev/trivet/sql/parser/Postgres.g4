@@ -11,16 +11,15 @@ script: statement? (';' statement?)* EOF;
 statement
   : query                                                                         #selectStatement
   | 'insert' 'into' qualifiedName nameList? query                                 #insert
-  | 'create' temporary? 'table' ifNotExists? qualifiedName
-    '(' tableElement (',' tableElement)* ')' onCommit? placement                  #createTable
-  | 'create' temporary? 'table' ifNotExists? qualifiedName nameList? onCommit?
-    before=placement 'as' query ('with' noData='no'? 'data')? after=placement     #createTableAs
-  | 'create' ('or' replace='replace')? temporary? 'view' qualifiedName nameList?
-    'as' query                                                                    #createView
+  | 'create' 'table' ifNotExists? qualifiedName
+    '(' tableElement (',' tableElement)* ')' placement                            #createTable
+  | 'create' 'table' ifNotExists? qualifiedName nameList? before=placement
+    'as' query ('with' noData='no'? 'data')? after=placement                      #createTableAs
+  | 'create' ('or' replace='replace')? 'view' qualifiedName nameList? 'as' query  #createView
   | 'create' 'index' ifNotExists? identifier? 'on' qualifiedName
     '(' orderItem (',' orderItem)* ')'                                            #createIndex
-  | 'alter' (view='view' | 'table') ifExists? 'only'? qualifiedName
-    (renaming | 'set' 'schema' identifier | alteration (',' alteration)*)         #alterTable
+  | 'alter' 'table' ifExists? 'only'? qualifiedName
+    (renaming | columnChange (',' columnChange)*)                                 #alterTable
   | 'drop' (view='view' | 'table') ifExists? qualifiedNames
     (cascade='cascade' | 'restrict')?                                             #dropRelation
   | 'truncate' 'table'? qualifiedNames (('restart' | 'continue') 'identity')?
@@ -31,32 +30,8 @@ statement
   | 'copy' (qualifiedName nameList? | '(' query ')')
     'to' ('stdout' | file=string) copyOptions                                     #copyTo
   | 'explain' (optionList | analyze='analyze'? 'verbose'?) statement              #explain
-  | accessStatement                                                               #access
   | sessionStatement                                                              #session
   ;
-
-accessStatement
-  : 'create' 'schema' ifNotExists?
-    (identifier | identifier? 'authorization' roleName)                           #createSchema
-  | 'alter' 'schema' identifier 'owner' 'to' roleName                             #alterSchema
-  | 'drop' 'schema' ifExists? identifiers (cascade='cascade' | 'restrict')?       #dropSchema
-  | ( granted='grant' (privileges | roles=identifiers) 'to' roleNames
-    | 'revoke' (privileges | roles=identifiers) 'from' roleNames ('cascade' | 'restrict')?
-    )                                                                             #grant
-  | 'reassign' 'owned' 'by' roleNames 'to' roleName                               #reassignOwned
-  | 'drop' 'owned' 'by' roleNames (cascade='cascade' | 'restrict')?               #dropOwned
-  ;
-
-privileges
-  : ('all' 'privileges'? | privilege (',' privilege)*) 'on'
-    ( 'table'? qualifiedNames
-    | (database='database' | ('all' allTables='tables' 'in')? 'schema') identifiers
-    )
-  ;
-
-privilege: 'select' | 'create' | 'references' | identifier;
-roleNames: roleName (',' roleName)*;
-roleName: 'group'? identifier | 'current_user' | 'current_role' | 'session_user';
 
 sessionStatement
   : ('begin' transactionWord? | 'start' 'transaction') transactionModes?          #begin
@@ -85,17 +60,14 @@ sessionStatement
   | 'drop' ('user' | 'role') ifExists? identifier (',' identifier)*               #dropUser
   ;
 
-temporary: ('local' | 'global')? ('temp' | 'temporary');
-onCommit: 'on' 'commit' ('preserve' 'rows' | drop='drop');
 ifExists: 'if' 'exists';
 ifNotExists: 'if' 'not' 'exists';
 columnDefinition: identifier typeName (notNull='not' 'null' | 'null' | collation)*;
 tableElement: columnDefinition | 'like' qualifiedName (('including' | 'excluding') label)*;
 renaming: 'rename' ('column'? oldName=identifier)? 'to' newName=identifier;
 
-alteration
-  : 'owner' 'to' roleName
-  | 'add' 'column'? ifNotExists? columnDefinition
+columnChange
+  : 'add' 'column'? ifNotExists? columnDefinition
   | 'drop' 'column'? ifExists? identifier (cascade='cascade' | 'restrict')?
   ;
 
@@ -150,7 +122,7 @@ query
     )
   ;
 
-withClause: 'with' recursive='recursive'? commonTable (',' commonTable)*;
+withClause: 'with' commonTable (',' commonTable)*;
 commonTable: identifier nameList? 'as' ('not'? 'materialized')? '(' query ')';
 setOperator: ('union' | 'except') quantifier?;
 intersectOperator: 'intersect' quantifier?;
@@ -332,7 +304,6 @@ string: STRING | ESCAPE_STRING | DOLLAR_STRING;
 
 qualifiedNames: qualifiedName (',' qualifiedName)*;
 qualifiedName: identifier ('.' label)*;
-identifiers: identifier (',' identifier)*;
 nameList: '(' identifier (',' identifier)* ')';
 identifier: IDENTIFIER | QUOTED_IDENTIFIER | unreservedKeyword | columnKeyword;
 functionName: IDENTIFIER | QUOTED_IDENTIFIER | unreservedKeyword | 'left' | 'right';
@@ -340,8 +311,6 @@ label: identifier | typeFunctionKeyword | reservedKeyword;
 
 unreservedKeyword
   : 'add' | 'column' | 'delete' | 'excluding' | 'including' | 'rename' | 'update'
-  | 'database' | 'grant' | 'owned' | 'owner' | 'privileges' | 'reassign' | 'revoke' | 'tables'
-  | 'global' | 'preserve' | 'temp' | 'temporary'
   | 'abort' | 'alter' | 'at' | 'begin' | 'by' | 'call' | 'cascade' | 'characteristics' | 'close'
   | 'commit' | 'committed' | 'continue' | 'copy' | 'csv' | 'cube' | 'current' | 'cursor' | 'data'
   | 'day' | 'deallocate' | 'declare' | 'delimiter' | 'discard' | 'distributed' | 'drop'
@@ -350,7 +319,7 @@ unreservedKeyword
   | 'insensitive' | 'insert' | 'isolation' | 'last' | 'level' | 'local' | 'materialized'
   | 'minute' | 'month' | 'move' | 'names' | 'next' | 'no' | 'nulls' | 'operator' | 'ordinality'
   | 'over' | 'partition' | 'password' | 'preceding' | 'prepare' | 'quote' | 'randomly' | 'range'
-  | 'read' | 'recursive' | 'release' | 'repeatable' | 'replace' | 'replicated' | 'reset' | 'restart'
+  | 'read' | 'release' | 'repeatable' | 'replace' | 'replicated' | 'reset' | 'restart'
   | 'restrict' | 'role' | 'rollback' | 'rollup' | 'rows' | 'savepoint' | 'schema' | 'scroll'
   | 'second' | 'serializable' | 'session' | 'set' | 'sets' | 'show' | 'sorted' | 'start' | 'stdin'
   | 'stdout' | 'ties' | 'transaction' | 'truncate' | 'unbounded' | 'uncommitted' | 'unknown'

@@ -35,13 +35,10 @@ final class FollowerProgress {
 
   LogAppender createAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    return addAppender(LogAppender.newLogAppenderDefault(hideMonitor(division), leader, follower));
-  }
-
-  LogAppender addAppender(LogAppender appender) {
-    String nodeId = appender.getFollowerId().toString();
-    appenders.put(nodeId, appender);
-    repliedNextIndexes.remove(nodeId);
+    LogAppender appender =
+        LogAppender.newLogAppenderDefault(hideMonitor(division), leader, follower);
+    appenders.put(follower.getId().toString(), appender);
+    repliedNextIndexes.remove(follower.getId().toString());
     return appender;
   }
 
@@ -183,7 +180,7 @@ final class FollowerProgress {
    * snapshot takes it to read the term. The appender is interrupted before the term changes, and
    * {@link RaftRpc} sends nothing from an interrupted thread, so it needs no lock.
    */
-  static RaftServer.Division hideMonitor(RaftServer.Division division) {
+  private static RaftServer.Division hideMonitor(RaftServer.Division division) {
     return Reflection.newProxy(
         RaftServer.Division.class,
         (_, method, arguments) -> {

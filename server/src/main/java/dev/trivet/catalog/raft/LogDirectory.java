@@ -1,45 +1,45 @@
 package dev.trivet.catalog.raft;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.storage.file.Checksums;
+import dev.trivet.io.Disk;
+import dev.trivet.io.IoAccount;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Properties;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The directory in which Ratis writes the log's segments. */
+/** The directory in which Ratis writes the log's segments, and the member's term and vote. */
 final class LogDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(LogDirectory.class);
   private static final String DIRECTORY_NAME = RaftMember.GROUP_DIRECTORY_NAME + "/current";
-  private static final int MAX_LENGTH_BYTES = 4;
-
-  /** The first byte of every entry. Testing it avoids a checksum at most offsets. */
-  private static final int TERM_FIELD_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
+  private static final String TERM_FILE_NAME = DIRECTORY_NAME + "/raft-meta";
 
   private final Disk disk;
-
-  @GuardedBy("this")
   private List<String> syncedNames = List.of();
+  private String syncedTermFile = "";
 
   LogDirectory(Disk disk) {
     this.disk = disk;
   }
 
   /**
-   * Returns the entries that Ratis would keep, in order, and truncates none. Throws if a later
-   * release has written one, or if an intact entry follows a corrupt one: a power loss tears only
-   * the end of the log, so that entry may have been acknowledged.
+   * Returns the entries of each segment up to its first corrupt one, in order, and truncates none.
+   * Throws if a later release has written one.
    */
   List<TermIndex> listEntries() throws IOException {
     List<TermIndex> entries = new ArrayList<>();
@@ -52,25 +52,19 @@ final class LogDirectory {
           });
     }
     entries.sort(Comparator.comparingLong(TermIndex::getIndex));
-    int intactCount = scanIntactEntries().size();
-    if (intactCount > entries.size()) {
-      throw new TrivetException(
-          SqlState.DATA_CORRUPTED,
-          "%d intact log entries follow a corrupt one".formatted(intactCount - entries.size()));
-    }
     return entries;
   }
 
-  /** Returns every entry whose checksum is right, wherever it lies in a segment. */
-  List<TermIndex> scanIntactEntries() throws IOException {
-    List<TermIndex> entries = new ArrayList<>();
-    for (String name : disk.list(DIRECTORY_NAME)) {
-      Path path = disk.getRoot().resolve(DIRECTORY_NAME, name);
-      if (LogSegmentPath.matchLogSegment(path) != null) {
-        scanSegment(Files.readAllBytes(path), entries);
-      }
+  /**
+   * Replaces an unreadable term file, which Ratis installs if its write fails. {@link RestartGuard}
+   * makes the loss of a vote, and of a term after the log's {@code lastTerm}, safe.
+   */
+  void repairTermFile(long lastTerm) throws IOException {
+    if (!disk.exists(TERM_FILE_NAME) || !hasTermAndVote(readTermFile(), lastTerm)) {
+      LOG.error("{} in {} is corrupt; using term {}", TERM_FILE_NAME, disk.getRoot(), lastTerm);
+      String contents = "term=" + lastTerm + "\nvotedFor=\n";
+      disk.replaceFile(TERM_FILE_NAME, contents.getBytes(ISO_8859_1), new IoAccount());
     }
-    return entries;
   }
 
   /** Makes the directories that Ratis has created at its start durable. */
@@ -81,15 +75,16 @@ final class LogDirectory {
 
   /**
    * Ratis syncs what it appends, but no creation, rename or truncation. This must precede every
-   * acknowledgment of an entry. It syncs only after such a change.
+   * acknowledgment of an entry, term or vote. It syncs only after such a change.
    */
-  @SuppressWarnings("GuardedBy") // The callback runs before the lock is released.
   synchronized void syncChanges() throws IOException {
+    String termFile = readTermFile();
     List<String> names = disk.list(DIRECTORY_NAME);
-    if (!names.equals(syncedNames)) {
+    if (!names.equals(syncedNames) || !termFile.equals(syncedTermFile)) {
       names.stream().filter(name -> !syncedNames.contains(name)).forEach(this::syncFileIfExists);
       disk.syncDirectory(DIRECTORY_NAME);
       syncedNames = names;
+      syncedTermFile = termFile;
     }
   }
 
@@ -104,25 +99,18 @@ final class LogDirectory {
     }
   }
 
-  /** A frame is a varint length, an entry, and the CRC32C of both. */
-  private static void scanSegment(byte[] bytes, List<TermIndex> entries) throws IOException {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    int start = 0;
-    while (start + MAX_LENGTH_BYTES + Integer.BYTES < bytes.length) {
-      int entryStart = start;
-      int length = 0;
-      do {
-        length |= (bytes[entryStart] & 0x7f) << (7 * (entryStart - start));
-      } while (bytes[entryStart++] < 0 && entryStart - start < MAX_LENGTH_BYTES);
-      int end = entryStart + length;
-      if (bytes[entryStart] == TERM_FIELD_TAG
-          && end + Integer.BYTES <= bytes.length
-          && buffer.getInt(end) == Checksums.compute(bytes, start, end - start)) {
-        entries.add(TermIndex.valueOf(LogEntryProto.parseFrom(buffer.slice(entryStart, length))));
-        start = end + Integer.BYTES;
-      } else {
-        start++;
-      }
+  private String readTermFile() throws IOException {
+    return Files.readString(disk.getRoot().resolve(TERM_FILE_NAME), ISO_8859_1);
+  }
+
+  private static boolean hasTermAndVote(String termFile, long minimumTerm) throws IOException {
+    Properties values = new Properties();
+    try {
+      values.load(new StringReader(termFile));
+      return Long.parseLong(values.getProperty("term", "")) >= minimumTerm
+          && values.containsKey("votedFor");
+    } catch (IllegalArgumentException _) {
+      return false;
     }
   }
 

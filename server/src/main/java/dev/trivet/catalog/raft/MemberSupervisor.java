@@ -2,15 +2,14 @@ package dev.trivet.catalog.raft;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.io.scheduling.IoAccount;
+import dev.trivet.io.Disk;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Transport;
 import dev.trivet.node.PeriodicTask;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -138,11 +137,10 @@ final class MemberSupervisor implements AutoCloseable {
   /** Returns null if the log is unreadable, or was cut short before {@code committedIndex}. */
   private @Nullable TermIndex findLastEntry(long committedIndex) {
     try {
-      return new LogDirectory(disk)
-          .scanIntactEntries().stream()
-              .max(Comparator.naturalOrder())
-              .filter(entry -> entry.getIndex() >= committedIndex)
-              .orElse(null);
+      List<TermIndex> entries = new LogDirectory(disk).listEntries();
+      return entries.isEmpty() || entries.getLast().getIndex() < committedIndex
+          ? null
+          : entries.getLast();
     } catch (IOException | RuntimeException _) {
       return null;
     }

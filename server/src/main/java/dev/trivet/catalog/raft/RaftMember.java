@@ -5,20 +5,23 @@ import dev.trivet.catalog.raft.RestartGuard.GetLogPosition;
 import dev.trivet.catalog.raft.RestartGuard.LogPosition;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.io.rpc.Request;
-import dev.trivet.io.rpc.Serialization;
-import dev.trivet.io.rpc.Transport;
+import dev.trivet.io.Request;
+import dev.trivet.io.Serialization;
+import dev.trivet.io.Transport;
 import dev.trivet.node.PeriodicTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -39,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 /** One member of the Raft group, and the requests that it serves as leader or follower. */
 final class RaftMember implements AutoCloseable {
   static final String DIRECTORY_NAME = "catalog";
-  static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
   static final String GROUP_DIRECTORY_NAME = DIRECTORY_NAME + "/" + GROUP_ID.getUuid();
 
   /** To the leader. CANNOT_CONNECT_NOW means that the entry was not appended. */
@@ -79,21 +82,15 @@ final class RaftMember implements AutoCloseable {
     stateMachine = new CatalogStateMachine(disk, logDirectory, followers::triggerHeartbeats);
     List<TermIndex> entries = logDirectory.listEntries();
     checkLogRange(entries, stateMachine.getStateMachineStorage());
-    MemberStateFile stateFile = new MemberStateFile(disk, memberIds);
-    stateFile.restoreRatisFiles(
-        (entries.isEmpty() ? stateMachine.getLastAppliedTermIndex() : entries.getLast()).getTerm());
-    rpc =
-        new RaftRpc(
-            transport, guard, followers, logDirectory, stateFile, stateMachine, requestTimeout);
+    if (!entries.isEmpty()) {
+      logDirectory.repairTermFile(entries.getLast().getTerm());
+    }
+    rpc = new RaftRpc(transport, guard, followers, logDirectory, stateMachine, requestTimeout);
     server = buildServer(disk, memberIds, electionTimeout);
     try {
       server.start();
       division = server.getDivision(GROUP_ID);
-      stateFile.checkMembers(
-          division.getRaftConf().getCurrentPeers().stream()
-              .map(peer -> peer.getId().toString())
-              .toList());
-      stateFile.attachStorage(division.getRaftStorage());
+      checkMembers(memberIds);
       logDirectory.syncParentDirectories();
     } catch (IOException | RuntimeException e) {
       server.close();
@@ -187,6 +184,19 @@ final class RaftMember implements AutoCloseable {
     } catch (TrivetException _) {
       Futures.checkInterrupted();
       return false;
+    }
+  }
+
+  private void checkMembers(List<String> memberIds) {
+    Set<String> storedIds =
+        division.getRaftConf().getCurrentPeers().stream()
+            .map(peer -> peer.getId().toString())
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (!storedIds.equals(Set.copyOf(memberIds))) {
+      throw new TrivetException(
+          SqlState.CONFIG_FILE_ERROR,
+          "coordinators = %s; expected %s, with which the catalog was created"
+              .formatted(memberIds, storedIds));
     }
   }
 

@@ -3,8 +3,8 @@ package dev.trivet.catalog.raft;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
-import dev.trivet.io.rpc.Request;
-import dev.trivet.io.rpc.Transport;
+import dev.trivet.io.Request;
+import dev.trivet.io.Transport;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
@@ -62,28 +62,24 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   private final Duration timeout;
   private final FollowerProgress followers;
   private final LogDirectory logDirectory;
-  private final MemberStateFile stateFile;
   private final CatalogStateMachine stateMachine;
   private final Object appendLock = new Object();
   private final AtomicInteger writeCount = new AtomicInteger();
-  private volatile long votesAllowedNanos;
+  private volatile long votesAllowedNanos = System.nanoTime();
 
   RaftRpc(
       Transport transport,
       RestartGuard guard,
       FollowerProgress followers,
       LogDirectory logDirectory,
-      MemberStateFile stateFile,
       CatalogStateMachine stateMachine,
       Duration timeout) {
     this.logDirectory = logDirectory;
-    this.stateFile = stateFile;
     this.stateMachine = stateMachine;
     this.followers = followers;
     this.transport = transport;
     this.guard = guard;
     this.timeout = timeout;
-    votesAllowedNanos = transport.getClock().getNanoTime();
   }
 
   /** Starts passing incoming messages to {@code server}. */
@@ -107,7 +103,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     try {
       checkCandidate(request);
-      stateFile.saveState();
+      logDirectory.syncChanges();
     } catch (TrivetException e) {
       throw toIoException(e);
     }
@@ -227,14 +223,14 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
     if (writeCount.get() == 0) {
       return false;
     }
-    votesAllowedNanos = transport.getClock().getNanoTime() + timeout.toNanos() / 2;
+    votesAllowedNanos = System.nanoTime() + timeout.toNanos() / 2;
     return true;
   }
 
   /** An election that skips the pre-vote follows a leader's exit, so it is never delayed. */
   private void checkCandidate(RequestVoteRequestProto request) {
     guard.checkCandidate(request);
-    if (request.getPreVote() && transport.getClock().getNanoTime() - votesAllowedNanos < 0) {
+    if (request.getPreVote() && System.nanoTime() - votesAllowedNanos < 0) {
       throw new TrivetException(
           SqlState.CANNOT_CONNECT_NOW, transport.getNodeId() + " still has a leader");
     }
@@ -250,7 +246,6 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
     try {
       byte[] reply = dispatchMessage(server, message).toByteArray();
       logDirectory.syncChanges();
-      stateFile.saveState();
       return reply;
     } catch (CorruptedFileException e) {
       throw new TrivetException(SqlState.DATA_CORRUPTED, e.toString(), e);

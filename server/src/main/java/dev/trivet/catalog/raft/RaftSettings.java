@@ -32,8 +32,8 @@ final class RaftSettings {
     setTimeouts(properties, electionTimeout);
     setLogLimits(properties);
     if (memberCount > 1) {
-      // A power loss can tear the last entry of every member at once, so the entries before it
-      // must be kept. A log that is cut short is an old disk, which RestartGuard makes safe.
+      // A power loss can tear the last entry of every member at once, so the entries before a bad
+      // one must be kept. A log that is cut short is an old disk, which RestartGuard makes safe.
       RaftServerConfigKeys.Log.setCorruptionPolicy(properties, CorruptionPolicy.WARN_AND_RETURN);
     }
     return properties;

@@ -2,8 +2,8 @@ package dev.trivet.catalog.raft;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.io.scheduling.IoAccount;
+import dev.trivet.io.Disk;
+import dev.trivet.io.IoAccount;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;

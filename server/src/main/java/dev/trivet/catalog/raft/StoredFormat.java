@@ -2,7 +2,7 @@ package dev.trivet.catalog.raft;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.rpc.Serialization;
+import dev.trivet.io.Serialization;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -11,7 +11,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 /** The bytes of log entries and snapshots: a format version, a checksum, and the Smile record. */
 final class StoredFormat {
   /** Increase it with any change to a record that an entry or a snapshot contains. */
-  private static final int VERSION = 5;
+  private static final int VERSION = 4;
 
   /** Later versions only add changes, and components that may be absent. */
   private static final int OLDEST_VERSION = 1;

@@ -1,6 +1,6 @@
 package dev.trivet.coordinator.admission;
 
-import dev.trivet.io.rpc.Request;
+import dev.trivet.io.Request;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.trivet.coordinator.admission;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.admission.AdmissionMessages.Claim;
@@ -9,8 +8,8 @@ import dev.trivet.coordinator.admission.AdmissionMessages.Report;
 import dev.trivet.coordinator.admission.AdmissionMessages.RequestReport;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.io.scheduling.Priority;
+import dev.trivet.io.Priority;
+import dev.trivet.io.Transport;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.PeriodicTask;
 import java.time.Duration;
@@ -79,9 +78,7 @@ public final class AdmissionService implements AutoCloseable {
   private final NodeConfig.Timing timing;
   private final PeriodicTask reports;
   private final Map<Long, Ticket> tickets = new ConcurrentHashMap<>();
-
-  @GuardedBy("this")
-  private final AdmissionTable table;
+  private final AdmissionTable table; // Guarded by this.
 
   // Used only by the thread of the reports.
   private long sequenceNumber;
@@ -135,9 +132,9 @@ public final class AdmissionService implements AutoCloseable {
     return ticket;
   }
 
-  /** Returns the summary as of the latest reports, without a call. */
-  public synchronized AdmissionSummary getSummary() {
-    return table.getSummary();
+  /** Returns the load as of the latest reports, without a call. */
+  public synchronized ClusterLoad getLoad() {
+    return table.getLoad();
   }
 
   @Override

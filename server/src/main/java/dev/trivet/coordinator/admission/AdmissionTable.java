@@ -36,9 +36,6 @@ final class AdmissionTable {
   /** Beyond this multiple of its prediction, a query ages only from when it was last served. */
   private static final double MAX_OVERRUN_FACTOR = 4;
 
-  /** This part of a query, in which it builds its tables, may overlap the end of a competitor. */
-  private static final double OVERLAP_FRACTION = 0.25;
-
   private static final class Entry {
     final long queryId;
     final String coordinatorId;
@@ -71,19 +68,10 @@ final class AdmissionTable {
       if (demand.sharesFairly()) {
         return AGING_RATE * arrivalSeconds;
       }
-      return getRemainingSeconds() + AGING_RATE * (arrivalSeconds + servedSeconds);
-    }
-
-    double getRemainingSeconds() {
-      return Math.max(
-          demand.predictedSeconds() - servedSeconds, MIN_REMAINING_FRACTION * servedSeconds);
-    }
-
-    /** Two such queries gain nothing together, and shrink each other's exchange blocks. */
-    boolean competesWith(Entry ahead) {
-      return demand.isLimitedByExchanges()
-          && ahead.demand.isLimitedByExchanges()
-          && ahead.getRemainingSeconds() > OVERLAP_FRACTION * demand.predictedSeconds();
+      double remainingSeconds =
+          Math.max(
+              demand.predictedSeconds() - servedSeconds, MIN_REMAINING_FRACTION * servedSeconds);
+      return remainingSeconds + AGING_RATE * (arrivalSeconds + servedSeconds);
     }
   }
 
@@ -174,8 +162,8 @@ final class AdmissionTable {
             .count();
   }
 
-  AdmissionSummary getSummary() {
-    return new AdmissionSummary(
+  ClusterLoad getLoad() {
+    return new ClusterLoad(
         (int) streamRunningEntries().count(),
         (int) streamEntries().filter(entry -> !entry.isAdmitted).count(),
         getFreeMemoryFraction(),
@@ -186,28 +174,25 @@ final class AdmissionTable {
   private Set<String> admitQueries(List<Entry> ordered) {
     Set<String> changedIds = new HashSet<>();
     long runningCount = ordered.stream().filter(entry -> entry.isAdmitted).count();
-    List<Entry> ahead = new ArrayList<>();
+    int aheadCount = 0;
     for (Entry entry : ordered) {
       if (!entry.isAdmitted) {
-        if (runningCount >= MAX_RUNNING_COUNT || !canAdmit(entry, ahead)) {
+        if (runningCount >= MAX_RUNNING_COUNT || !canAdmit(entry.demand, aheadCount)) {
           break;
         }
         entry.isAdmitted = true;
         runningCount++;
         changedIds.add(entry.coordinatorId);
       }
-      ahead.add(entry);
+      aheadCount++;
     }
     return changedIds;
   }
 
-  private boolean canAdmit(Entry entry, List<Entry> ahead) {
-    Demand demand = entry.demand;
+  private boolean canAdmit(Demand demand, int aheadCount) {
     return demand.fitsInHeadroom()
         || (demand.memoryFraction() <= getFreeMemoryFraction()
-            && (demand.sharesFairly()
-                || (ahead.size() < MAX_AHEAD_COUNT
-                    && ahead.stream().noneMatch(entry::competesWith))));
+            && (demand.sharesFairly() || aheadCount < MAX_AHEAD_COUNT));
   }
 
   private double getFreeMemoryFraction() {

@@ -15,16 +15,8 @@ public record Demand(
 
   private static final double MAX_SMALL_SECONDS = 1;
 
-  /** The part of its time for which a query must use the links for its messages to matter. */
-  private static final double MIN_EXCHANGE_FRACTION = 0.1;
-
   public Demand {
     memoryFraction = Math.min(1, memoryFraction);
-  }
-
-  boolean isLimitedByExchanges() {
-    return work.getBottleneck() != Work.Resource.DISK
-        && work.getNetworkSeconds() > MIN_EXCHANGE_FRACTION * predictedSeconds;
   }
 
   /** Returns whether the query is admitted apart from the others, and reserves no memory. */

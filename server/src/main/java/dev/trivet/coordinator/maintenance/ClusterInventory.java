@@ -1,15 +1,14 @@
 package dev.trivet.coordinator.maintenance;
 
-import dev.trivet.catalog.Placement;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.coordinator.membership.WorkerStatus;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.storage.table.BucketSet;
-import dev.trivet.storage.table.CatalogHistory;
-import dev.trivet.storage.table.StorageMessages.Inventory;
-import dev.trivet.storage.table.StorageMessages.ListInventory;
-import dev.trivet.storage.table.StorageMessages.LoadInventory;
+import dev.trivet.io.Transport;
+import dev.trivet.storage.BucketSet;
+import dev.trivet.storage.CatalogHistory;
+import dev.trivet.storage.StorageMessages.Inventory;
+import dev.trivet.storage.StorageMessages.ListInventory;
+import dev.trivet.storage.StorageMessages.LoadInventory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The intact rowsets on the workers that answered.
+ * The intact sections on the workers that answered.
  *
  * @param loadsByNode by node id and then by load id; an unsealed load has no buckets
  * @param replies by node id
@@ -41,8 +40,8 @@ record ClusterInventory(
     return new ClusterInventory(loadsByNode, replies);
   }
 
-  /** Returns this inventory without the rowsets of {@code nodeIds}. */
-  ClusterInventory excludeRowsets(List<String> nodeIds) {
+  /** Returns this inventory without the sections of {@code nodeIds}. */
+  ClusterInventory excludeSections(List<String> nodeIds) {
     Map<String, Map<Long, BucketSet>> remaining = new TreeMap<>(loadsByNode);
     nodeIds.forEach(remaining::remove);
     return new ClusterInventory(remaining, replies);
@@ -56,7 +55,7 @@ record ClusterInventory(
     return loadsByNode.getOrDefault(nodeId, Map.of()).getOrDefault(loadId, NO_BUCKETS);
   }
 
-  /** Returns the workers that store each of the load's rowsets, by bucket. */
+  /** Returns the workers that store each of the load's sections, by bucket. */
   Map<Integer, List<String>> getHolders(long loadId) {
     Map<Integer, List<String>> holders = new HashMap<>();
     loadsByNode.forEach(
@@ -76,19 +75,6 @@ record ClusterInventory(
                     || !findForeignLoads(reply.getKey(), history).isEmpty())
         .map(Map.Entry::getKey)
         .toList();
-  }
-
-  /** Returns the rowset size of a load that would fill the disks of one of the workers. */
-  long computeFreeRowsetBytes(Placement placement) {
-    Map<String, Long> bucketCounts =
-        placement.replicas().stream()
-            .flatMap(List::stream)
-            .collect(Collectors.groupingBy(nodeId -> nodeId, Collectors.counting()));
-    return replies.entrySet().stream()
-        .mapToLong(
-            reply -> reply.getValue().freeBytes() / bucketCounts.getOrDefault(reply.getKey(), 1L))
-        .min()
-        .orElse(0);
   }
 
   Set<Long> findFormat1Loads() {

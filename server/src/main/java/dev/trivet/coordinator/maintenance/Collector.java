@@ -10,16 +10,16 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.io.Futures;
-import dev.trivet.io.rpc.Request;
-import dev.trivet.io.rpc.Transport;
+import dev.trivet.io.Request;
+import dev.trivet.io.Transport;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeConfig;
-import dev.trivet.storage.table.BucketSet;
-import dev.trivet.storage.table.ReplicaMap;
-import dev.trivet.storage.table.StorageMessages.DeleteLoads;
-import dev.trivet.storage.table.StorageMessages.DeleteRowsets;
-import dev.trivet.storage.table.StorageMessages.DiscardStagedRows;
-import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.BucketSet;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StorageMessages.DeleteLoads;
+import dev.trivet.storage.StorageMessages.DeleteSections;
+import dev.trivet.storage.StorageMessages.DiscardStagedRows;
+import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,8 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Aborts the loads and drops the temporary schemas that no coordinator knows, and deletes the files
- * that nothing can read.
+ * Aborts the loads that no coordinator drives, and deletes the files that nothing can read.
  *
  * <p>It deletes by a <em>horizon</em>: a state that was read from a quorum, apart from the loads
  * that older snapshots on any coordinator report. A load that began by then and is neither running
@@ -39,14 +38,10 @@ import org.jspecify.annotations.Nullable;
  * history, and it is left alone.
  */
 final class Collector {
-  /**
-   * Asks a coordinator about its snapshots before {@code version}, its running loads and its
-   * temporary schemas.
-   */
-  record GetActivity(long version, List<Long> runningLoadIds, List<String> schemaNames)
-      implements Request<Activity> {}
+  /** Asks a coordinator about its snapshots before {@code version}, and about its running loads. */
+  record GetActivity(long version, List<Long> runningLoadIds) implements Request<Activity> {}
 
-  record Activity(Summary leases, List<Long> abandonedLoadIds, List<String> abandonedSchemaNames) {}
+  record Activity(Summary leases, List<Long> abandonedLoadIds) {}
 
   private final Node node;
   private final Transport transport;
@@ -89,7 +84,7 @@ final class Collector {
     pendingHorizon = null;
     Set<Long> leasedIds = findOutdatedLoads(leases, horizon);
     deleteLoads(horizon, inventory, leasedIds);
-    deleteSurplusRowsets(horizon, current, inventory, leasedIds);
+    deleteSurplusSections(horizon, current, inventory, leasedIds);
     return horizon.version() == current.version() && leasedIds.isEmpty();
   }
 
@@ -106,34 +101,24 @@ final class Collector {
     return loadIds;
   }
 
-  /** Removes abandoned loads and schemas, and returns the leases of all coordinators. */
+  /** Aborts abandoned loads, and returns the leases of all coordinators. */
   private Summary pollCoordinators(CatalogState current) {
     NodeConfig config = node.getConfig();
     Summary leases = Summary.NONE;
     List<Long> abandonedIds = new ArrayList<>();
-    List<String> abandonedNames = new ArrayList<>();
     for (String coordinatorId : config.getCoordinatorIds()) {
       List<Long> runningIds =
           current.runningLoads().values().stream()
               .filter(load -> load.coordinatorId().equals(coordinatorId))
               .map(LoadRecord::loadId)
               .toList();
-      List<String> schemaNames =
-          current.schemas().definitions().entrySet().stream()
-              .filter(schema -> coordinatorId.equals(schema.getValue().coordinatorId()))
-              .map(Map.Entry::getKey)
-              .toList();
       Activity activity =
-          fetchActivity(coordinatorId, new GetActivity(current.version(), runningIds, schemaNames));
+          fetchActivity(coordinatorId, new GetActivity(current.version(), runningIds));
       leases = leases.merge(activity.leases);
       abandonedIds.addAll(activity.abandonedLoadIds);
-      abandonedNames.addAll(activity.abandonedSchemaNames);
     }
-    if (!abandonedIds.isEmpty() || !abandonedNames.isEmpty()) {
-      catalog.commitChanges(
-          List.of(
-              new Change.AbortLoads(abandonedIds),
-              new Change.DropTemporarySchemas(abandonedNames)));
+    if (!abandonedIds.isEmpty()) {
+      catalog.commitChanges(List.of(new Change.AbortLoads(abandonedIds)));
     }
     return leases;
   }
@@ -151,8 +136,8 @@ final class Collector {
       long nowNanos = node.getClock().getNanoTime();
       long silentNanos = nowNanos - silentSinceNanos.computeIfAbsent(coordinatorId, _ -> nowNanos);
       return silentNanos < timing.leaseTimeout().toNanos()
-          ? new Activity(Summary.UNKNOWN, List.of(), List.of())
-          : new Activity(Summary.NONE, request.runningLoadIds, request.schemaNames);
+          ? new Activity(Summary.UNKNOWN, List.of())
+          : new Activity(Summary.NONE, request.runningLoadIds);
     }
   }
 
@@ -196,7 +181,7 @@ final class Collector {
   }
 
   /** Deletes a third copy only while both recorded copies are known to be intact. */
-  private void deleteSurplusRowsets(
+  private void deleteSurplusSections(
       CatalogState horizon, CatalogState current, ClusterInventory inventory, Set<Long> leasedIds) {
     Map<Long, StoredLoad> currentLoads = current.getStoredLoads();
     for (StoredLoad load : horizon.getStoredLoads().values()) {
@@ -204,11 +189,11 @@ final class Collector {
       if (load.equals(currentLoads.get(load.loadId()))
           && !leasedIds.contains(load.loadId())
           && settledVersions.getOrDefault(load.loadId(), Long.MAX_VALUE) <= horizon.version()) {
-        Map<String, DeleteRowsets> requests = new HashMap<>();
+        Map<String, DeleteSections> requests = new HashMap<>();
         for (String nodeId : inventory.getNodeIds()) {
           BucketSet surplus = findSurplus(nodeId, load, current, inventory);
           if (surplus.stream().findAny().isPresent()) {
-            requests.put(nodeId, new DeleteRowsets(load.loadId(), surplus));
+            requests.put(nodeId, new DeleteSections(load.loadId(), surplus));
           }
         }
         WorkerReplies.callWorkers(transport, membership, requests);

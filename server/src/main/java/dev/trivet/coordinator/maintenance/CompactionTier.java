@@ -1,11 +1,11 @@
 package dev.trivet.coordinator.maintenance;
 
-import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.StoredLoad;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * The loads that one {@link Compactor} merges, by the mean size of their rowsets. Only loads of
+ * The loads that one {@link Compactor} merges, by the mean size of their sections. Only loads of
  * similar size merge, so a row is rewritten a logarithmic number of times.
  */
 enum CompactionTier {
@@ -13,7 +13,7 @@ enum CompactionTier {
   SMALL(2 << 20),
 
   /**
-   * Merges that take minutes. In a larger rowset, a typical column is already ten times as long as
+   * Merges that take minutes. In a larger section, a typical column is already ten times as long as
    * what a rotating disk reads in the time of a seek.
    */
   LARGE(256 << 20);
@@ -21,26 +21,24 @@ enum CompactionTier {
   static final int MIN_SOURCE_COUNT = 8;
   private static final int MAX_SOURCE_COUNT = 256;
 
-  private final long maxRowsetBytes;
+  private final long maxSectionBytes;
 
-  CompactionTier(long maxRowsetBytes) {
-    this.maxRowsetBytes = maxRowsetBytes;
+  CompactionTier(long maxSectionBytes) {
+    this.maxSectionBytes = maxSectionBytes;
   }
 
   static CompactionTier findTier(StoredLoad load) {
-    return load.getRowsetBytes() <= SMALL.maxRowsetBytes ? SMALL : LARGE;
+    return load.getSectionBytes() <= SMALL.maxSectionBytes ? SMALL : LARGE;
   }
 
   /**
    * Returns the loads to merge: the smallest ones, if none of them outweighs all the others.
    * Otherwise, if the table {@code isQuiet}, all tiny ones.
-   *
-   * @param freeRowsetBytes the rowset size that would fill a worker's disks
    */
-  List<StoredLoad> chooseSources(List<StoredLoad> loads, boolean isQuiet, long freeRowsetBytes) {
+  List<StoredLoad> chooseSources(List<StoredLoad> loads, boolean isQuiet) {
     List<StoredLoad> candidates =
         loads.stream()
-            .filter(load -> findTier(load) == this && load.getRowsetBytes() <= maxRowsetBytes)
+            .filter(load -> findTier(load) == this && load.getSectionBytes() <= maxSectionBytes)
             .toList();
     List<StoredLoad> smallest =
         candidates.stream()
@@ -48,7 +46,7 @@ enum CompactionTier {
             .limit(MAX_SOURCE_COUNT)
             .toList();
     for (int count = smallest.size(); count >= MIN_SOURCE_COUNT; count--) {
-      if (canMerge(smallest.subList(0, count), freeRowsetBytes)) {
+      if (canMerge(smallest.subList(0, count))) {
         return smallest.subList(0, count);
       }
     }
@@ -57,15 +55,11 @@ enum CompactionTier {
     return isQuiet && tiny.size() > 1 ? tiny : List.of();
   }
 
-  /**
-   * The limits on the total size bound the time of one merge, and leave half of the free space to
-   * loads and spills. Small merges continue beside a full worker, on substitutes.
-   */
-  private boolean canMerge(List<StoredLoad> sources, long freeRowsetBytes) {
-    long rowsetBytes = sources.stream().mapToLong(StoredLoad::getRowsetBytes).sum();
+  /** The limit on the total size bounds the time and the temporary space of one merge. */
+  private boolean canMerge(List<StoredLoad> sources) {
     return 2 * sources.getLast().rowCount()
             <= sources.stream().mapToLong(StoredLoad::rowCount).sum()
-        && rowsetBytes <= MIN_SOURCE_COUNT * maxRowsetBytes
-        && (this == SMALL || rowsetBytes <= freeRowsetBytes / 2);
+        && sources.stream().mapToLong(StoredLoad::getSectionBytes).sum()
+            <= MIN_SOURCE_COUNT * maxSectionBytes;
   }
 }

@@ -8,8 +8,8 @@ import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.io.Transport;
+import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -61,7 +61,7 @@ final class Compactor {
    * Compacts each table once. The snapshot's lease keeps the sources on disk, so the large tier
    * stops after one table, and goes on in the round that its commit causes.
    */
-  void compactTables(CatalogSnapshot snapshot, Set<Long> format1LoadIds, long freeRowsetBytes) {
+  void compactTables(CatalogSnapshot snapshot, Set<Long> format1LoadIds) {
     observations
         .keySet()
         .retainAll(snapshot.getTables().stream().map(Table::id).collect(Collectors.toSet()));
@@ -71,7 +71,7 @@ final class Compactor {
       long startNanos = clock.getNanoTime();
       try {
         if (!retryNanosByTable.containsKey(table.id())
-            && compactTable(snapshot, table, format1LoadIds, freeRowsetBytes)
+            && compactTable(snapshot, table, format1LoadIds)
             && tier == CompactionTier.LARGE) {
           break;
         }
@@ -94,8 +94,7 @@ final class Compactor {
    * For rows and for deletions, runs at most one merge and rewrites at most one outdated load.
    * Returns whether it did any.
    */
-  private boolean compactTable(
-      CatalogSnapshot snapshot, Table table, Set<Long> format1LoadIds, long freeRowsetBytes) {
+  private boolean compactTable(CatalogSnapshot snapshot, Table table, Set<Long> format1LoadIds) {
     boolean isQuiet = isQuiet(table);
     int bucketCount = snapshot.getPlacement().getBucketCount();
     Predicate<StoredLoad> isOutdated =
@@ -107,13 +106,13 @@ final class Compactor {
     boolean mergedRows =
         compactLoads(
             table.loads(),
-            tier.chooseSources(table.loads(), isQuiet, freeRowsetBytes),
+            tier.chooseSources(table.loads(), isQuiet),
             isOutdated,
             sources -> merger.mergeRows(table, sources));
     boolean mergedDeletions =
         compactLoads(
             table.deletionLoads(),
-            chooseDeletionSources(table, isQuiet, freeRowsetBytes),
+            chooseDeletionSources(table, isQuiet),
             isOutdated,
             sources -> merger.mergeDeletions(table, sources));
     return mergedRows || mergedDeletions;
@@ -140,8 +139,7 @@ final class Compactor {
    * Chooses among those of one load, so that a merge keeps no unrelated words for as long as that
    * lives.
    */
-  private List<StoredLoad> chooseDeletionSources(
-      Table table, boolean isQuiet, long freeRowsetBytes) {
+  private List<StoredLoad> chooseDeletionSources(Table table, boolean isQuiet) {
     return table.loads().stream()
         .map(load -> Set.copyOf(load.deletions().loadIds()))
         .filter(ids -> ids.size() > 1)
@@ -152,8 +150,7 @@ final class Compactor {
                     table.deletionLoads().stream()
                         .filter(load -> ids.contains(load.loadId()))
                         .toList(),
-                    isQuiet,
-                    freeRowsetBytes))
+                    isQuiet))
         .max(Comparator.comparingInt(List::size))
         .orElse(List.of());
   }

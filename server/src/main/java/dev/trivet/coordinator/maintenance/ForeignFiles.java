@@ -7,9 +7,10 @@ import dev.trivet.catalog.Change;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.storage.table.CatalogHistory;
-import dev.trivet.storage.table.StorageMessages.ReleaseForeignFiles;
+import dev.trivet.io.Clock;
+import dev.trivet.io.Transport;
+import dev.trivet.storage.CatalogHistory;
+import dev.trivet.storage.StorageMessages.ReleaseForeignFiles;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -52,7 +53,7 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
       throw errors.values().iterator().next();
     }
     while (!Collections.disjoint(readState().foreignNodeIds(), requests.keySet())) {
-      transport.getClock().sleep(POLL_INTERVAL);
+      Clock.getSystemClock().sleep(POLL_INTERVAL);
       requests.keySet().removeIf(nodeId -> !membership.isUp(nodeId));
     }
   }

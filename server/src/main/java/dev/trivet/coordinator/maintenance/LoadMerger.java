@@ -11,13 +11,13 @@ import dev.trivet.coordinator.transaction.CompactionBarrier;
 import dev.trivet.coordinator.transaction.LoadReplicas;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.io.Clock;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.storage.table.Deletions;
-import dev.trivet.storage.table.HiddenColumn;
-import dev.trivet.storage.table.StoredColumns;
-import dev.trivet.storage.table.StoredLoad;
-import dev.trivet.storage.table.TableLayout;
-import dev.trivet.storage.table.TableVersion;
+import dev.trivet.io.Transport;
+import dev.trivet.storage.Deletions;
+import dev.trivet.storage.HiddenColumn;
+import dev.trivet.storage.StoredColumns;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.TableVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -138,13 +138,10 @@ record LoadMerger(
               Table.createEmpty(source.tableId(), source.tableName(), layout),
               loadId,
               LoadReplicas.chooseNodes(membership, placement, source.tableName()));
-      boolean usesLinks =
-          source.loads().stream()
-              .anyMatch(load -> !placement.isPlaced(load, snapshot.getState().getReplicaMap(load)));
       replicas.compactRows(
           source,
           membership.getUpWorkers().stream()
-              .mapToDouble(worker -> MoveThrottle.getBytesPerSecond(worker, usesLinks))
+              .mapToDouble(MoveThrottle::getBytesPerSecond)
               .min()
               .orElseThrow());
     }

@@ -16,8 +16,8 @@ import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeState;
 import dev.trivet.node.PeriodicTask;
-import dev.trivet.storage.table.CatalogHistory;
-import dev.trivet.storage.table.StorageMessages.RecordHistory;
+import dev.trivet.storage.CatalogHistory;
+import dev.trivet.storage.StorageMessages.RecordHistory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class Maintenance implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
 
-  /** Only a worker's inventory tells of a corrupt rowset, so rounds also run without a cause. */
+  /** Only a worker's inventory tells of a corrupt section, so rounds also run without a cause. */
   private static final int MAX_SKIPPED_ROUNDS = 10;
 
   /** A round that left nothing to do need not repeat until one of these changes. */
@@ -40,7 +40,6 @@ public final class Maintenance implements AutoCloseable {
 
   private final Node node;
   private final RaftCatalog catalog;
-  private final RollbackGuard rollbackGuard;
   private final Membership membership;
 
   private final int workerCount;
@@ -54,7 +53,6 @@ public final class Maintenance implements AutoCloseable {
   private final List<PeriodicTask> compactions = new ArrayList<>();
 
   private volatile Set<Long> format1LoadIds = Set.of();
-  private volatile long freeRowsetBytes;
 
   private @Nullable Leadership leadership;
 
@@ -62,14 +60,12 @@ public final class Maintenance implements AutoCloseable {
   public Maintenance(
       Node node,
       RaftCatalog catalog,
-      RollbackGuard rollbackGuard,
       Membership membership,
       Transactions transactions,
       int workerCount,
       Supplier<User> createAdmin) {
     this.node = node;
     this.catalog = catalog;
-    this.rollbackGuard = rollbackGuard;
     this.membership = membership;
 
     this.workerCount = workerCount;
@@ -80,8 +76,7 @@ public final class Maintenance implements AutoCloseable {
             request ->
                 new Activity(
                     catalog.getLeases().summarizeBefore(request.version()),
-                    transactions.findAbandonedLoads(request.runningLoadIds()),
-                    transactions.getTemporarySchemas().findAbandonedNames(request.schemaNames())));
+                    transactions.findAbandonedLoads(request.runningLoadIds())));
     for (CompactionTier tier : CompactionTier.values()) {
       Compactor compactor =
           new Compactor(
@@ -105,7 +100,7 @@ public final class Maintenance implements AutoCloseable {
   private void compactTables(Compactor compactor) {
     if (catalog.isLeader()) {
       try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
-        compactor.compactTables(snapshot, format1LoadIds, freeRowsetBytes);
+        compactor.compactTables(snapshot, format1LoadIds);
       }
     }
   }
@@ -130,9 +125,6 @@ public final class Maintenance implements AutoCloseable {
         leadership = new Leadership();
       }
       leadership.runRound();
-    } else if (catalog.getLocalState().placement() != null) {
-      // The workers may be down by this coordinator's first statement.
-      var _ = rollbackGuard.findRefusal();
     }
   }
 
@@ -221,24 +213,22 @@ public final class Maintenance implements AutoCloseable {
       }
     }
 
-    /** The inventory follows the snapshot, so it shows every committed rowset that is intact. */
+    /** The inventory follows the snapshot, so it shows every committed section that is intact. */
     private boolean reconcileWorkers(List<WorkerStatus> workers) {
       try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
         ClusterInventory inventory = fetchInventory(workers);
         CatalogState checked = foreignFiles.recordWorkers(inventory);
-        boolean mayBeBehind = checked.isBehind() || rollbackGuard.findRefusal().isPresent();
         Set<Long> repairingIds = repairer.repairLoads(snapshot, inventory, workers);
-        if (mayBeBehind) {
+        if (checked.isBehind()) {
           return false;
         }
         distributeHistory(checked, inventory);
         boolean isCollected =
             collector.collectGarbage(
                 snapshot.getState(),
-                inventory.excludeRowsets(checked.foreignNodeIds()),
+                inventory.excludeSections(checked.foreignNodeIds()),
                 repairingIds);
-        // Also during repair: a merge goes straight to the preferred replicas, and replaces many
-        // small copies.
+        // Also during repair: a merge goes straight to the homes, and replaces many small copies.
         // With two workers away, a source may be unreadable.
         if (snapshot.getPlacement().replicas().stream()
                 .flatMap(List::stream)
@@ -247,7 +237,6 @@ public final class Maintenance implements AutoCloseable {
                 .count()
             < snapshot.getPlacement().getReplicaCount()) {
           format1LoadIds = inventory.findFormat1Loads();
-          freeRowsetBytes = inventory.computeFreeRowsetBytes(snapshot.getPlacement());
           compactions.forEach(PeriodicTask::trigger);
         }
         return repairingIds.isEmpty()

@@ -2,14 +2,14 @@ package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Clock;
-import dev.trivet.io.calibration.NodeRates;
+import dev.trivet.io.NodeRates;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Limits the rate at which each worker sends and receives rowsets that already have two copies.
+ * Limits the rate at which each worker sends and receives sections that already have two copies.
  * Small steps also keep a round short, so the repair of a lost copy never waits long for a move.
  */
 final class MoveThrottle {
@@ -30,18 +30,14 @@ final class MoveThrottle {
     windowNanos = window.toNanos();
   }
 
-  static double getBytesPerSecond(WorkerStatus worker, boolean usesLink) {
+  static double getBytesPerSecond(WorkerStatus worker) {
     NodeRates rates = worker.rates();
-    double diskRate = rates.getTotalDiskBytesPerSecond();
-    double lowerRate = usesLink ? Math.min(diskRate, rates.linkBytesPerSecond()) : diskRate;
+    double lowerRate = Math.min(rates.getTotalDiskBytesPerSecond(), rates.linkBytesPerSecond());
     return Math.max(MIN_BYTES_PER_SECOND, RATE_FRACTION * lowerRate);
   }
 
   void updateRates(List<WorkerStatus> workers) {
-    workers.forEach(
-        worker ->
-            bytesPerSecond.put(
-                worker.getNodeId(), getBytesPerSecond(worker, /* usesLink= */ true)));
+    workers.forEach(worker -> bytesPerSecond.put(worker.getNodeId(), getBytesPerSecond(worker)));
   }
 
   /** Charges {@code bytes} to each of {@code nodeIds}, or returns false if one of them is busy. */

@@ -2,10 +2,10 @@ package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.ReplicaMaps;
-import dev.trivet.storage.table.ReplicaMap;
-import dev.trivet.storage.table.StorageMessages.CopyRowsets;
-import dev.trivet.storage.table.StorageMessages.RowsetSource;
-import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StorageMessages.CopySections;
+import dev.trivet.storage.StorageMessages.SectionSource;
+import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * The copies that bring one load to its placement. A worker that is down but not yet replaced keeps
- * the rowsets that it has, so a restart moves no data.
+ * the sections that it has, so a restart moves no data.
  */
 final class RepairPlan {
   private final StoredLoad load;
@@ -26,7 +26,7 @@ final class RepairPlan {
   private final Placement placement;
   private final List<List<String>> currentReplicas;
   private final Map<Integer, List<String>> movedReplicas = new TreeMap<>();
-  private final Map<String, CopyRowsets> copies = new TreeMap<>();
+  private final Map<String, CopySections> copies = new TreeMap<>();
   private final Set<String> laggingNodeIds = new HashSet<>();
   private boolean hasDeferredMoves;
 
@@ -58,7 +58,7 @@ final class RepairPlan {
                     noCopyIds));
   }
 
-  Map<String, CopyRowsets> getCopies() {
+  Map<String, CopySections> getCopies() {
     return copies;
   }
 
@@ -67,7 +67,7 @@ final class RepairPlan {
     return hasDeferredMoves && copies.isEmpty() && movedReplicas.isEmpty();
   }
 
-  /** Returns the workers that lack a rowset which the catalog or the placement gives them. */
+  /** Returns the workers that lack a section which the catalog or the placement gives them. */
   Set<String> getLaggingNodeIds() {
     return laggingNodeIds;
   }
@@ -126,15 +126,15 @@ final class RepairPlan {
         && holders.size() >= placement.getReplicaCount()
         && !throttle.tryReserve(
             Stream.concat(Stream.of(sources.getFirst()), targets.stream()).toList(),
-            load.getRowsetBytes())) {
+            load.getSectionBytes())) {
       hasDeferredMoves = true;
       return;
     }
     for (String nodeId : targets) {
       copies
-          .computeIfAbsent(nodeId, _ -> new CopyRowsets(load.loadId(), new ArrayList<>()))
-          .rowsets()
-          .add(new RowsetSource(bucket, sources));
+          .computeIfAbsent(nodeId, _ -> new CopySections(load.loadId(), new ArrayList<>()))
+          .sections()
+          .add(new SectionSource(bucket, sources));
     }
     if (!chosen.equals(current)) {
       movedReplicas.put(bucket, chosen);

@@ -11,13 +11,13 @@ import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
-import dev.trivet.io.rpc.Transport;
+import dev.trivet.io.Transport;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.SetCaughtUp;
 import dev.trivet.node.NodeState;
-import dev.trivet.storage.table.ReplicaMap;
-import dev.trivet.storage.table.StorageMessages.SealedRowsets;
-import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StorageMessages.SealedSections;
+import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps two copies of every rowset, on the workers that the placement names. */
+/** Keeps two copies of every section, on the workers that the placement names. */
 final class Repairer {
   private static final Logger LOG = LoggerFactory.getLogger(Repairer.class);
 
@@ -162,7 +162,7 @@ final class Repairer {
 
   private Optional<Change> runRepair(Repair repair) {
     StoredLoad load = repair.load;
-    ReplicaMap repaired = repair.plan.getRepairedMap(copyRowsets(repair));
+    ReplicaMap repaired = repair.plan.getRepairedMap(copySections(repair));
     return repaired.id() == load.replicaMapId()
         ? Optional.empty()
         : Optional.of(
@@ -184,9 +184,9 @@ final class Repairer {
   }
 
   /** Returns the workers whose copies failed. */
-  private Set<String> copyRowsets(Repair repair) {
+  private Set<String> copySections(Repair repair) {
     long startNanos = clock.getNanoTime();
-    WorkerReplies<SealedRowsets> replies =
+    WorkerReplies<SealedSections> replies =
         WorkerReplies.callWorkers(transport, membership, repair.plan.getCopies());
     replies
         .errors()

@@ -1,16 +1,15 @@
 package dev.trivet.coordinator.membership;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.coordinator.membership.WorkerEntry.Phase;
+import dev.trivet.io.CongestionTimeout;
 import dev.trivet.io.Futures;
-import dev.trivet.io.calibration.NodeRates;
-import dev.trivet.io.network.CongestionTimeout;
-import dev.trivet.io.rpc.Transport;
+import dev.trivet.io.NodeRates;
+import dev.trivet.io.Transport;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.HeartbeatReply;
 import dev.trivet.node.NodeMessages.WorkerDescription;
-import dev.trivet.storage.table.CatalogHistory;
+import dev.trivet.storage.CatalogHistory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,37 +44,20 @@ final class HeartbeatMonitor implements Membership {
   /** An echo is one interval old when it arrives, and two when the next one does. */
   private static final int USUAL_ECHO_AGE_TICKS = 2;
 
-  /** A worker with less of its host's median CPU rate is confined, and keeps its own rate. */
-  private static final double MAX_CONFINED_CORE_FRACTION = 0.5;
-
   private final Transport transport;
   private final long timeoutTicks;
   private final CongestionTimeout silenceTimeout;
   private final Runnable onChange;
-
-  @GuardedBy("this")
   private final Map<String, WorkerEntry> workers = new TreeMap<>();
-
   private final List<Consumer<WorkerStatus>> failureListeners = new CopyOnWriteArrayList<>();
 
   private final Duration failureTimeout;
   private final AtomicLong declaredFailureCount = new AtomicLong();
-
-  @GuardedBy("this")
   private OptionalLong clusterId = OptionalLong.empty();
-
   private long tick;
-
-  @GuardedBy("this")
   private int workerCount;
-
-  @GuardedBy("this")
   private int admittedCount;
-
-  @GuardedBy("this")
   private long unstableUntilTick = READMISSION_TICK_COUNT;
-
-  @GuardedBy("this")
   private long lastConnectTick;
 
   /**
@@ -111,7 +93,6 @@ final class HeartbeatMonitor implements Membership {
   }
 
   @Override
-  @SuppressWarnings("GuardedBy") // The callback runs before the lock is released.
   public synchronized void setClusterId(long newClusterId) {
     clusterId = OptionalLong.of(newClusterId);
     workers.values().stream()
@@ -228,13 +209,11 @@ final class HeartbeatMonitor implements Membership {
     updateStability();
   }
 
-  @GuardedBy("this")
   private boolean isViewUnstable() {
     return admittedCount < workerCount && tick < unstableUntilTick;
   }
 
   /** The loss of most workers at once suggests that the fault is this coordinator's. */
-  @GuardedBy("this")
   private void updateStability() {
     admittedCount = describeWorkers(entry -> entry.phase == Phase.ADMITTED).size();
     if (2 * admittedCount < workerCount) {
@@ -243,7 +222,6 @@ final class HeartbeatMonitor implements Membership {
     notifyAll();
   }
 
-  @GuardedBy("this")
   private void acceptEcho(WorkerEntry entry, long echoedTick) {
     if (entry.isConnected() && echoedTick > entry.aliveTick) {
       silenceTimeout.recordReply(tick - entry.aliveTick - USUAL_ECHO_AGE_TICKS);
@@ -254,7 +232,6 @@ final class HeartbeatMonitor implements Membership {
     }
   }
 
-  @GuardedBy("this")
   private void verifyCluster(WorkerEntry entry) {
     if (entry.clusterId == CatalogHistory.NO_ID
         || clusterId.equals(OptionalLong.of(entry.clusterId))) {
@@ -306,7 +283,6 @@ final class HeartbeatMonitor implements Membership {
     return failed.stream().map(WorkerStatus::getNodeId).toList();
   }
 
-  @GuardedBy("this")
   private List<WorkerDescription> describeWorkers(Predicate<WorkerEntry> condition) {
     return workers.values().stream().filter(condition).map(entry -> entry.description).toList();
   }
@@ -315,7 +291,6 @@ final class HeartbeatMonitor implements Membership {
    * Returns each host's median of cores per lane. Workers of one host draw on the same cores, so
    * differences between them are scheduling noise, or come from calibrating alone after a restart.
    */
-  @GuardedBy("this")
   private Map<String, Double> getLaneShares() {
     Map<String, List<Double>> samples = new HashMap<>();
     for (WorkerEntry entry : workers.values()) {
@@ -338,7 +313,6 @@ final class HeartbeatMonitor implements Membership {
     WorkerDescription worker = entry.description;
     NodeRates rates = entry.rates == null ? new NodeRates(List.of(), 0, 0) : entry.rates;
     Double laneShare = laneShares.get(worker.address().host());
-    double hostCoreCount = laneShare == null ? rates.coreCount() : laneShare * worker.laneCount();
     return new WorkerStatus(
         worker.address(),
         worker.incarnation(),
@@ -346,8 +320,7 @@ final class HeartbeatMonitor implements Membership {
         worker.laneCount(),
         worker.diskCount(),
         worker.memoryBytes(),
-        rates.coreCount() < MAX_CONFINED_CORE_FRACTION * hostCoreCount
-            ? rates
-            : rates.withCoreCount(hostCoreCount));
+        rates.withCoreCount(
+            laneShare == null ? rates.coreCount() : laneShare * worker.laneCount()));
   }
 }

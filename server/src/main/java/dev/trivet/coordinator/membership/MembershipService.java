@@ -2,10 +2,9 @@ package dev.trivet.coordinator.membership;
 
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
+import dev.trivet.io.NodeRates;
 import dev.trivet.io.Sizing;
-import dev.trivet.io.calibration.NodeRates;
-import dev.trivet.io.rpc.CallKind;
-import dev.trivet.io.rpc.Transport;
+import dev.trivet.io.Transport;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.CalibrateWorker;
@@ -15,13 +14,13 @@ import dev.trivet.node.NodeMessages.Ping;
 import dev.trivet.node.NodeMessages.SetAddresses;
 import dev.trivet.node.NodeMessages.WorkerDescription;
 import dev.trivet.node.PeriodicTask;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +28,7 @@ import org.slf4j.LoggerFactory;
 /** Drives the {@link HeartbeatMonitor}, and admits workers: addresses first, then calibration. */
 public final class MembershipService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipService.class);
+  private static final Duration CALIBRATION_TIMEOUT = Duration.ofSeconds(60);
 
   /** Workers that start together are admitted together, unless none connects for this long. */
   private static final int BATCH_TICK_COUNT = 3;
@@ -41,7 +41,6 @@ public final class MembershipService implements AutoCloseable {
   private final PeriodicTask admissions;
   private final Set<WorkerDescription> calibrating = ConcurrentHashMap.newKeySet();
   private boolean hasAdmitted;
-  private @Nullable WorkerDescription loneWorker;
   private volatile boolean closed;
 
   /** Starts accepting heartbeats from a cluster of {@code workerCount} workers. */
@@ -73,7 +72,7 @@ public final class MembershipService implements AutoCloseable {
     List<WorkerDescription> workers = monitor.getConnectedWorkers();
     Futures.awaitQuietly(
         workers.stream().map(worker -> calibrateWorker(worker, workers, true)).toList(),
-        transport.getTimeout(CallKind.MEASUREMENT));
+        CALIBRATION_TIMEOUT);
   }
 
   @Override
@@ -101,11 +100,6 @@ public final class MembershipService implements AutoCloseable {
     }
     hasAdmitted = true;
     distributeAddresses(connected);
-    // A worker without peers has measured its loopback interface.
-    if (loneWorker != null && connected.size() > 1 && connected.contains(loneWorker)) {
-      var _ = calibrateWorker(loneWorker, connected, true);
-    }
-    loneWorker = connected.size() == 1 ? connected.getFirst() : null;
     for (WorkerDescription worker : pending) {
       calibrating.add(worker);
       var _ =
@@ -130,23 +124,15 @@ public final class MembershipService implements AutoCloseable {
         timing.failureTimeout());
   }
 
-  /**
-   * Each worker probes its link against the next one, so no link carries two probes. Its other
-   * peers are at doubling distances, so that one lies beyond a host that is cut off.
-   */
+  /** Each worker probes its link against the next one, so no link carries two probes. */
   private CompletableFuture<Void> calibrateWorker(
       WorkerDescription worker, List<WorkerDescription> workers, boolean repeat) {
-    int index = workers.indexOf(worker);
-    List<String> peerIds =
-        IntStream.iterate(
-                1, distance -> distance < Math.max(2, workers.size()), distance -> 2 * distance)
-            .mapToObj(
-                distance -> workers.get((index + distance) % workers.size()).address().nodeId())
-            .toList();
+    WorkerDescription peer = workers.get((workers.indexOf(worker) + 1) % workers.size());
     CompletableFuture<NodeRates> rates =
-        transport.call(worker.address().nodeId(), new CalibrateWorker(peerIds, repeat));
+        transport.call(
+            worker.address().nodeId(), new CalibrateWorker(peer.address().nodeId(), repeat));
     return rates
-        .orTimeout(transport.getTimeout(CallKind.MEASUREMENT).toMillis(), TimeUnit.MILLISECONDS)
+        .orTimeout(CALIBRATION_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .whenComplete((_, error) -> logFailure(worker, error))
         .thenAccept(measured -> monitor.admitWorker(worker, measured));
   }

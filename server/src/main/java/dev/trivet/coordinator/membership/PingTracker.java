@@ -1,6 +1,5 @@
 package dev.trivet.coordinator.membership;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,22 +25,12 @@ final class PingTracker {
   private static final int PING_INTERVAL_TICKS = 2;
   private static final int TIMEOUT_PER_DELAY = 2;
 
-  @GuardedBy("this")
   private final Map<String, Long> startTicks = new HashMap<>();
-
-  @GuardedBy("this")
   private final Set<String> stalledIds = new HashSet<>();
-
-  @GuardedBy("this")
   private double commonDelayTicks;
 
-  @GuardedBy("this")
   private double outlierDelayTicks = (double) INITIAL_TIMEOUT_TICKS / TIMEOUT_PER_DELAY;
-
-  @GuardedBy("this")
   private long tick;
-
-  @GuardedBy("this")
   private long stallCount;
 
   /** Advances time, and returns the worker that stalls with this tick. */

@@ -1,8 +1,7 @@
 package dev.trivet.coordinator.membership;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.io.Clock;
-import dev.trivet.io.rpc.Transport;
+import dev.trivet.io.Transport;
 import dev.trivet.node.NodeMessages.ProbeRates;
 import java.time.Duration;
 import java.util.Collections;
@@ -23,8 +22,6 @@ public final class SlowWorkerProber {
 
   private final Transport transport;
   private final Clock clock;
-
-  @GuardedBy("this")
   private long nextProbeNanos;
 
   public SlowWorkerProber(Transport transport, Clock clock) {

@@ -1,6 +1,6 @@
 package dev.trivet.coordinator.membership;
 
-import dev.trivet.io.calibration.NodeRates;
+import dev.trivet.io.NodeRates;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.WorkerDescription;
 import dev.trivet.node.NodeState;

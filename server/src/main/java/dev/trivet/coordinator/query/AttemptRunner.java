@@ -20,7 +20,7 @@ import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.QueryStatistics.RangeStatistics;
-import dev.trivet.storage.load.LoadTarget;
+import dev.trivet.storage.LoadTarget;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -42,7 +42,7 @@ final class AttemptRunner {
   private final QueryRunner runner;
   private final RunFragment request;
   private final Map<String, FragmentStatistics> statistics = new LinkedHashMap<>();
-  private final Map<Integer, byte[]> firstBlobs = new HashMap<>();
+  private final Map<Integer, byte[]> firstBlocks = new HashMap<>();
   private final CompletableFuture<RunOutcome> end = new CompletableFuture<>();
   private final Map<String, FragmentOutcome> replies = new ConcurrentHashMap<>();
 
@@ -101,14 +101,14 @@ final class AttemptRunner {
 
   /** Combines the workers' replies. Requires that {@link #run} has succeeded. */
   StoredOutput collectOutput() {
-    int[] blobCounts = new int[request.layout().getTaskCount()];
+    int[] blockCounts = new int[request.layout().getTaskCount()];
     for (String nodeId : getWorkerIds()) {
       Completed reply = (Completed) requireNonNull(replies.get(nodeId));
       statistics.put(nodeId, reply.statistics());
-      firstBlobs.putAll(reply.firstBlobs());
-      reply.blobCounts().forEach((task, count) -> blobCounts[task] = count);
+      firstBlocks.putAll(reply.firstBlocks());
+      reply.blockCounts().forEach((task, count) -> blockCounts[task] = count);
     }
-    return new StoredOutput(request.attemptId(), request.layout().taskNodeIds(), blobCounts);
+    return new StoredOutput(request.attemptId(), request.layout().taskNodeIds(), blockCounts);
   }
 
   /** Ends {@link #run}, in which a receiver might otherwise wait for the lost messages forever. */
@@ -136,7 +136,7 @@ final class AttemptRunner {
         && (load.hasBegunWrite() || rowCount >= MIN_PARALLEL_LOAD_BATCH_ROW_COUNT * batchCount)) {
       load.completeWrite(loadResult(output, plan.resultColumns(), load.beginWrite()));
     } else {
-      new ResultFetcher(runner.transport, request, plan, output, firstBlobs)
+      new ResultFetcher(runner.transport, request, plan, output, firstBlocks)
           .fetchRows(rowCount, spool);
     }
   }

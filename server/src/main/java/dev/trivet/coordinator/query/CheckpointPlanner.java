@@ -1,11 +1,11 @@
 package dev.trivet.coordinator.query;
 
+import dev.trivet.optimizer.ClusterResources;
 import dev.trivet.optimizer.OptimizedPlan;
-import dev.trivet.optimizer.cost.ClusterResources;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
+import dev.trivet.optimizer.Prediction;
+import dev.trivet.optimizer.Prediction.Segment;
 import dev.trivet.optimizer.cost.CostModel;
-import dev.trivet.optimizer.cost.PlannerSettings.Optimization;
-import dev.trivet.optimizer.cost.Prediction;
-import dev.trivet.optimizer.cost.Prediction.Segment;
 import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.RowSize;
@@ -19,14 +19,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.DoubleStream;
-import java.util.stream.Stream;
 
 /** Decides by the cost model where and how often a fragment is checkpointed. */
 final class CheckpointPlanner {
-  /**
-   * The part of a fragment's predicted time that its checkpoints may cost. Measured costs are
-   * higher, most of all with small blocks (journal/checkpoints.md).
-   */
+  /** The part of a segment's predicted time that its checkpoints may cost. */
   private static final double MAX_COST_FRACTION = 0.03;
 
   /** A shorter range saves less than stopping and starting an attempt take. */
@@ -63,7 +59,8 @@ final class CheckpointPlanner {
     if (!optimized.settings().allows(Optimization.CHECKPOINTS) || layout.getTaskCount() == 1) {
       return Optional.empty();
     }
-    return streamSegments(fragment.id())
+    return optimized.prediction().segments().stream()
+        .filter(segment -> segment.fragmentId() == fragment.id())
         .filter(segment -> isForced() || getSeconds(segment) >= 2 * MIN_RANGE_SECONDS)
         .sorted(Comparator.comparingDouble(segment -> -getSeconds(segment)))
         .flatMap(segment -> planSegment(fragment, segment).stream())
@@ -99,16 +96,15 @@ final class CheckpointPlanner {
 
   private Optional<FragmentCheckpoints> planSite(
       Fragment fragment, Segment segment, PlanNode site, double rowCount) {
-    int rangeCount = isForced() ? FORCED_RANGE_COUNT : chooseRangeCount(site, rowCount, segment);
+    int rangeCount =
+        isForced() ? FORCED_RANGE_COUNT : chooseRangeCount(site, rowCount, getSeconds(segment));
     return rangeCount < 2
         ? Optional.empty()
         : Optional.of(new FragmentCheckpoints(fragment, site, rangeCount, maxBytes));
   }
 
   /** Each range may emit all {@code rowCount} rows, since it may have all groups. */
-  private int chooseRangeCount(PlanNode site, double rowCount, Segment segment) {
-    double fragmentSeconds =
-        streamSegments(segment.fragmentId()).mapToDouble(CheckpointPlanner::getSeconds).sum();
+  private int chooseRangeCount(PlanNode site, double rowCount, double seconds) {
     CostModel model = new CostModel(resources, layout);
     Tasks tasks = model.getHashTasks();
     int columnCount = site.outputs().size();
@@ -117,24 +113,19 @@ final class CheckpointPlanner {
     Work rangeWork = model.getRepartitionWork(rows, tasks, tasks).multiply(2);
     for (PlanNode node : Plans.listProbePath(site)) {
       if (node instanceof Exchange) {
-        // Each stream begins and ends with a block that is half empty, on average.
-        rangeWork = rangeWork.add(model.getMessageWork(tasks, tasks));
+        // Each stream ends with a block that is half empty, on average.
+        rangeWork = rangeWork.add(model.getMessageWork(tasks, tasks).multiply(0.5));
       }
     }
     return (int)
         DoubleStream.of(
-                1 + MAX_COST_FRACTION * fragmentSeconds / rangeWork.getElapsedSeconds(),
+                1 + MAX_COST_FRACTION * seconds / rangeWork.getElapsedSeconds(),
                 maxBytes / (rows.getEncodedBytes() * tasks.memoryFactor()),
-                getSeconds(segment) / MIN_RANGE_SECONDS,
+                seconds / MIN_RANGE_SECONDS,
                 (double) model.getBucketCount() / layout.getTaskCount(),
                 MAX_RANGE_COUNT)
             .min()
             .orElseThrow();
-  }
-
-  private Stream<Segment> streamSegments(int fragmentId) {
-    return optimized.prediction().segments().stream()
-        .filter(segment -> segment.fragmentId() == fragmentId);
   }
 
   private boolean isForced() {

@@ -28,7 +28,7 @@ record CommittedOutput(StoredOutput stored, List<String> mirrorNodeIds) {
     List<String> nodeIds = new ArrayList<>();
     for (int task = 0; task < stored.nodeIds().size(); task++) {
       String nodeId = stored.nodeIds().get(task);
-      if (intact.test(nodeId) || stored.blobCounts()[task] == 0) {
+      if (intact.test(nodeId) || stored.blockCounts()[task] == 0) {
         nodeIds.add(nodeId);
       } else if (isMirrored() && intact.test(mirrorNodeIds.get(task))) {
         nodeIds.add(mirrorNodeIds.get(task));
@@ -44,6 +44,6 @@ record CommittedOutput(StoredOutput stored, List<String> mirrorNodeIds) {
     }
     return Optional.of(
         new CommittedOutput(
-            new StoredOutput(stored.attemptId(), nodeIds, stored.blobCounts()), mirrors));
+            new StoredOutput(stored.attemptId(), nodeIds, stored.blockCounts()), mirrors));
   }
 }

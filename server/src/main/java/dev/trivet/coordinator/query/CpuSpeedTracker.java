@@ -1,6 +1,5 @@
 package dev.trivet.coordinator.query;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -18,7 +17,6 @@ final class CpuSpeedTracker {
 
   private static final double MAX_FACTOR = 4;
 
-  @GuardedBy("this")
   private final Deque<Double> samples =
       new ArrayDeque<>(Collections.nCopies(SAMPLE_COUNT / 2, 1.0));
 

@@ -174,11 +174,11 @@ final class DistributedQuery {
       recordReplanning("the key of a late lookup may not be unique");
       restartWithRevision(revised);
     } else if (error.getSqlState() == SqlState.DATA_CORRUPTED && selector.forgetFailures()) {
-      // The intact copy of a corrupt rowset may be on a worker that this query has avoided.
+      // The intact copy of a corrupt section may be on a worker that this query has avoided.
       execution.abortReleasedAttempts(null);
       changeWorkers();
     } else {
-      throw resources.tables().translateScanError(error);
+      throw error;
     }
   }
 

@@ -1,11 +1,8 @@
 package dev.trivet.coordinator.query;
 
 import dev.trivet.coordinator.membership.WorkerStatus;
-import dev.trivet.exchange.RoutePrediction;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Sizing;
-import dev.trivet.io.rpc.CallKind;
-import dev.trivet.io.scheduling.Priority;
+import dev.trivet.io.Priority;
 import dev.trivet.node.QueryMessages.AbortAttempt;
 import dev.trivet.node.QueryMessages.CheckpointSpec;
 import dev.trivet.node.QueryMessages.DemoteQuery;
@@ -24,6 +21,7 @@ import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.QueryStatistics.FragmentRun;
 import dev.trivet.plan.TaskLayout;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -40,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the fragments of a query's current plan, and keeps their outputs from run to run. */
 final class PlanExecution {
-  private static final int MIN_FIRST_BLOB_ROW_COUNT = 16;
+  private static final Duration ABORT_TIMEOUT = Duration.ofMillis(500);
+  private static final int MIN_FIRST_BLOCK_ROW_COUNT = 16;
 
   /** The workers of one run, and the replicas on them. */
   record Resources(List<WorkerStatus> workers, TableVersions tables) {}
@@ -163,7 +162,7 @@ final class PlanExecution {
               });
     }
     releasedAttemptIds.clear();
-    Futures.awaitQuietly(calls, runner.transport.getTimeout(CallKind.ABORT));
+    Futures.awaitQuietly(calls, ABORT_TIMEOUT);
   }
 
   /** Has the workers stop the query, without waiting for them. */
@@ -251,12 +250,11 @@ final class PlanExecution {
         scheduler.getInputs(fragment),
         fragment.mirrored() && !isLast ? scheduler.chooseMirrors() : List.of(),
         beginCheckpoints(fragment, resources.workers()),
-        isLast ? getFirstBlobRowCount(optimized.plan()) : 0,
+        isLast ? getFirstBlockRowCount(optimized.plan()) : 0,
         isLast,
         List.copyOf(releasedAttemptIds),
         priority,
         compressesExchanges(),
-        chooseBroadcastRadix(resources.workers()),
         request.options());
   }
 
@@ -300,17 +298,9 @@ final class PlanExecution {
     };
   }
 
-  private static int chooseBroadcastRadix(List<WorkerStatus> workers) {
-    return workers.stream()
-        .map(worker -> new Sizing(worker.memoryBytes(), worker.laneCount()))
-        .mapToInt(sizing -> RoutePrediction.getBroadcastRadix(sizing, workers.size()))
-        .min()
-        .orElseThrow();
-  }
-
   /** With a LIMIT, each task first sends twice its even share, and more only on demand. */
-  private static int getFirstBlobRowCount(QueryPlan plan) {
+  private static int getFirstBlockRowCount(QueryPlan plan) {
     double share = ((double) plan.offset() + plan.limit()) / plan.layout().getTaskCount();
-    return share > 1000 ? 0 : MIN_FIRST_BLOB_ROW_COUNT + (int) (2 * share);
+    return share > 1000 ? 0 : MIN_FIRST_BLOCK_ROW_COUNT + (int) (2 * share);
   }
 }

@@ -1,6 +1,5 @@
 package dev.trivet.coordinator.query;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.io.Clock;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.plan.FragmentSize;
@@ -20,23 +19,13 @@ public final class QueryProgress {
     FINISHED
   }
 
-  private final Clock clock;
-
-  @GuardedBy("this")
+  private final Clock clock = Clock.getSystemClock();
   private Map<Phase, Double> endedPhaseSeconds = Map.of();
-
-  @GuardedBy("this")
-  private long phaseStartNanos;
-
+  private long phaseStartNanos = clock.getNanoTime();
   private volatile Phase phase = Phase.PLANNING;
   private volatile @Nullable OptimizedPlan plan;
   private volatile long planBytes;
   private volatile @Nullable QueryStatistics statistics;
-
-  public QueryProgress(Clock clock) {
-    this.clock = clock;
-    phaseStartNanos = clock.getNanoTime();
-  }
 
   public Phase getPhase() {
     return phase;

@@ -2,7 +2,7 @@ package dev.trivet.coordinator.query;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.node.ExecutionOptions;
-import dev.trivet.optimizer.cost.PlannerSettings;
+import dev.trivet.optimizer.PlannerSettings;
 import dev.trivet.sql.binder.BoundQuery;
 import org.jspecify.annotations.Nullable;
 

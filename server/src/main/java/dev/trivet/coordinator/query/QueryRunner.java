@@ -12,14 +12,14 @@ import dev.trivet.coordinator.query.QueryProgress.Phase;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
 import dev.trivet.io.Clock;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.io.rpc.Transport;
+import dev.trivet.io.Disk;
+import dev.trivet.io.Transport;
 import dev.trivet.node.QueryMessages.CheckQuery;
 import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.node.QueryMessages.ReportRange;
+import dev.trivet.optimizer.ClusterResources;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.optimizer.Optimizer;
-import dev.trivet.optimizer.cost.ClusterResources;
 import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
@@ -46,7 +46,6 @@ public final class QueryRunner {
   final TemporarySpace space;
   final MemoryPool memoryPool = new MemoryPool(MEMORY_BYTES);
   final AdmissionService admission;
-  private final Runnable rollbackCheck;
   private final SlowWorkerProber prober;
   private final CpuSpeedTracker cpuSpeed = new CpuSpeedTracker();
 
@@ -55,17 +54,13 @@ public final class QueryRunner {
   private final SecureRandom random = new SecureRandom();
   private final Set<Long> runningQueryIds = ConcurrentHashMap.newKeySet();
 
-  /**
-   * Creates a runner that spools large results on {@code disk}. {@code rollbackCheck} throws if the
-   * catalog may lack acknowledged commits.
-   */
+  /** Creates a runner that spools large results on {@code disk}. */
   public QueryRunner(
       Transport transport,
       Clock clock,
       Membership membership,
       StallDetector stalls,
       FailureDiagnoser diagnoser,
-      Runnable rollbackCheck,
       AdmissionService admission,
       Disk disk) {
     this.transport = transport;
@@ -73,7 +68,6 @@ public final class QueryRunner {
     this.membership = membership;
     this.stalls = stalls;
     this.diagnoser = diagnoser;
-    this.rollbackCheck = rollbackCheck;
     space = new TemporarySpace(List.of(disk), memoryPool);
     this.admission = admission;
     prober = new SlowWorkerProber(transport, clock);
@@ -112,11 +106,9 @@ public final class QueryRunner {
     long queryId = createId();
     runningQueryIds.add(queryId);
     try {
-      if (isLocal(request)) {
-        return new LocalQuery(this, request).run();
-      }
-      rollbackCheck.run();
-      return recordCpuTime(new DistributedQuery(this, request, queryId).run());
+      return isLocal(request)
+          ? new LocalQuery(this, request).run()
+          : recordCpuTime(new DistributedQuery(this, request, queryId).run());
     } finally {
       runningQueryIds.remove(queryId);
       prober.probeSlowWorkers(membership.getUpWorkers());
@@ -169,7 +161,7 @@ public final class QueryRunner {
             query.allocator(),
             request.snapshot(),
             resources,
-            request.settings().withBacklog(admission.getSummary().admittedWork()));
+            request.settings().withBacklog(admission.getLoad().admittedWork()));
     request.progress().setPlan(plan);
     return plan;
   }

@@ -1,6 +1,5 @@
 package dev.trivet.coordinator.query;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.trivet.node.QueryMessages.ReportRange;
 import dev.trivet.node.QueryMessages.StoredOutput;
 import java.util.BitSet;
@@ -14,9 +13,7 @@ final class RangeReports {
 
   private final List<String> taskNodeIds;
   private final List<String> mirrorNodeIds;
-  private final int[] blobCounts;
-
-  @GuardedBy("this")
+  private final int[] blockCounts;
   private final BitSet reportedTasks = new BitSet();
 
   RangeReports(long rangeId, BitSet buckets, List<String> taskNodeIds, List<String> mirrorNodeIds) {
@@ -24,19 +21,20 @@ final class RangeReports {
     this.buckets = buckets;
     this.taskNodeIds = taskNodeIds;
     this.mirrorNodeIds = mirrorNodeIds;
-    blobCounts = new int[taskNodeIds.size()];
+    blockCounts = new int[taskNodeIds.size()];
   }
 
   synchronized void acceptReport(ReportRange report) {
-    blobCounts[report.task()] = report.blobCount();
+    blockCounts[report.task()] = report.blockCount();
     reportedTasks.set(report.task());
   }
 
   /** Returns where the rows lie, if the range is committed. */
   synchronized Optional<CommittedOutput> findOutput() {
-    return reportedTasks.cardinality() < blobCounts.length
+    return reportedTasks.cardinality() < blockCounts.length
         ? Optional.empty()
         : Optional.of(
-            new CommittedOutput(new StoredOutput(rangeId, taskNodeIds, blobCounts), mirrorNodeIds));
+            new CommittedOutput(
+                new StoredOutput(rangeId, taskNodeIds, blockCounts), mirrorNodeIds));
   }
 }

@@ -2,9 +2,8 @@ package dev.trivet.coordinator.query;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.expression.evaluator.ExpressionProperties;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.optimizer.rewrite.PlanNodes;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.PlanNode;
@@ -17,12 +16,10 @@ import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.plan.PlanNode.Series;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.Plans;
-import dev.trivet.plan.SetFunction;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -31,15 +28,8 @@ import java.util.Set;
 
 /** Decides whether every attempt gets the same rows from a subplan, on any layout. */
 final class Repeatability {
-  private static final Set<SetFunction> ORDER_INDEPENDENT_FUNCTIONS =
-      Set.of(
-          AggregateKind.COUNT,
-          AggregateKind.SUM,
-          AggregateKind.AVG,
-          AggregateKind.MIN,
-          AggregateKind.MAX,
-          AggregateKind.BOOL_AND,
-          AggregateKind.BOOL_OR);
+  private static final Set<String> ORDER_INDEPENDENT_FUNCTIONS =
+      Set.of("count", "sum", "avg", "min", "max", "bool_and", "bool_or");
 
   private final List<Fragment> fragments;
   private final Map<Integer, Join> filterSources = new HashMap<>();
@@ -77,7 +67,6 @@ final class Repeatability {
       case Values values -> areDeterministic(values.rows());
       case Filter filter -> !ExpressionProperties.isVolatile(filter.predicate());
       case Project project -> !PlanNodes.isVolatile(project);
-      case Series series -> areDeterministic(List.of(series.arguments()));
       case Expand expand -> areDeterministic(expand.projections());
       case Join join -> !ExpressionProperties.isVolatile(join.residual());
       case Aggregate aggregate ->

@@ -9,9 +9,9 @@ import dev.trivet.execution.sort.MergingReader;
 import dev.trivet.execution.sort.RangeMerger;
 import dev.trivet.execution.sort.RowOrder;
 import dev.trivet.io.Futures;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.io.scheduling.IoAccount;
-import dev.trivet.io.scheduling.TimeSlice;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.TimeSlice;
+import dev.trivet.io.Transport;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.node.StoredOutputs;
@@ -31,12 +31,12 @@ import java.util.stream.IntStream;
 
 /** Moves the last fragment's stored output from the workers into a {@link ResultSpool}. */
 final class ResultFetcher {
-  /** The blobs in flight from all tasks together, which bounds the coordinator's memory. */
-  private static final int READ_AHEAD_BLOB_COUNT = 256;
+  /** The blocks in flight from all tasks together, which bounds the coordinator's memory. */
+  private static final int READ_AHEAD_BLOCK_COUNT = 256;
 
-  private static final int MAX_TASK_READ_AHEAD_BLOB_COUNT = 16;
+  private static final int MAX_TASK_READ_AHEAD_BLOCK_COUNT = 16;
 
-  /** Bounds the blobs in flight of a copy, where rows are larger than a blob usually is. */
+  /** Bounds the blocks in flight of a copy, where rows are larger than a block usually is. */
   private static final int READ_AHEAD_BYTES = 8 << 20;
 
   /** More threads would wait for the one that decodes, or outrun any client. */
@@ -44,7 +44,7 @@ final class ResultFetcher {
 
   private final QueryPlan plan;
   private final StoredOutput output;
-  private final Map<Integer, byte[]> firstBlobs;
+  private final Map<Integer, byte[]> firstBlocks;
   private final StoredOutputs outputs;
   private final List<Column> columns;
   private final int batchRowCount;
@@ -52,22 +52,22 @@ final class ResultFetcher {
   /** The tasks that have rows. */
   private final int[] tasks;
 
-  /** {@code firstBlobs} has the blobs that came with the workers' replies, by task. */
+  /** {@code firstBlocks} has the blocks that came with the workers' replies, by task. */
   ResultFetcher(
       Transport transport,
       RunFragment request,
       QueryPlan plan,
       StoredOutput output,
-      Map<Integer, byte[]> firstBlobs) {
+      Map<Integer, byte[]> firstBlocks) {
     this.plan = plan;
     this.output = output;
-    this.firstBlobs = firstBlobs;
+    this.firstBlocks = firstBlocks;
     outputs = new StoredOutputs(transport, request.queryId(), new IoAccount(request.queryId()));
     columns = request.fragment().root().outputs();
     batchRowCount = request.options().batchRowCount();
     tasks =
         IntStream.range(0, output.nodeIds().size())
-            .filter(task -> output.blobCounts()[task] > 0)
+            .filter(task -> output.blockCounts()[task] > 0)
             .toArray();
   }
 
@@ -79,7 +79,7 @@ final class ResultFetcher {
     if (!plan.resultOrder().isEmpty() && tasks.length > 1) {
       mergeRows(isLarge, spool);
     } else if (isLarge && plan.offset() == 0 && plan.limit() >= rowCount) {
-      copyBlobs(spool.openBlobSink(rowCount));
+      copyBlocks(spool.openBlockSink(rowCount));
     } else {
       transferRows(openReaders(), spool.openSink());
     }
@@ -106,27 +106,27 @@ final class ResultFetcher {
   }
 
   /**
-   * Reads the tasks in turn, so that all workers send at once. Each task's blobs keep their order.
+   * Reads the tasks in turn, so that all workers send at once. Each task's blocks keep their order.
    */
-  private void copyBlobs(Consumer<byte[]> consumer) {
-    Queue<Supplier<byte[]>> pendingBlobs = new ArrayDeque<>();
+  private void copyBlocks(Consumer<byte[]> consumer) {
+    Queue<Supplier<byte[]>> pendingBlocks = new ArrayDeque<>();
     int maxPendingCount = 1;
-    int maxBlobCount = Arrays.stream(output.blobCounts()).max().orElseThrow();
-    for (int index = 0; index < maxBlobCount; index++) {
+    int maxBlockCount = Arrays.stream(output.blockCounts()).max().orElseThrow();
+    for (int index = 0; index < maxBlockCount; index++) {
       for (int task : tasks) {
-        if (index < output.blobCounts()[task]) {
-          CompletableFuture<byte[]> blob = outputs.readBlob(output, task, index);
-          pendingBlobs.add(() -> attributeErrors(task, () -> Futures.await(blob)));
+        if (index < output.blockCounts()[task]) {
+          CompletableFuture<byte[]> block = outputs.readBlock(output, task, index);
+          pendingBlocks.add(() -> attributeErrors(task, () -> Futures.await(block)));
         }
-        while (pendingBlobs.size() > maxPendingCount) {
-          byte[] blob = pendingBlobs.remove().get();
+        while (pendingBlocks.size() > maxPendingCount) {
+          byte[] block = pendingBlocks.remove().get();
           maxPendingCount =
-              Math.min(tasks.length * getTaskReadAhead(), READ_AHEAD_BYTES / blob.length);
-          consumer.accept(blob);
+              Math.min(tasks.length * getTaskReadAhead(), READ_AHEAD_BYTES / block.length);
+          consumer.accept(block);
         }
       }
     }
-    pendingBlobs.forEach(blob -> consumer.accept(blob.get()));
+    pendingBlocks.forEach(block -> consumer.accept(block.get()));
   }
 
   private List<BatchReader> openReaders() {
@@ -134,7 +134,7 @@ final class ResultFetcher {
     for (int task : tasks) {
       BatchReader reader =
           outputs.openReader(
-              output, task, Column.getTypes(columns), getTaskReadAhead(), firstBlobs.get(task));
+              output, task, Column.getTypes(columns), getTaskReadAhead(), firstBlocks.get(task));
       readers.add(
           () -> attributeErrors(task, () -> Optional.ofNullable(reader.read())).orElse(null));
     }
@@ -142,7 +142,7 @@ final class ResultFetcher {
   }
 
   private int getTaskReadAhead() {
-    return Math.clamp(READ_AHEAD_BLOB_COUNT / tasks.length, 1, MAX_TASK_READ_AHEAD_BLOB_COUNT);
+    return Math.clamp(READ_AHEAD_BLOCK_COUNT / tasks.length, 1, MAX_TASK_READ_AHEAD_BLOCK_COUNT);
   }
 
   private <T> T attributeErrors(int task, Supplier<T> read) {

@@ -3,13 +3,13 @@ package dev.trivet.coordinator.query;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
-import dev.trivet.execution.BlobDecoder;
-import dev.trivet.execution.BlobEncoder;
-import dev.trivet.execution.BlobStore;
+import dev.trivet.execution.BlockDecoder;
+import dev.trivet.execution.BlockEncoder;
+import dev.trivet.execution.BlockStore;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
 import dev.trivet.execution.sort.LimitSink;
-import dev.trivet.io.scheduling.IoAccount;
+import dev.trivet.io.IoAccount;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.QueryPlan;
 import java.util.ArrayList;
@@ -27,45 +27,45 @@ final class ResultSpool implements AutoCloseable {
   private final List<Column> fragmentColumns;
   private final int[] resultIndexes;
   private final IoAccount account = new IoAccount();
-  private final BlobStore store;
+  private final BlockStore store;
   private final LongAdder rowCount = new LongAdder();
   private final LongAccumulator readerBytes = new LongAccumulator(Math::max, 0);
 
-  /** Whether the blobs have all of the fragment's columns, and not just the client's. */
-  private boolean hasCopiedBlobs;
+  /** Whether the blocks have all of the fragment's columns, and not just the client's. */
+  private boolean hasCopiedBlocks;
 
   ResultSpool(QueryPlan plan, TemporarySpace space, MemoryPool memoryPool) {
     this.plan = plan;
     fragmentColumns = plan.fragments().getLast().root().outputs();
     resultIndexes = Column.findIndexes(plan.resultColumns(), fragmentColumns);
-    store = new BlobStore(space, memoryPool.createGrant(RESIDENT_BYTES).createReservation(), 1);
+    store = new BlockStore(space, memoryPool.createGrant(RESIDENT_BYTES).createReservation(), 1);
   }
 
   /** Returns the sink for all rows, which applies the result's offset and limit. */
   BatchSink openSink() {
     return new LimitSink(
-        plan.offset(), plan.limit(), openEncoder(blob -> store.append(blob, account)));
+        plan.offset(), plan.limit(), openEncoder(block -> store.append(block, account)));
   }
 
   /** Encodes a part of the result on any thread, and returns the step that appends it. */
   BooleanSupplier prepareRows(List<Batch> batches) {
-    List<byte[]> blobs = new ArrayList<>();
-    BatchSink encoder = openEncoder(blobs::add);
+    List<byte[]> blocks = new ArrayList<>();
+    BatchSink encoder = openEncoder(blocks::add);
     batches.forEach(encoder::accept);
     encoder.finish();
     return () -> {
-      blobs.forEach(blob -> store.append(blob, account));
+      blocks.forEach(block -> store.append(block, account));
       return true;
     };
   }
 
-  /** Returns the consumer of the workers' blobs, which hold {@code totalRowCount} rows. */
-  Consumer<byte[]> openBlobSink(long totalRowCount) {
-    hasCopiedBlobs = true;
+  /** Returns the consumer of the workers' blocks, which hold {@code totalRowCount} rows. */
+  Consumer<byte[]> openBlockSink(long totalRowCount) {
+    hasCopiedBlocks = true;
     rowCount.add(totalRowCount);
-    return blob -> {
-      readerBytes.accumulate(BlobEncoder.getMaxReaderBytes(blob));
-      store.append(blob, account);
+    return block -> {
+      readerBytes.accumulate(BlockEncoder.getMaxReaderBytes(block));
+      store.append(block, account);
     };
   }
 
@@ -78,10 +78,10 @@ final class ResultSpool implements AutoCloseable {
   }
 
   BatchReader openReader() {
-    if (!hasCopiedBlobs) {
-      return BlobDecoder.open(Column.getTypes(plan.resultColumns()), store, 1, account);
+    if (!hasCopiedBlocks) {
+      return BlockDecoder.open(Column.getTypes(plan.resultColumns()), store, 1, account);
     }
-    BatchReader decoder = BlobDecoder.open(Column.getTypes(fragmentColumns), store, 1, account);
+    BatchReader decoder = BlockDecoder.open(Column.getTypes(fragmentColumns), store, 1, account);
     return () -> {
       Batch batch = decoder.read();
       return batch == null ? null : batch.selectColumns(resultIndexes);
@@ -94,7 +94,7 @@ final class ResultSpool implements AutoCloseable {
   }
 
   private BatchSink openEncoder(Consumer<byte[]> consumer) {
-    BlobEncoder encoder = new BlobEncoder(Column.getTypes(plan.resultColumns()), 0, consumer);
+    BlockEncoder encoder = new BlockEncoder(Column.getTypes(plan.resultColumns()), 0, consumer);
     return new BatchSink() {
       @Override
       public void accept(Batch batch) {

@@ -6,15 +6,14 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
-import dev.trivet.storage.table.ReplicaMap;
-import dev.trivet.storage.table.StoredLoad;
-import dev.trivet.storage.table.TableVersion;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** The tables of a snapshot, restricted to the replicas on a query's usable workers. */
@@ -23,7 +22,6 @@ final class TableVersions {
   private final Set<String> workerIds;
   private final Map<Long, TableVersion> versions = new HashMap<>();
   private final Map<Long, ReplicaMap> restrictedMaps = new HashMap<>();
-  private final Set<String> omittedWorkerIds = new TreeSet<>();
 
   TableVersions(CatalogSnapshot snapshot, Set<String> workerIds) {
     this.snapshot = snapshot;
@@ -41,21 +39,6 @@ final class TableVersions {
         .distinct()
         .map(tableId -> versions.computeIfAbsent(tableId, this::restrict))
         .toList();
-  }
-
-  /**
-   * Reports a missing or corrupt section as unavailable if the scans were denied some replicas,
-   * because one of those may be intact. Any other {@code error} is returned unchanged.
-   */
-  TrivetException translateScanError(TrivetException error) {
-    if (error.getSqlState() != SqlState.DATA_CORRUPTED || omittedWorkerIds.isEmpty()) {
-      return error;
-    }
-    return new TrivetException(
-        SqlState.SYSTEM_ERROR,
-        "%s; another replica may be on %s, which cannot be reached"
-            .formatted(error.getMessage(), String.join(" or ", omittedWorkerIds)),
-        error);
   }
 
   private TableVersion restrict(long tableId) {
@@ -84,7 +67,6 @@ final class TableVersions {
   }
 
   private ReplicaMap restrict(ReplicaMap map) {
-    map.nodeIds().stream().filter(id -> !workerIds.contains(id)).forEach(omittedWorkerIds::add);
     List<List<String>> replicas = new ArrayList<>();
     for (int bucket = 0; bucket < map.getBucketCount(); bucket++) {
       replicas.add(map.getReplicas(bucket).stream().filter(workerIds::contains).toList());

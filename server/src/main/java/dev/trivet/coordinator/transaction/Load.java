@@ -4,10 +4,10 @@ import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
 import dev.trivet.coordinator.membership.FailureDiagnoser;
-import dev.trivet.storage.load.LoadTarget;
-import dev.trivet.storage.load.WriteSummary;
-import dev.trivet.storage.table.ReplicaMap;
-import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.LoadTarget;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.WriteSummary;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -58,7 +58,7 @@ public final class Load {
     }
     replicas.sealRows(summary);
     restoreCopies(placement);
-    definition.onFinish().accept(this, summary.statistics().withRowsets(replicas.getRowsets()));
+    definition.onFinish().accept(this, summary.statistics().withSections(replicas.getSections()));
   }
 
   /** Replaces the copies on workers that have failed. */

@@ -8,22 +8,22 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.coordinator.membership.WorkerStatus;
-import dev.trivet.io.rpc.Request;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.storage.load.LoadTarget;
-import dev.trivet.storage.load.LoadWriter;
-import dev.trivet.storage.load.WriteSummary;
-import dev.trivet.storage.table.BucketSet;
-import dev.trivet.storage.table.ObservedDomain;
-import dev.trivet.storage.table.ReplicaMap;
-import dev.trivet.storage.table.StorageMessages.CompactLoads;
-import dev.trivet.storage.table.StorageMessages.CopyRowsets;
-import dev.trivet.storage.table.StorageMessages.RowsetSource;
-import dev.trivet.storage.table.StorageMessages.RowsetSummary;
-import dev.trivet.storage.table.StorageMessages.SealLoad;
-import dev.trivet.storage.table.StorageMessages.SealedRowsets;
-import dev.trivet.storage.table.StoredLoad;
-import dev.trivet.storage.table.TableVersion;
+import dev.trivet.io.Request;
+import dev.trivet.io.Transport;
+import dev.trivet.storage.BucketSet;
+import dev.trivet.storage.LoadTarget;
+import dev.trivet.storage.LoadWriter;
+import dev.trivet.storage.ObservedDomain;
+import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StorageMessages.CompactLoads;
+import dev.trivet.storage.StorageMessages.CopySections;
+import dev.trivet.storage.StorageMessages.SealLoad;
+import dev.trivet.storage.StorageMessages.SealedSections;
+import dev.trivet.storage.StorageMessages.SectionSource;
+import dev.trivet.storage.StorageMessages.SectionSummary;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableVersion;
+import dev.trivet.storage.WriteSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,7 +41,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Brings each rowset of an uncommitted load onto two disks. A copy counts only while the
+ * Brings each section of an uncommitted load onto two disks. A copy counts only while the
  * incarnation that reported it as synced is up.
  */
 public final class LoadReplicas {
@@ -54,9 +54,9 @@ public final class LoadReplicas {
   private final List<List<String>> replicas;
   private ReplicaMap replicaMap;
   private List<ObservedDomain> domains = List.of();
-  private final Map<Integer, RowsetSummary> rowsets = new TreeMap<>();
+  private final Map<Integer, SectionSummary> sections = new TreeMap<>();
 
-  /** For each bucket with rows, the incarnation of each worker that has synced its rowset. */
+  /** For each bucket with rows, the incarnation of each worker that has synced its section. */
   private final Map<Integer, Map<String, Long>> holders = new TreeMap<>();
 
   private final Map<String, TrivetException> failures = new LinkedHashMap<>();
@@ -106,22 +106,22 @@ public final class LoadReplicas {
   public StoredLoad getStoredLoad() {
     return new StoredLoad(
         target.loadId(),
-        rowsets.values().stream().mapToLong(RowsetSummary::rowCount).sum(),
-        BucketSet.of(rowsets.keySet().stream().mapToInt(Integer::intValue)),
+        sections.values().stream().mapToLong(SectionSummary::rowCount).sum(),
+        BucketSet.of(sections.keySet().stream().mapToInt(Integer::intValue)),
         getReplicaMap().id(),
-        rowsets.values().stream()
-            .flatMapToLong(rowset -> Arrays.stream(rowset.columnBytes()))
+        sections.values().stream()
+            .flatMapToLong(section -> Arrays.stream(section.columnBytes()))
             .sum());
   }
 
   /** Returns the replicas of the buckets that have rows. */
   public Stream<String> streamHolderIds() {
-    return rowsets.keySet().stream().flatMap(bucket -> replicas.get(bucket).stream());
+    return sections.keySet().stream().flatMap(bucket -> replicas.get(bucket).stream());
   }
 
-  /** Returns one replica of each rowset, and the domains of all their rows. */
-  SealedRowsets getRowsets() {
-    return new SealedRowsets(List.copyOf(rowsets.values()), domains);
+  /** Returns one replica of each section, and the domains of all their rows. */
+  SealedSections getSections() {
+    return new SealedSections(List.copyOf(sections.values()), domains);
   }
 
   /** Has each replica that received all its rows seal them; each checks its own row counts. */
@@ -140,7 +140,7 @@ public final class LoadReplicas {
         .forEach(
             (nodeId, message) ->
                 failures.put(nodeId, new TrivetException(SqlState.IO_ERROR, message)));
-    writeRowsets(
+    writeSections(
         summary.getBuckets(),
         buckets ->
             new SealLoad(
@@ -168,7 +168,7 @@ public final class LoadReplicas {
                             .contains(
                                 bucket
                                     / (bucketCount / source.getReplicaMap(load).getBucketCount())));
-    writeRowsets(
+    writeSections(
         BucketSet.of(IntStream.range(0, bucketCount).filter(mayHaveRows)),
         buckets ->
             new CompactLoads(
@@ -186,7 +186,7 @@ public final class LoadReplicas {
     }
   }
 
-  /** Copies rowsets to substitutes until each is on two members that are up, or throws. */
+  /** Copies sections to substitutes until each is on two members that are up, or throws. */
   public void restoreCopies(Placement currentPlacement) {
     Placement placement = currentPlacement.withCoarserBuckets(replicas.size());
     for (int round = 0; ; round++) {
@@ -197,7 +197,7 @@ public final class LoadReplicas {
           .filter(
               nodeId -> Objects.equals(incarnations.get(nodeId), failedIncarnations.get(nodeId)))
           .forEach(excluded::add);
-      Map<String, CopyRowsets> requests = new HashMap<>();
+      Map<String, CopySections> requests = new HashMap<>();
       for (int bucket : holders.keySet()) {
         for (String nodeId : chooseCopyTargets(bucket, placement, incarnations, excluded)) {
           if (round == MAX_COPY_ROUNDS) {
@@ -205,9 +205,9 @@ public final class LoadReplicas {
           }
           List<String> sources = getSources(bucket, incarnations);
           requests
-              .computeIfAbsent(nodeId, _ -> new CopyRowsets(target.loadId(), new ArrayList<>()))
-              .rowsets()
-              .add(new RowsetSource(bucket, sources));
+              .computeIfAbsent(nodeId, _ -> new CopySections(target.loadId(), new ArrayList<>()))
+              .sections()
+              .add(new SectionSource(bucket, sources));
         }
       }
       if (requests.isEmpty()) {
@@ -220,7 +220,7 @@ public final class LoadReplicas {
     }
   }
 
-  /** Updates the bucket's replicas, and returns those that have not confirmed its rowset. */
+  /** Updates the bucket's replicas, and returns those that have not confirmed its section. */
   private List<String> chooseCopyTargets(
       int bucket, Placement placement, Map<String, Long> incarnations, Set<String> excluded) {
     Map<String, Long> bucketHolders = holders.getOrDefault(bucket, Map.of());
@@ -237,14 +237,14 @@ public final class LoadReplicas {
         .toList();
   }
 
-  /** A restarted holder is still a source: it normally has the rowset, and a copy is verified. */
+  /** A restarted holder is still a source: it normally has the section, and a copy is verified. */
   private List<String> getSources(int bucket, Map<String, Long> incarnations) {
     return holders.getOrDefault(bucket, Map.of()).keySet().stream()
         .filter(incarnations::containsKey)
         .toList();
   }
 
-  private void writeRowsets(BucketSet buckets, Function<int[], Request<SealedRowsets>> factory) {
+  private void writeSections(BucketSet buckets, Function<int[], Request<SealedSections>> factory) {
     Map<String, IntStream.Builder> bucketsByNode = new HashMap<>();
     for (int bucket : buckets.stream().toArray()) {
       holders.put(bucket, new TreeMap<>());
@@ -253,7 +253,7 @@ public final class LoadReplicas {
       }
     }
     bucketsByNode.keySet().removeAll(failures.keySet());
-    Map<String, Request<SealedRowsets>> requests = new HashMap<>();
+    Map<String, Request<SealedSections>> requests = new HashMap<>();
     bucketsByNode.forEach(
         (nodeId, nodeBuckets) ->
             requests.put(nodeId, factory.apply(nodeBuckets.build().toArray())));
@@ -265,8 +265,8 @@ public final class LoadReplicas {
    * can only cause another check.
    */
   private Set<String> callWorkers(
-      Map<String, ? extends Request<SealedRowsets>> requests, Map<String, Long> incarnations) {
-    WorkerReplies<SealedRowsets> replies =
+      Map<String, ? extends Request<SealedSections>> requests, Map<String, Long> incarnations) {
+    WorkerReplies<SealedSections> replies =
         WorkerReplies.callWorkers(transport, membership, requests);
     failures.putAll(replies.errors());
     replies
@@ -274,29 +274,29 @@ public final class LoadReplicas {
         .forEach(
             (nodeId, reply) -> {
               domains = ObservedDomain.mergeColumns(domains, reply.domains());
-              for (RowsetSummary rowset : reply.rowsets()) {
-                recordRowset(nodeId, incarnations.getOrDefault(nodeId, 0L), rowset);
+              for (SectionSummary section : reply.sections()) {
+                recordSection(nodeId, incarnations.getOrDefault(nodeId, 0L), section);
               }
             });
     return replies.errors().keySet();
   }
 
-  private void recordRowset(String nodeId, long incarnation, RowsetSummary rowset) {
-    RowsetSummary first = rowsets.computeIfAbsent(rowset.bucket(), _ -> rowset);
-    if (first.rowCount() != rowset.rowCount() || first.checksum() != rowset.checksum()) {
+  private void recordSection(String nodeId, long incarnation, SectionSummary section) {
+    SectionSummary first = sections.computeIfAbsent(section.bucket(), _ -> section);
+    if (first.rowCount() != section.rowCount() || first.checksum() != section.checksum()) {
       throw new TrivetException(
           SqlState.DATA_CORRUPTED,
           "the replicas of bucket %d of load %d differ: %d rows with checksum %x on %s, but %d with %x"
               .formatted(
-                  rowset.bucket(),
+                  section.bucket(),
                   target.loadId(),
-                  rowset.rowCount(),
-                  rowset.checksum(),
+                  section.rowCount(),
+                  section.checksum(),
                   nodeId,
                   first.rowCount(),
                   first.checksum()));
     }
-    holders.computeIfAbsent(rowset.bucket(), _ -> new TreeMap<>()).put(nodeId, incarnation);
+    holders.computeIfAbsent(section.bucket(), _ -> new TreeMap<>()).put(nodeId, incarnation);
   }
 
   /** Returns whether the bucket lacks copies only because of failures that have ended. */

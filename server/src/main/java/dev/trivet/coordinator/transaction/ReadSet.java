@@ -1,10 +1,8 @@
 package dev.trivet.coordinator.transaction;
 
-import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
-import dev.trivet.catalog.Permission;
 import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
@@ -41,7 +39,9 @@ final class ReadSet {
 
   /** Returns nothing for a table that this transaction has created, which no other can change. */
   Optional<Table> findTable(long tableId) {
-    return statementState.findTable(tableId);
+    return statementState.tables().values().stream()
+        .filter(table -> table.id() == tableId)
+        .findAny();
   }
 
   Optional<String> findTableName(long tableId) {
@@ -90,18 +90,9 @@ final class ReadSet {
   /** Covers every view that dropping or replacing the relation would drop or change. */
   void requireRelationAndDependents(String name) {
     requireRelation(name);
-    requireDependents(name);
-  }
-
-  private void requireDependents(String name) {
     Precondition.NoNewDependents dependents = Precondition.NoNewDependents.of(statementState, name);
     if (preconditions.add(dependents)) {
-      for (String viewName : dependents.viewNames()) {
-        preconditions.add(
-            Precondition.SameQuery.of(
-                Objects.requireNonNull(statementState.views().get(viewName))));
-        requireDependents(viewName);
-      }
+      dependents.viewNames().forEach(this::requireRelationAndDependents);
     }
   }
 
@@ -113,26 +104,6 @@ final class ReadSet {
     User user = Objects.requireNonNull(statementState.users().get(userName));
     preconditions.add(
         new Precondition.RetainedRights(userName, user.id(), user.superuser(), user.readOnly()));
-  }
-
-  void requireAcl(CatalogObject object) {
-    if (object.kind() == CatalogObject.Kind.RELATION) {
-      preconditions.add(Precondition.SameRelation.of(statementState, object.name()));
-    }
-    object
-        .findAcl(statementState)
-        .ifPresent(acl -> preconditions.add(new Precondition.SameAcl(object, acl)));
-  }
-
-  /** Returns nothing for a permission that only this transaction's changes grant. */
-  Optional<Precondition.RetainedPermission> findPermission(Permission permission) {
-    return permission.isGranted(statementState)
-        ? Optional.of(Precondition.RetainedPermission.of(statementState, permission))
-        : Optional.empty();
-  }
-
-  void requirePermission(Permission permission) {
-    findPermission(permission).ifPresent(preconditions::add);
   }
 
   void requireLabel(LoadRecord load) {

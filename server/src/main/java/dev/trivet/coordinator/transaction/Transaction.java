@@ -11,17 +11,15 @@ import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.storage.statistics.TableStatistics;
-import dev.trivet.storage.table.StoredColumns;
-import dev.trivet.storage.table.TableLayout;
+import dev.trivet.storage.StoredColumns;
+import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.TableStatistics;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -52,7 +50,6 @@ public final class Transaction implements AutoCloseable {
   private final ReadSet readSet = new ReadSet();
   private final List<Load> loads = new ArrayList<>();
   private final List<RowChange> rowChanges = new ArrayList<>();
-  private final Set<Long> tableIdsToDropOnCommit = new HashSet<>();
   private @Nullable CatalogSnapshot firstSnapshot;
   private boolean hasQueried;
   private boolean ended;
@@ -127,12 +124,6 @@ public final class Transaction implements AutoCloseable {
               readSet.requireRelationAndDependents(name);
             });
     stageChange(new Change.DropTable(tableId, cascade));
-    tableIdsToDropOnCommit.remove(tableId);
-  }
-
-  /** Has the commit drop a table that this transaction has created. */
-  public void dropTableOnCommit(long tableId) {
-    tableIdsToDropOnCommit.add(tableId);
   }
 
   public void truncateTable(long tableId) {
@@ -175,11 +166,6 @@ public final class Transaction implements AutoCloseable {
   public void dropView(String name, boolean cascade) {
     getReadSet().requireRelationAndDependents(name);
     stageChange(new Change.DropView(name, cascade));
-  }
-
-  public void renameView(String name, String newName) {
-    getReadSet().requireRelationAndDependents(name);
-    stageChange(new Change.RenameView(name, newName));
   }
 
   /** Creates a user or, with {@code replace}, alters an existing one. */
@@ -260,7 +246,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   private Load startLoad(LoadDefinition definition, CatalogSnapshot snapshot) {
-    transactions.checkNotBehind(snapshot.getState());
+    snapshot.getState().checkNotBehind();
     loads.add(new Load(transactions, definition, snapshot.getPlacement()));
     return loads.getLast();
   }
@@ -296,7 +282,6 @@ public final class Transaction implements AutoCloseable {
    */
   public void commit() {
     checkOpen();
-    tableIdsToDropOnCommit.forEach(id -> stagedChanges.add(() -> new Change.DropTable(id, true)));
     try {
       if (!stagedChanges.isEmpty()) {
         long version = commitEntry();
@@ -363,7 +348,7 @@ public final class Transaction implements AutoCloseable {
   private CommitCheck checkLatestState() {
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
       transactions.getMembership().awaitStableView();
-      transactions.checkNotBehind(snapshot.getState());
+      snapshot.getState().checkNotBehind();
       return new CommitCheck(snapshot.getPlacement(), checkRowChanges(snapshot));
     }
   }
@@ -376,7 +361,7 @@ public final class Transaction implements AutoCloseable {
     return hasNewDeletions;
   }
 
-  void stageChange(Change change) {
+  private void stageChange(Change change) {
     try (CatalogSnapshot snapshot = openSnapshot(_ -> {})) {
       CatalogState _ = snapshot.getState().applyChanges(List.of(change));
     }
@@ -407,7 +392,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   /** A change that no statement precedes begins one. */
-  ReadSet getReadSet() {
+  private ReadSet getReadSet() {
     if (!readSet.hasStatement()) {
       openSnapshot().close();
     }

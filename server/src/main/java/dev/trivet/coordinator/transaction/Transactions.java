@@ -4,7 +4,6 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
-import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -13,18 +12,17 @@ import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
-import dev.trivet.io.rpc.Transport;
-import dev.trivet.storage.table.StorageMessages.RecordHistory;
-import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.io.Transport;
+import dev.trivet.storage.StorageMessages.RecordHistory;
+import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,26 +38,21 @@ public final class Transactions {
   private static final long MAX_DELAY_MILLIS = 2000;
 
   private final Catalog catalog;
-  private final Runnable rollbackCheck;
   private final Membership membership;
   private final FailureDiagnoser diagnoser;
   private final Transport transport;
   private final Clock clock;
   private final Set<Long> activeLoadIds = ConcurrentHashMap.newKeySet();
-  private final TemporarySchemas temporarySchemas = new TemporarySchemas(this);
   private final AtomicInteger registeringCount = new AtomicInteger();
 
-  /** {@code rollbackCheck} throws if the catalog may lack acknowledged commits. */
   public Transactions(
       Catalog catalog,
-      Runnable rollbackCheck,
       Membership membership,
       FailureDiagnoser diagnoser,
       Transport transport,
       Clock clock) {
     this.diagnoser = diagnoser;
     this.catalog = catalog;
-    this.rollbackCheck = rollbackCheck;
     this.membership = membership;
     this.transport = transport;
     this.clock = clock;
@@ -110,24 +103,15 @@ public final class Transactions {
   /**
    * Has the workers that store the loads of this process's entry {@code version} record it. A copy
    * of the catalog from before the entry would otherwise abort those loads and delete their files.
-   * Other workers record an entry without loads, so that its loss is noticed too. Never throws,
-   * because the entry has committed.
+   * Never throws, because the entry has committed.
    */
   public void recordCommit(long version, Stream<String> nodeIds) {
     CatalogState state = catalog.getLocalState();
     RecordHistory request =
         new RecordHistory(state.history().withEntry(catalog.getIdOffset(), version));
-    Map<String, RecordHistory> requests = new HashMap<>();
-    nodeIds.forEach(nodeId -> requests.put(nodeId, request));
+    Map<String, RecordHistory> requests =
+        nodeIds.distinct().collect(Collectors.toMap(nodeId -> nodeId, _ -> request));
     state.foreignNodeIds().forEach(requests::remove);
-    Placement placement = Objects.requireNonNull(state.placement());
-    for (String nodeId : placement.getNodeIds()) {
-      if (requests.size() < placement.getReplicaCount()
-          && membership.isUp(nodeId)
-          && !state.foreignNodeIds().contains(nodeId)) {
-        requests.put(nodeId, request);
-      }
-    }
     try {
       WorkerReplies.callWorkers(transport, membership, requests);
     } catch (TrivetException _) {
@@ -146,22 +130,13 @@ public final class Transactions {
    */
   public void abortLoads(List<Long> loadIds) {
     if (!loadIds.isEmpty()) {
-      commitCleanup(new Change.AbortLoads(loadIds));
+      var _ =
+          Futures.supplyAsync(() -> catalog.commitChanges(List.of(new Change.AbortLoads(loadIds))))
+              .exceptionally(_ -> 0L)
+              .completeOnTimeout(0L, ABORT_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+              .join();
       loadIds.forEach(this::releaseLoad);
     }
-  }
-
-  /** Waits briefly for a change that the leader repeats if it fails. */
-  void commitCleanup(Change change) {
-    var _ =
-        Futures.supplyAsync(() -> catalog.commitChanges(List.of(change)))
-            .exceptionally(_ -> 0L)
-            .completeOnTimeout(0L, ABORT_WAIT_MILLIS, TimeUnit.MILLISECONDS)
-            .join();
-  }
-
-  public TemporarySchemas getTemporarySchemas() {
-    return temporarySchemas;
   }
 
   /**
@@ -195,12 +170,6 @@ public final class Transactions {
 
   public CompactionBarrier getBarrier(Table table) {
     return new CompactionBarrier(catalog, clock, table);
-  }
-
-  /** Throws if a commit on top of {@code state} might fork the history. */
-  void checkNotBehind(CatalogState state) {
-    state.checkNotBehind();
-    rollbackCheck.run();
   }
 
   Catalog getCatalog() {

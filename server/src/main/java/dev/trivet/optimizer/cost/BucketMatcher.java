@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Computes an optimal semi-matching of buckets to workers. Each new bucket goes, through a chain of
- * buckets that move to their other replica, to the least utilized worker that such a chain reaches.
+ * buckets that move to their other replica, to the least loaded worker that such a chain reaches.
  */
 final class BucketMatcher {
   private static final int UNREACHED = -1;
@@ -43,7 +43,7 @@ final class BucketMatcher {
     }
     for (int bucket = 0; bucket < replicas.length; bucket++) {
       if (replicas[bucket].length == 0) {
-        assign(bucket, findLeastUtilizedWorker());
+        assign(bucket, findLeastLoadedWorker());
       }
     }
     return owners;
@@ -53,11 +53,11 @@ final class BucketMatcher {
     Arrays.fill(incomingBuckets, UNREACHED);
     queueLength = 0;
     reachReplicas(newBucket);
-    double lowestUtilization = getNextUtilization(findLeastUtilizedWorker());
+    double lowestLoad = getNextLoad(findLeastLoadedWorker());
     int best = queue[0];
-    for (int head = 0; head < queueLength && getNextUtilization(best) > lowestUtilization; head++) {
+    for (int head = 0; head < queueLength && getNextLoad(best) > lowestLoad; head++) {
       int worker = queue[head];
-      best = getNextUtilization(worker) < getNextUtilization(best) ? worker : best;
+      best = getNextLoad(worker) < getNextLoad(best) ? worker : best;
       ownedBuckets.get(worker).forEach(this::reachReplicas);
     }
     while (incomingBuckets[best] != newBucket) {
@@ -79,15 +79,15 @@ final class BucketMatcher {
     }
   }
 
-  private int findLeastUtilizedWorker() {
+  private int findLeastLoadedWorker() {
     int best = 0;
     for (int worker = 1; worker < weights.length; worker++) {
-      best = getNextUtilization(worker) < getNextUtilization(best) ? worker : best;
+      best = getNextLoad(worker) < getNextLoad(best) ? worker : best;
     }
     return best;
   }
 
-  private double getNextUtilization(int worker) {
+  private double getNextLoad(int worker) {
     return (ownedBuckets.get(worker).size() + 1) / weights[worker];
   }
 

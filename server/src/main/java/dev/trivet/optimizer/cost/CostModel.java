@@ -4,14 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.trivet.exchange.RoutePrediction;
 import dev.trivet.execution.join.TableBuilder;
+import dev.trivet.io.DiskRates;
 import dev.trivet.io.Sizing;
-import dev.trivet.io.disk.DiskRates;
 import dev.trivet.node.ExecutionOptions;
-import dev.trivet.optimizer.cost.ClusterResources.Worker;
+import dev.trivet.optimizer.ClusterResources;
+import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.plan.Routing.Owners;
 import dev.trivet.plan.TaskLayout;
-import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.StoredLoad;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,7 +34,6 @@ public final class CostModel {
 
   private static final double UNEVEN_DISK_RATIO = 1.1;
   private static final double QUERY_LATENCY_SECONDS = 0.03;
-  private static final double ROUND_TRIP_SECONDS = 0.002;
   private static final double RECEIVER_NANOS_PER_ROW = 100;
 
   private final TaskLayout layout;
@@ -116,17 +116,9 @@ public final class CostModel {
         Math.min(memoryLimitBytes - usedBytes, buildCapacity));
   }
 
-  /**
-   * Returns the time to start a query's {@code stageCount} scans, joins and exchanges, and to bring
-   * its {@code result} to the coordinator.
-   */
-  public double getOverheadSeconds(int stageCount, Work work, RowSize result) {
-    // Stages start while others wait for their disks.
-    Work started = work.add(everyWorker.getCpuWork(stageCount * CpuCosts.STAGE_NANOS));
-    return ROUND_TRIP_SECONDS
-        + started.getElapsedSeconds()
-        - work.getElapsedSeconds()
-        + result.getEncodedBytes() * getSingleTask().linkSecondsPerByte();
+  /** Returns the time to start a query and to bring its {@code result} to the coordinator. */
+  public double getDeliverySeconds(RowSize result) {
+    return QUERY_LATENCY_SECONDS + result.getEncodedBytes() * getSingleTask().linkSecondsPerByte();
   }
 
   /** Converts the busiest worker's CPU time to that of all workers, by {@link CpuCosts}. */
@@ -157,7 +149,7 @@ public final class CostModel {
 
   /**
    * Returns the bytes that the disks could read in the time of a scan's seeks. Each worker seeks to
-   * each column of each load. Then it seeks to each rowset's pages, or reads through what it skips
+   * each column of each load. Then it seeks to each section's pages, or reads through what it skips
    * if that is less, and ends a run only after many seek times.
    *
    * @param columnBytes the stored bytes of the scan's columns, of which it needs {@code readBytes}
@@ -165,12 +157,12 @@ public final class CostModel {
   public double getScanSeekBytes(
       List<StoredLoad> loads, int columnCount, double columnBytes, double readBytes) {
     double fileCount = 0;
-    double rowsetCount = 0;
+    double sectionCount = 0;
     for (StoredLoad load : loads) {
       fileCount += Math.min(workers.size(), load.buckets().size());
-      rowsetCount += load.buckets().size();
+      sectionCount += load.buckets().size();
     }
-    double gapBytes = Math.min((rowsetCount - fileCount) * columnCount * seekBytes, columnBytes);
+    double gapBytes = Math.min((sectionCount - fileCount) * columnCount * seekBytes, columnBytes);
     return Math.max(
         fileCount * columnCount * seekBytes + gapBytes,
         seekBytes > 0 ? readBytes / DiskRates.SEEKS_PER_RUN : 0);
@@ -347,14 +339,13 @@ public final class CostModel {
     return new Tasks(
         owners,
         taskCount,
-        findHighestUtilization(workerShares, Worker::diskBytesPerSecond),
-        findHighestUtilization(workerShares, Worker::linkBytesPerSecond),
+        findHighestLoad(workerShares, Worker::diskBytesPerSecond),
+        findHighestLoad(workerShares, Worker::linkBytesPerSecond),
         cpuTimeFactor * cpuFactor,
-        findHighestUtilization(workerShares, _ -> 1));
+        findHighestLoad(workerShares, _ -> 1));
   }
 
-  private double findHighestUtilization(
-      Map<String, Double> workerShares, ToDoubleFunction<Worker> rate) {
+  private double findHighestLoad(Map<String, Double> workerShares, ToDoubleFunction<Worker> rate) {
     return workers.values().stream()
         .mapToDouble(
             worker -> workerShares.getOrDefault(worker.nodeId(), 0.0) / rate.applyAsDouble(worker))

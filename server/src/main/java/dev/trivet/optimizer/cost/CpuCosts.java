@@ -7,9 +7,6 @@ public final class CpuCosts {
   /** One message, at the sender and the receiver together. */
   static final double MESSAGE_NANOS = 60_000;
 
-  /** Decoding, starting and ending one scan, join or exchange on one worker. */
-  static final double STAGE_NANOS = 3_000_000;
-
   private static final double DECODE_NANOS_PER_VALUE = 1.5;
   private static final double DECODE_NANOS_PER_BYTE = 4;
   private static final double EXPRESSION_NANOS = 1.5;

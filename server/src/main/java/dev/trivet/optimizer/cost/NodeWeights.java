@@ -1,6 +1,7 @@
 package dev.trivet.optimizer.cost;
 
-import dev.trivet.optimizer.cost.ClusterResources.Worker;
+import dev.trivet.optimizer.ClusterResources;
+import dev.trivet.optimizer.ClusterResources.Worker;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,9 +21,6 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
 
   /** Filters and thresholds can halve the predicted CPU and network time, but not the disk time. */
   private static final double MAX_HIDDEN_DISK_FRACTION = 0.5;
-
-  /** Decoding a plan, creating its operators and ending its exchanges, on one lane. */
-  private static final double START_CPU_SECONDS = 0.025;
 
   private static final double STEPS_PER_DOUBLING = 4;
 
@@ -71,13 +69,6 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
             .filter(index -> Math.min(link[index], cpu[index]) > MAX_SLOW_RATE_FRACTION)
             .mapToObj(resources.workers()::get)
             .toList());
-  }
-
-  /** Returns the time that the slowest worker needs for a query however small its share is. */
-  public static double predictStartSeconds(ClusterResources resources) {
-    return START_CPU_SECONDS
-        * resources.cpuTimeFactor()
-        / resources.workers().stream().mapToDouble(Worker::getLaneCores).min().orElseThrow();
   }
 
   /** Returns the median of {@code rate} over the workers. */

@@ -1,6 +1,7 @@
 package dev.trivet.optimizer.cost;
 
-import dev.trivet.optimizer.cost.ClusterResources.Worker;
+import dev.trivet.optimizer.ClusterResources;
+import dev.trivet.optimizer.ClusterResources.Worker;
 import java.util.List;
 
 /**

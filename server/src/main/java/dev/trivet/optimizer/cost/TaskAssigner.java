@@ -1,6 +1,7 @@
 package dev.trivet.optimizer.cost;
 
-import dev.trivet.optimizer.cost.ClusterResources.Worker;
+import dev.trivet.optimizer.ClusterResources;
+import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.plan.TaskLayout;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -12,8 +13,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Gives each worker one task, and each bucket to a task so that the highest utilization, in buckets
- * over weight, is least.
+ * Gives each worker one task, and each bucket to a task so that the highest load, in buckets over
+ * weight, is least.
  */
 public final class TaskAssigner {
   private static final int MAX_CACHED_LAYOUT_COUNT = 32;

@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +28,6 @@ public record ColumnEstimate(
     @Nullable Origin origin) {
   private static final double DEFAULT_LENGTH = 10;
 
-  /** A frequent value has more than this many times the rows of an average one. */
-  private static final double MIN_FREQUENT_RATIO = 2;
-
   /** Inclusive bounds. */
   public record Range(double minimum, double maximum) {
     /** Returns the part of this range that {@code other} covers. */
@@ -49,8 +45,8 @@ public record ColumnEstimate(
     }
   }
 
-  /** A value, or null if it is unknown, and the fraction of the rows that have it. */
-  public record FrequentValue(@Nullable Constant value, double fraction) {}
+  /** A value and the fraction of the rows that have it. */
+  public record FrequentValue(Constant value, double fraction) {}
 
   /**
    * A scan's column. The columns of that scan and of {@code determinedScans}, which it is joined to
@@ -60,7 +56,7 @@ public record ColumnEstimate(
       ScanEstimator scan, Column column, double rowCount, Set<ScanEstimator> determinedScans) {}
 
   /** Returns the estimate of a computed column. */
-  public static ColumnEstimate ofDistinctCount(double distinctCount) {
+  static ColumnEstimate ofDistinctCount(double distinctCount) {
     double count = Math.max(1, distinctCount);
     return new ColumnEstimate(count, count, 0, null, DEFAULT_LENGTH, List.of(), null);
   }
@@ -69,20 +65,6 @@ public record ColumnEstimate(
   public double getLargestFraction() {
     return Math.max(
         1 / distinctCount, frequentValues.isEmpty() ? 0 : frequentValues.getFirst().fraction());
-  }
-
-  /**
-   * Returns how many times more pairs an equality with {@code other} has if both share their hot
-   * value.
-   */
-  public double getMatchSkew(ColumnEstimate other) {
-    return frequentValues.isEmpty() || other.frequentValues.isEmpty()
-        ? 1
-        : Math.max(
-            1,
-            frequentValues.getFirst().fraction()
-                * other.frequentValues.getFirst().fraction()
-                * Math.max(keySpaceSize, other.keySpaceSize));
   }
 
   ColumnEstimate limitDistinctCount(double limit) {
@@ -127,33 +109,15 @@ public record ColumnEstimate(
                 origin.scan, origin.column, origin.rowCount * factor, origin.determinedScans));
   }
 
-  public ColumnEstimate withNullFraction(double fraction) {
+  ColumnEstimate withNullFraction(double fraction) {
     return new ColumnEstimate(
         distinctCount, keySpaceSize, fraction, range, averageLength, frequentValues, origin);
   }
 
-  public ColumnEstimate withFrequentValues(List<FrequentValue> values) {
+  /** Returns this column as a key of groups, each of which has one row. */
+  ColumnEstimate withoutFrequentValues() {
     return new ColumnEstimate(
-        distinctCount, keySpaceSize, nullFraction, range, averageLength, values, origin);
-  }
-
-  /** Returns this column with {@code mapper} applied to each frequent value's fraction. */
-  ColumnEstimate mapFractions(DoubleUnaryOperator mapper) {
-    return withFrequentValues(
-        frequentValues.stream()
-            .map(value -> new FrequentValue(value.value(), mapper.applyAsDouble(value.fraction())))
-            .filter(value -> value.fraction() > MIN_FREQUENT_RATIO / distinctCount)
-            .toList());
-  }
-
-  /**
-   * Returns this column after a join has repeated one of its rows in {@code fraction} of the
-   * output.
-   */
-  ColumnEstimate repeatRow(double fraction) {
-    return fraction <= MIN_FREQUENT_RATIO * getLargestFraction()
-        ? this
-        : withFrequentValues(List.of(new FrequentValue(null, fraction)));
+        distinctCount, keySpaceSize, nullFraction, range, averageLength, List.of(), origin);
   }
 
   /**
@@ -228,11 +192,6 @@ public record ColumnEstimate(
   ColumnEstimate withRemainingKeys() {
     return new ColumnEstimate(
         distinctCount, distinctCount, nullFraction, range, averageLength, frequentValues, origin);
-  }
-
-  /** Returns whether {@link #repeatRow} gave this column its most frequent value. */
-  boolean hasRepeatedRow() {
-    return !frequentValues.isEmpty() && frequentValues.getFirst().value() == null;
   }
 
   double countGroups() {

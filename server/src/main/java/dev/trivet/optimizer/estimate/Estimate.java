@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -26,12 +25,6 @@ public record Estimate(
     Map<Column, Integer> packedBits) {
   private static final double STRING_LENGTH_BYTES = 1;
 
-  /** A string with more bits is packed by its pattern, and not by its domain's value list. */
-  private static final int MAX_DICTIONARY_BITS = 9;
-
-  /** Hashing and comparing such a string costs as much as moving this many further columns. */
-  private static final int PATTERN_COLUMN_WEIGHT = 6;
-
   Estimate(double rowCount, double unfilteredRowCount, Map<Column, ColumnEstimate> columns) {
     this(Math.max(1, rowCount), Math.max(1, unfilteredRowCount), columns, Map.of());
   }
@@ -45,7 +38,7 @@ public record Estimate(
   }
 
   /** Returns this relation after its filters turned out to pass {@code newRowCount} rows. */
-  public Estimate withRowCount(double newRowCount) {
+  Estimate withRowCount(double newRowCount) {
     double factor = Math.max(1, newRowCount / rowCount);
     Map<Column, ColumnEstimate> scaled = new HashMap<>();
     columns.forEach(
@@ -55,41 +48,20 @@ public record Estimate(
         Math.max(1, newRowCount), Math.max(newRowCount, unfilteredRowCount), scaled, packedBits);
   }
 
-  /**
-   * Returns {@code fraction} of the rows, with {@code mapper} applied to the estimates of {@code
-   * keys}.
-   */
-  public Estimate selectRows(
-      double fraction, List<Column> keys, UnaryOperator<ColumnEstimate> mapper) {
-    Map<Column, ColumnEstimate> selected = new HashMap<>(columns);
-    keys.forEach(key -> selected.put(key, mapper.apply(getColumn(key))));
-    return new Estimate(rowCount * fraction, unfilteredRowCount * fraction, selected);
-  }
-
   public RowSize getSize(List<Column> selected) {
     double bits = 0;
     double stringBytes = 0;
     int stringCount = 0;
-    int patternCount = 0;
     for (Column column : selected) {
       Integer columnBits = packedBits.get(column);
       if (columnBits != null || column.type().isLong()) {
         bits += columnBits == null ? Long.SIZE : columnBits;
-        patternCount +=
-            column.type().isString() && columnBits != null && columnBits > MAX_DICTIONARY_BITS
-                ? 1
-                : 0;
       } else {
         stringBytes += getColumn(column).averageLength() + STRING_LENGTH_BYTES;
         stringCount++;
       }
     }
-    return new RowSize(
-        rowCount,
-        selected.size() + PATTERN_COLUMN_WEIGHT * patternCount,
-        bits,
-        stringBytes,
-        stringCount);
+    return new RowSize(rowCount, selected.size(), bits, stringBytes, stringCount);
   }
 
   /** Returns how many combinations of values {@code keys} could take if there were enough rows. */
@@ -155,22 +127,9 @@ public record Estimate(
    */
   public double findLargestFraction(List<Column> keys) {
     double fraction = 1;
-    Map<ScanEstimator, Double> hotRowFractions = new HashMap<>();
-    List<ColumnEstimate> estimates = keys.stream().map(this::getColumn).toList();
-    for (ColumnEstimate column : estimates) {
-      if (column.origin() != null && column.hasRepeatedRow()) {
-        hotRowFractions.put(
-            column.origin().scan(), Math.max(column.nullFraction(), column.getLargestFraction()));
-      }
-    }
-    // All columns of a row that a hot key looks up are hot together.
-    for (double hotRowFraction : hotRowFractions.values()) {
-      fraction *= hotRowFraction;
-    }
-    for (ColumnEstimate column : estimates) {
-      if (column.origin() == null || !hotRowFractions.containsKey(column.origin().scan())) {
-        fraction *= Math.max(column.nullFraction(), column.getLargestFraction());
-      }
+    for (Column key : keys) {
+      ColumnEstimate column = getColumn(key);
+      fraction *= Math.max(column.nullFraction(), column.getLargestFraction());
     }
     return Math.max(fraction, 1 / Math.min(rowCount, countKeyCombinations(keys)));
   }

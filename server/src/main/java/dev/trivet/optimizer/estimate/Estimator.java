@@ -7,7 +7,7 @@ import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.RowLayout;
-import dev.trivet.io.scheduling.TimeSlice;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
@@ -19,7 +19,6 @@ import dev.trivet.plan.PlanNode.Expand;
 import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.plan.PlanNode.Series;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
 import dev.trivet.plan.PlanNode.Unary;
@@ -27,20 +26,15 @@ import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.PlanNode.Window;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
+import java.util.Set;
 
 /** Estimates the nodes of one logical plan, each once. */
 public final class Estimator {
-  /** As in PostgreSQL. */
-  private static final int ASSUMED_SERIES_LENGTH = 1000;
-
   /** Keeps the products of many cross joins finite. */
   static final double MAX_ROW_COUNT = 1e30;
 
@@ -48,14 +42,12 @@ public final class Estimator {
   private final Domains domains = new Domains();
   private final List<RowCountFactor> factors;
   private final FrequentKeys frequentKeys = new FrequentKeys(this);
-  private final Map<JoinSignature, RowCountCorrection> corrections = new LinkedHashMap<>();
+  private final Map<Set<PlanNode>, RowCountCorrection> corrections = new LinkedHashMap<>();
 
   /** For a column that copies another, or the first branch of a union, that other column. */
   private final Map<Column, Expression> sourceColumns = new HashMap<>();
 
   private final List<Reduction> reductions = new ArrayList<>();
-  private final Map<Expression, UnaryOperator<Estimate>> knownFilters = new HashMap<>();
-  private final Map<Column, ColumnEstimate> knownColumns = new HashMap<>();
   private final Map<Column, ScanEstimator> scansByColumn = new HashMap<>();
   private final Map<Long, Batch> samples = new HashMap<>();
   private final IdentityHashMap<PlanNode, Estimate> estimates = new IdentityHashMap<>();
@@ -74,7 +66,7 @@ public final class Estimator {
   public void addCorrections(List<RowCountCorrection> newCorrections) {
     for (RowCountCorrection correction : newCorrections) {
       corrections.merge(
-          correction.join(),
+          correction.inputs(),
           correction,
           (old, next) -> next.isLowerBound() && next.rowCount() <= old.rowCount() ? old : next);
     }
@@ -85,16 +77,6 @@ public final class Estimator {
   /** Applies {@code reduction} to the join graphs that have not been estimated yet. */
   public void addReduction(Reduction reduction) {
     reductions.add(reduction);
-  }
-
-  /** Lets the rewrite that adds a filter on {@code predicate} state its effect on any input. */
-  public void addKnownFilter(Expression predicate, UnaryOperator<Estimate> effect) {
-    knownFilters.put(predicate, effect);
-  }
-
-  /** Lets a rewrite state the values of the columns that its projections and unions define. */
-  public void addKnownColumns(Map<Column, ColumnEstimate> columns) {
-    knownColumns.putAll(columns);
   }
 
   /** Returns the current estimator of the graph that {@code earlier} estimates. */
@@ -164,7 +146,7 @@ public final class Estimator {
   }
 
   private Estimate computeEstimate(PlanNode node) {
-    if (JoinGraph.isRoot(node) && !endsInKnownFilter(node)) {
+    if (JoinGraph.isRoot(node)) {
       JoinEstimator estimator = getJoinEstimator(node);
       JoinGraph graph = estimator.getGraph();
       return project(
@@ -177,10 +159,6 @@ public final class Estimator {
           project(estimate(project.input()), project.outputs(), List.of(project.expressions()));
       case Expand expand ->
           project(estimate(expand.input()), expand.outputs(), expand.projections());
-      case Series series -> {
-        Estimate input = estimate(series.input());
-        yield input.withRowCount(input.rowCount() * ASSUMED_SERIES_LENGTH);
-      }
       case Aggregate aggregate -> GroupEstimator.estimateAggregate(aggregate, this);
       case Window window -> GroupEstimator.estimateWindow(window, estimate(window.input()));
       case Union union -> estimateUnion(union);
@@ -233,18 +211,8 @@ public final class Estimator {
     return new Estimate(estimate.rowCount(), estimate.unfilteredRowCount(), columns, packedBits);
   }
 
-  private boolean endsInKnownFilter(PlanNode node) {
-    return node instanceof Project project
-        ? endsInKnownFilter(project.input())
-        : node instanceof Filter filter && knownFilters.containsKey(filter.predicate());
-  }
-
   private Estimate estimateFilter(Filter filter) {
     Estimate input = estimate(filter.input());
-    UnaryOperator<Estimate> effect = knownFilters.get(filter.predicate());
-    if (effect != null) {
-      return effect.apply(input);
-    }
     double selectivity =
         new Selectivity(input::getColumn, this::countSampledValues)
             .estimateFilter(filter.predicate());
@@ -268,9 +236,6 @@ public final class Estimator {
       columns.put(outputs.get(index), ColumnEstimate.mergeAlternatives(alternatives));
       recordSource(outputs.get(index), projections.getFirst().get(index));
     }
-    columns.replaceAll(
-        (column, value) ->
-            input.columns().containsKey(column) ? value : knownColumns.getOrDefault(column, value));
     return new Estimate(
         input.rowCount() * projections.size(),
         input.unfilteredRowCount() * projections.size(),
@@ -278,30 +243,23 @@ public final class Estimator {
   }
 
   private Estimate estimateUnion(Union union) {
-    List<Estimate> inputs = union.children().stream().map(this::estimate).toList();
-    double rowCount = inputs.stream().mapToDouble(Estimate::rowCount).sum();
-    Estimate largest = Collections.max(inputs, Comparator.comparingDouble(Estimate::rowCount));
-    int largestIndex = inputs.indexOf(largest);
     Map<Column, ColumnEstimate> columns = new HashMap<>();
     for (int index = 0; index < union.outputs().size(); index++) {
-      List<ColumnEstimate> alternatives = new ArrayList<>();
-      double nullCount = 0;
-      for (PlanNode child : union.children()) {
-        alternatives.add(estimate(child).getColumn(child.outputs().get(index)));
-        nullCount += alternatives.getLast().nullFraction() * estimate(child).rowCount();
-      }
+      int outputIndex = index;
       columns.put(
           union.outputs().get(index),
-          ColumnEstimate.mergeAlternatives(alternatives)
-              .withNullFraction(nullCount / rowCount)
-              .withFrequentValues(alternatives.get(largestIndex).frequentValues())
-              .mapFractions(fraction -> fraction * largest.rowCount() / rowCount));
+          ColumnEstimate.mergeAlternatives(
+              union.children().stream()
+                  .map(child -> estimate(child).getColumn(child.outputs().get(outputIndex)))
+                  .toList()));
     }
-    columns.replaceAll(knownColumns::getOrDefault);
     PlanNodes.mapByIndex(union.outputs(), union.children().getFirst().outputs())
         .forEach(this::recordSource);
+    List<Estimate> inputs = union.children().stream().map(this::estimate).toList();
     return new Estimate(
-        rowCount, inputs.stream().mapToDouble(Estimate::unfilteredRowCount).sum(), columns);
+        inputs.stream().mapToDouble(Estimate::rowCount).sum(),
+        inputs.stream().mapToDouble(Estimate::unfilteredRowCount).sum(),
+        columns);
   }
 
   private void recordSource(Column column, Expression value) {

@@ -8,9 +8,9 @@ import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
-import dev.trivet.expression.evaluator.ExpressionCompiler;
-import dev.trivet.expression.evaluator.ExpressionProperties;
-import dev.trivet.expression.value.Constants;
+import dev.trivet.expression.Constants;
+import dev.trivet.expression.ExpressionCompiler;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.io.Futures;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
@@ -68,7 +68,7 @@ public final class FrequentKeys {
         keys.size() == 1 && keys.getFirst() instanceof Column key && key.type().isLong()
             ? joins.describe(key).frequentValues()
             : List.of();
-    if (!sketched.isEmpty() && sketched.getFirst().value() != null) {
+    if (!sketched.isEmpty()) {
       return results.computeIfAbsent(
           new Request(keys, nullSafe), _ -> hashValues(keys.getFirst(), sketched));
     }
@@ -94,7 +94,7 @@ public final class FrequentKeys {
    * Follows {@code keys} to the scan that supplies them, through the operators that keep
    * duplicates.
    */
-  public List<FrequentKey> findInSource(PlanNode node, List<Expression> keys, boolean nullSafe) {
+  private List<FrequentKey> findInSource(PlanNode node, List<Expression> keys, boolean nullSafe) {
     return switch (node) {
       case Scan scan ->
           results.computeIfAbsent(new Request(keys, nullSafe), key -> sampleKeys(scan, key));
@@ -146,7 +146,7 @@ public final class FrequentKeys {
       Expression key, List<ColumnEstimate.FrequentValue> frequentValues) {
     long[] values =
         frequentValues.stream()
-            .mapToLong(frequent -> requireNonNull(requireNonNull(frequent.value()).longValue()))
+            .mapToLong(frequent -> requireNonNull(frequent.value().longValue()))
             .toArray();
     long[] hashes = hashKeys(List.of(key), new Batch(values.length, new LongVector(values, null)));
     return IntStream.range(0, values.length)

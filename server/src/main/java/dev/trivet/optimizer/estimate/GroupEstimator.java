@@ -2,7 +2,6 @@ package dev.trivet.optimizer.estimate;
 
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.PlanNode;
@@ -12,7 +11,6 @@ import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Window;
 import dev.trivet.plan.WindowCall;
-import dev.trivet.plan.WindowKind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,26 +27,19 @@ final class GroupEstimator {
             aggregate.input(),
             aggregate.keys(),
             (node, keys) -> countGroups(estimator.estimate(node), keys));
-    double combinationCount = input.countKeyCombinations(aggregate.keys());
     double keySpaceSize = 1;
     Map<Column, ColumnEstimate> columns = new HashMap<>();
     for (Column key : aggregate.keys()) {
-      // A frequent value has a group for each combination of the other keys, if it has enough rows.
-      double maxGroupCount = combinationCount / input.getColumn(key).countGroups();
-      columns.put(
-          key,
-          input
-              .getColumn(key)
-              .mapFractions(fraction -> Math.min(fraction, maxGroupCount / groupCount)));
+      columns.put(key, input.getColumn(key).withoutFrequentValues());
       keySpaceSize *= input.getColumn(key).keySpaceSize();
     }
     for (AggregateCall call : aggregate.calls()) {
       switch (call.function()) {
         // n different counts need at least n * n / 2 rows.
-        case AggregateKind.COUNT ->
+        case "count" ->
             columns.put(
                 call.output(), ColumnEstimate.ofDistinctCount(Math.sqrt(2 * input.rowCount())));
-        case AggregateKind.MIN, AggregateKind.MAX, AggregateKind.ANY_VALUE ->
+        case "min", "max", "any_value" ->
             columns.put(call.output(), input.getColumn(call.arguments().getFirst()).mapValues());
         default -> {}
       }
@@ -64,15 +55,9 @@ final class GroupEstimator {
     Map<Column, ColumnEstimate> columns = new HashMap<>(input.columns());
     for (WindowCall call : window.calls()) {
       switch (call.function()) {
-        case WindowKind.ROW_NUMBER, WindowKind.RANK, WindowKind.DENSE_RANK ->
+        case "row_number", "rank", "dense_rank" ->
             columns.put(call.output(), ColumnEstimate.ofRanks(partitionRowCount));
-        case AggregateKind.MIN,
-            AggregateKind.MAX,
-            WindowKind.LAG,
-            WindowKind.LEAD,
-            WindowKind.FIRST_VALUE,
-            WindowKind.LAST_VALUE,
-            WindowKind.NTH_VALUE ->
+        case "min", "max", "lag", "lead", "first_value", "last_value", "nth_value" ->
             columns.put(call.output(), input.getColumn(call.arguments().getFirst()).mapValues());
         default -> {}
       }

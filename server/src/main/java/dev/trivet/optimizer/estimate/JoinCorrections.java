@@ -58,7 +58,7 @@ final class JoinCorrections {
                 fixedFactors.add(
                     new Factor(graph.getMask(reduction.joinedColumns()), reduction.factor())));
     corrections.stream()
-        .sorted(Comparator.comparingInt(correction -> correction.join().inputs().size()))
+        .sorted(Comparator.comparingInt(correction -> correction.inputs().size()))
         .forEach(this::addCorrection);
   }
 
@@ -214,12 +214,8 @@ final class JoinCorrections {
   }
 
   private void addCorrection(RowCountCorrection correction) {
-    BiPredicate<PlanNode, Long> matches =
-        (input, bit) -> JoinSignature.describeInput(graph, bit).equals(input);
-    long mask = findMask(correction.join().inputs(), matches);
-    if (!JoinSignature.of(graph, mask).equals(correction.join())) {
-      return;
-    }
+    BiPredicate<PlanNode, Long> matches = (input, bit) -> graph.identifyInputs(bit).contains(input);
+    long mask = findMask(correction.inputs(), matches);
     addChange(mask, findMask(correction.keyInputs(), matches), correction::correct);
     if (!correction.isLowerBound()) {
       measuredMasks.add(mask);

@@ -3,8 +3,6 @@ package dev.trivet.optimizer.estimate;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
-import dev.trivet.plan.Expression.Or;
-import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Filter;
@@ -17,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,7 @@ public final class JoinEstimator {
   public static final double MAX_TRUSTED_FAN_OUT = 2;
 
   private static final double PESSIMISTIC_FACTOR = 8;
-
+  private static final Set<String> ORDER_COMPARISONS = Set.of("<", "<=", ">", ">=");
   private static final double MIN_ANTI_JOIN_FRACTION = 0.1;
   private static final double MAX_MATCHED_FRACTION = 0.999;
 
@@ -227,7 +226,6 @@ public final class JoinEstimator {
       }
     }
     uniqueKeys.recordDependencies(columns);
-    uniqueKeys.recordHotRows(columns);
     double rowCount = estimateRowCount(graph.getFullMask());
     double largestInput =
         inputs.stream().mapToDouble(Estimate::unfilteredRowCount).max().orElseThrow();
@@ -239,14 +237,7 @@ public final class JoinEstimator {
    * two inputs may pass nearly all of them. Too low an estimate costs more than too high a one.
    */
   private double estimateConditionFactor(JoinGraph.Condition condition) {
-    Double bandFraction =
-        selectivity.estimateBandSide(condition.predicate(), graph.getPredicates());
-    if (bandFraction != null && estimateFanOut(condition.mask()) > MAX_TRUSTED_FAN_OUT) {
-      return Math.max(bandFraction, Math.sqrt(1 / estimateFanOut(condition.mask())));
-    }
-    boolean isKey =
-        Long.bitCount(condition.mask()) > 1
-            && (condition.operands() != null || isDisjunctionOfKeys(condition.predicate()));
+    boolean isKey = condition.operands() != null && Long.bitCount(condition.mask()) > 1;
     double fraction =
         isKey
             ? selectivity.estimate(condition.predicate())
@@ -254,56 +245,8 @@ public final class JoinEstimator {
     boolean comparesInputs =
         Long.bitCount(condition.mask()) > 1
             && condition.predicate() instanceof Expression.Call call
-            && Predicates.ORDER_COMPARISONS.contains(call.function());
+            && ORDER_COMPARISONS.contains(call.function());
     return comparesInputs ? Math.sqrt(fraction) : fraction;
-  }
-
-  /**
-   * Returns the rows that the keys alone give for each row of the larger of the two inputs in
-   * {@code mask}.
-   */
-  private double estimateFanOut(long mask) {
-    double logFanOut =
-        graph.keyClasses().stream()
-            .filter(keyClass -> JoinGraph.contains(keyClass.mask(), mask))
-            .mapToDouble(keyClass -> getLogSelectivity(keyClass, mask))
-            .sum();
-    // Rows that a chain of keys connects often lie within the band.
-    if (logFanOut == 0 && isConnectedByKeys(mask)) {
-      return 1;
-    }
-    return Math.max(
-        1,
-        Math.exp(logFanOut)
-            * Math.min(
-                inputFactors[Long.numberOfTrailingZeros(mask)],
-                inputFactors[Long.SIZE - 1 - Long.numberOfLeadingZeros(mask)]));
-  }
-
-  private boolean isDisjunctionOfKeys(Expression predicate) {
-    return predicate instanceof Or(List<Expression> arms)
-        && arms.stream()
-            .allMatch(
-                arm ->
-                    Expressions.splitConjuncts(arm).stream()
-                        .anyMatch(
-                            term ->
-                                Predicates.findEquality(term) != null
-                                    && Long.bitCount(graph.getMask(Expressions.findColumns(term)))
-                                        > 1))
-        && !isConnectedByKeys(graph.getMask(Expressions.findColumns(predicate)));
-  }
-
-  /** Between inputs that other keys connect, an equality compares correlated values. */
-  private boolean isConnectedByKeys(long mask) {
-    long reached = Long.lowestOneBit(mask);
-    for (long previous = 0; reached != previous; ) {
-      previous = reached;
-      for (JoinGraph.KeyClass keyClass : graph.keyClasses()) {
-        reached |= (keyClass.mask() & reached) == 0 ? 0 : keyClass.mask();
-      }
-    }
-    return JoinGraph.contains(reached, mask);
   }
 
   /** The largest table of a key class is taken to reference the others. */
@@ -344,16 +287,11 @@ public final class JoinEstimator {
   private double getLogSelectivity(JoinGraph.KeyClass keyClass, long mask) {
     double logSelectivity = 0;
     double smallestKeySpace = Double.POSITIVE_INFINITY;
-    ColumnEstimate skewed = null;
     for (Column member : keyClass.members()) {
       if ((graph.getMask(member) & mask) != 0) {
         ColumnEstimate column = describe(member);
         logSelectivity += Math.log((1 - column.nullFraction()) / column.countKeysInRange());
         smallestKeySpace = Math.min(smallestKeySpace, column.countKeysInRange());
-        if (!column.frequentValues().isEmpty()) {
-          logSelectivity += skewed == null ? 0 : Math.log(skewed.getMatchSkew(column));
-          skewed = column;
-        }
       }
     }
     return logSelectivity + Math.log(smallestKeySpace);
@@ -404,15 +342,8 @@ public final class JoinEstimator {
     List<Predicates.Equality> keys = new ArrayList<>();
     double countPerRow = input.rowCount();
     double coveredFraction = 1;
-    double bandFraction = 1;
     for (JoinGraph.Condition condition : join.conditions()) {
-      Double sideFraction =
-          selectivity.estimateBandSide(condition.predicate(), graph.getPredicates());
-      if (sideFraction == null) {
-        countPerRow *= selectivity.estimate(condition.predicate());
-      } else {
-        bandFraction *= sideFraction;
-      }
+      countPerRow *= selectivity.estimate(condition.predicate());
       Predicates.Equality key = condition.findKey(join.requiredMask(), 1L << index);
       if (key != null) {
         keys.add(key);
@@ -432,7 +363,6 @@ public final class JoinEstimator {
             .reduce(1, (first, second) -> first * second);
     double keyFactor =
         selectivity.computeCompositeKeyFactor(keys, leftRowCount, input.unfilteredRowCount());
-    countPerRow = Math.max(countPerRow * bandFraction, Math.min(countPerRow, 1 / keyFactor));
     return new Matches(
         keyFactor * countPerRow, Math.min(1, keyFactor * Math.min(coveredFraction, countPerRow)));
   }

@@ -2,7 +2,7 @@ package dev.trivet.optimizer.estimate;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.expression.evaluator.ExpressionProperties;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
@@ -70,7 +70,8 @@ public record JoinGraph(
         return equality;
       }
       return contains(mask, rightMask) && contains(otherMask, leftMask)
-          ? equality.swapOperands()
+          ? new Predicates.Equality(
+              /* left= */ equality.right(), /* right= */ equality.left(), equality.nullSafe())
           : null;
     }
   }

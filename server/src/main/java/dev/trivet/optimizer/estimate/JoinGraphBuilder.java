@@ -2,7 +2,7 @@ package dev.trivet.optimizer.estimate;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.expression.evaluator.ExpressionProperties;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.optimizer.rewrite.ColumnClasses;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Predicates;
@@ -14,8 +14,6 @@ import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Project;
-import dev.trivet.sql.planner.Conditions;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -68,7 +66,7 @@ final class JoinGraphBuilder {
     List<JoinGraph.Input> inputs = new ArrayList<>();
     for (int index = 0; index < nodes.size(); index++) {
       PlanNode node =
-          LogicalPlans.filter(nodes.get(index), inputFilters.getOrDefault(index, List.of()));
+          PlanNodes.createFilter(nodes.get(index), inputFilters.getOrDefault(index, List.of()));
       inputs.add(new JoinGraph.Input(node, dependentJoins.get(index)));
     }
     List<Expression> outputExpressions = root.outputs().stream().map(this::resolve).toList();
@@ -168,7 +166,7 @@ final class JoinGraphBuilder {
     for (Column column : columns) {
       Column earlier = members.putIfAbsent(getMask(column), column);
       if (earlier != null) {
-        addInputFilter(getMask(column), Conditions.isEqual(earlier, column));
+        addInputFilter(getMask(column), Predicates.createEquality(earlier, column));
       }
       mask |= getMask(column);
     }

@@ -3,14 +3,13 @@ package dev.trivet.optimizer.estimate;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.sql.planner.Conditions;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -45,7 +44,7 @@ public final class JoinTrees {
     PlanNode joined =
         joinInputs(nested, null, 0, (graph.getFullMask() & ~mask) | Long.lowestOneBit(mask));
     return PlanNodes.createProject(
-        LogicalPlans.filter(
+        PlanNodes.createFilter(
             joined, graph.conditions().stream().map(JoinGraph.Condition::predicate).toList()),
         outputs,
         graph.outputExpressions());
@@ -71,7 +70,7 @@ public final class JoinTrees {
       List<Column> members = keyClass.members().stream().filter(visible::contains).toList();
       members.stream()
           .skip(1)
-          .forEach(member -> conjuncts.add(Conditions.isEqual(members.getFirst(), member)));
+          .forEach(member -> conjuncts.add(Predicates.createEquality(members.getFirst(), member)));
     }
     for (JoinGraph.Condition condition : graph.conditions()) {
       if (graph.isEvaluated(condition, baseMask | mask)
@@ -79,26 +78,26 @@ public final class JoinTrees {
         conjuncts.add(condition.predicate());
       }
     }
-    return LogicalPlans.filter(plan, conjuncts);
+    return PlanNodes.createFilter(plan, conjuncts);
   }
 
   private static PlanNode addInput(PlanNode left, JoinGraph.Input input) {
     JoinGraph.DependentJoin join = input.dependentJoin();
-    List<Column> allColumns = LogicalPlans.concatenate(left.outputs(), input.node().outputs());
+    List<Column> allColumns = PlanNodes.concat(left.outputs(), input.node().outputs());
     if (join == null) {
-      return LogicalPlans.createJoin(
+      return PlanNodes.createJoin(
           JoinType.INNER, left, input.node(), Constant.TRUE, allColumns, null);
     }
     Column mark = join.mark();
     List<Column> outputs =
         switch (join.type()) {
           case SEMI, ANTI -> left.outputs();
-          case MARK -> LogicalPlans.concatenate(left.outputs(), List.of(requireNonNull(mark)));
+          case MARK -> PlanNodes.concat(left.outputs(), List.of(requireNonNull(mark)));
           default -> allColumns;
         };
     Expression condition =
         Expressions.combineConjuncts(
             join.conditions().stream().map(JoinGraph.Condition::predicate).toList());
-    return LogicalPlans.createJoin(join.type(), left, input.node(), condition, outputs, mark);
+    return PlanNodes.createJoin(join.type(), left, input.node(), condition, outputs, mark);
   }
 }

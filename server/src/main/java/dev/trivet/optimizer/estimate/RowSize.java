@@ -13,6 +13,7 @@ public record RowSize(
   private static final double STRING_ROW_OVERHEAD_BITS = Long.SIZE + 44;
 
   private static final double TABLE_OVERHEAD_BYTES_PER_ROW = 5;
+  private static final double SORT_OVERHEAD_BYTES_PER_ROW = 24;
 
   /** Returns the bytes of all rows in an exchange or a file. */
   public double getEncodedBytes() {
@@ -31,9 +32,9 @@ public record RowSize(
         * Math.ceil((packedBits + (stringCount > 0 ? STRING_ROW_OVERHEAD_BITS : 0)) / Long.SIZE);
   }
 
-  /** Returns the bytes of all rows in a sort, whose last merge holds them twice. */
+  /** Returns the bytes of all rows in a sort, which keeps their columns unpacked. */
   public double getSortBytes() {
-    return 2 * getEncodedBytes();
+    return rowCount * (columnCount * Long.BYTES + stringBytes + SORT_OVERHEAD_BYTES_PER_ROW);
   }
 
   public RowSize withRowCount(double newRowCount) {

@@ -6,22 +6,18 @@ import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.Domain;
-import dev.trivet.columnar.Keys;
 import dev.trivet.columnar.LongVector;
-import dev.trivet.columnar.Vector;
-import dev.trivet.expression.value.Constants;
+import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expression.InList;
 import dev.trivet.plan.Expressions;
-import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
-import dev.trivet.sql.planner.Conditions;
-import dev.trivet.storage.statistics.ColumnStatistics;
-import dev.trivet.storage.table.TableLayout;
+import dev.trivet.storage.ColumnStatistics;
+import dev.trivet.storage.TableLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -172,25 +168,6 @@ public final class ScanEstimator {
         : new BatchGatherer(columns.size()).filter(sample, matches, matches.length);
   }
 
-  /** Returns the non-NULL values of {@code column} in the sample, in ascending order. */
-  public List<Constant> sortSampledValues(Column column) {
-    Vector values = sample.getColumn(column.findIndex(columns));
-    return IntStream.range(0, sample.rowCount())
-        .filter(row -> !values.isNull(row))
-        .boxed()
-        .sorted((first, second) -> Keys.compare(column.type(), values, first, values, second))
-        .map(row -> Constants.fromVector(column.type(), values, row))
-        .toList();
-  }
-
-  /** See {@link ScanSample#computeMeanOverlap}. Both columns must be ordered longs. */
-  public double estimateMeanOverlap(Column lower, Column upper, ColumnEstimate.Range range) {
-    int[] rows = evaluator.selectRows(scan.filter());
-    return rows == null || rows.length == 0
-        ? 0
-        : evaluator.computeMeanOverlap(lower, upper, range, rows);
-  }
-
   double countSampledValues(Expression expression) {
     return evaluator.countValues(expression);
   }
@@ -258,7 +235,8 @@ public final class ScanEstimator {
     ColumnEstimate stored = requireNonNull(unfiltered.get(column));
     List<Expression> ownConjuncts = findConjunctsOn(column);
     double ownSelectivity = multiplySelectivities(ownConjuncts);
-    boolean keepsAllValues = ownConjuncts.stream().allMatch(Conditions.isNotNull(column)::equals);
+    boolean keepsAllValues =
+        ownConjuncts.stream().allMatch(Predicates.createNotNullTest(column)::equals);
     double valueFraction =
         keepsAllValues ? 1 : ownSelectivity / Math.max(ownSelectivity, 1 - stored.nullFraction());
     double keySpaceSize =
@@ -297,7 +275,7 @@ public final class ScanEstimator {
       if (conjunct instanceof InList(Column _, List<Constant> values)) {
         count = Math.min(count, values.size());
       } else if (conjunct instanceof Call call
-          && call.function() == Intrinsic.EQUAL
+          && call.function().equals("=")
           && call.arguments().stream().anyMatch(Column.class::isInstance)) {
         count = 1;
       }

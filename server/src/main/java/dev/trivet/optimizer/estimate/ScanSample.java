@@ -6,8 +6,8 @@ import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
-import dev.trivet.expression.evaluator.ExpressionCompiler;
-import dev.trivet.expression.evaluator.ExpressionProperties;
+import dev.trivet.expression.ExpressionCompiler;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.io.Futures;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -89,21 +89,6 @@ final class ScanSample {
     double gap = isComplete ? 0 : (maximum - minimum) / Math.max(1, rows.rowCount() - 1);
     return new ColumnEstimate.Range(
         Math.max(stored.minimum(), minimum - gap), Math.min(stored.maximum(), maximum + gap));
-  }
-
-  /** Returns the mean length of the part of {@code range} from {@code lower} to {@code upper}. */
-  double computeMeanOverlap(Column lower, Column upper, ColumnEstimate.Range range, int[] rows) {
-    LongVector starts = (LongVector) sample.getColumn(lower.findIndex(columns));
-    LongVector ends = (LongVector) sample.getColumn(upper.findIndex(columns));
-    return Arrays.stream(rows)
-        .filter(row -> !starts.isNull(row) && !ends.isNull(row))
-        .mapToDouble(
-            row ->
-                Math.min(range.maximum(), (double) ends.values()[row])
-                    - Math.max(range.minimum(), (double) starts.values()[row]))
-        .map(length -> Math.max(0, length))
-        .average()
-        .orElse(0);
   }
 
   static double countDistinctValues(Batch rows, int index, DataType type) {

@@ -1,7 +1,6 @@
 package dev.trivet.optimizer.estimate;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.optimizer.rewrite.OffsetTerm;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -14,14 +13,12 @@ import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expression.InList;
 import dev.trivet.plan.Expression.Or;
 import dev.trivet.plan.Expressions;
-import dev.trivet.plan.Intrinsic;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the fraction of rows that satisfy a predicate, where there is no sample to test. */
@@ -31,9 +28,6 @@ final class Selectivity {
   private static final int INTEGRATION_STEP_COUNT = 16;
   private static final double PATTERN_SELECTIVITY = 0.1;
   private static final double UNKNOWN_SELECTIVITY = 0.5;
-
-  /** Intervals of unknown widths, such as periods or price bands, mostly divide their range. */
-  private static final double BAND_MATCH_COUNT = 2;
 
   /**
    * Computed values such as counts and differences repeat far more than their distinct counts
@@ -71,51 +65,6 @@ final class Selectivity {
       exponent /= 2;
     }
     return product;
-  }
-
-  /**
-   * Returns the selectivity of {@code conjunct} if it and one of {@code others} bound a value from
-   * both sides, or null. Each of the two gets the square root of the band's.
-   */
-  @Nullable Double estimateBandSide(Expression conjunct, List<Expression> others) {
-    List<OffsetTerm> terms = findTerms(conjunct);
-    if (terms.isEmpty()) {
-      return null;
-    }
-    ColumnEstimate.Range range = findRange(terms.getFirst().value());
-    List<Expression> values = terms.stream().map(OffsetTerm::value).toList();
-    for (Expression other : others) {
-      List<OffsetTerm> opposite = findTerms(other).reversed();
-      long commonCount =
-          IntStream.range(0, opposite.size())
-              .filter(index -> opposite.get(index).value().equals(values.get(index)))
-              .count();
-      if (commonCount == 1) {
-        return Math.sqrt(
-            Math.min(
-                1,
-                BAND_MATCH_COUNT
-                    / Math.min(
-                        describe(values.getFirst()).distinctCount(),
-                        describe(values.getLast()).distinctCount())));
-      }
-      if (commonCount == 2 && range != null) {
-        double width =
-            (double)
-                (terms.getLast().offset()
-                    - terms.getFirst().offset()
-                    + opposite.getFirst().offset()
-                    - opposite.getLast().offset());
-        return Math.sqrt(Math.min(1, Math.max(1, width + 1) / range.getLength()));
-      }
-    }
-    return null;
-  }
-
-  private static List<OffsetTerm> findTerms(Expression conjunct) {
-    return Predicates.findAscendingOperands(conjunct).stream()
-        .map(OffsetTerm::splitOffset)
-        .toList();
   }
 
   private double estimateConjunct(Expression conjunct) {
@@ -188,18 +137,15 @@ final class Selectivity {
 
   private double estimateCall(Call call) {
     return switch (call.function()) {
-      case Intrinsic.EQUAL, Intrinsic.IS_NOT_DISTINCT_FROM -> estimateEquality(call);
-      case Intrinsic.NOT_EQUAL -> Math.max(UNKNOWN_SELECTIVITY, 1 - estimateEquality(call));
-      case Intrinsic.LESS, Intrinsic.LESS_OR_EQUAL ->
-          estimateLessThan(call.arguments().getFirst(), call.arguments().getLast());
-      case Intrinsic.GREATER, Intrinsic.GREATER_OR_EQUAL ->
-          estimateLessThan(call.arguments().getLast(), call.arguments().getFirst());
-      case Intrinsic.NOT ->
-          Math.max(PATTERN_SELECTIVITY, 1 - estimate(call.arguments().getFirst()));
+      case "=", "is_not_distinct_from" -> estimateEquality(call);
+      case "<>" -> Math.max(UNKNOWN_SELECTIVITY, 1 - estimateEquality(call));
+      case "<", "<=" -> estimateLessThan(call.arguments().getFirst(), call.arguments().getLast());
+      case ">", ">=" -> estimateLessThan(call.arguments().getLast(), call.arguments().getFirst());
+      case "not" -> Math.max(PATTERN_SELECTIVITY, 1 - estimate(call.arguments().getFirst()));
       // Above an outer join, the NULL fraction is itself an estimate.
-      case Intrinsic.IS_NULL ->
+      case "is_null" ->
           Math.max(MIN_GUESSED_SELECTIVITY, describe(call.arguments().getFirst()).nullFraction());
-      case Intrinsic.LIKE, Intrinsic.ILIKE -> PATTERN_SELECTIVITY;
+      case "like", "ilike" -> PATTERN_SELECTIVITY;
       default -> UNKNOWN_SELECTIVITY;
     };
   }
@@ -228,13 +174,13 @@ final class Selectivity {
           constant.longValue().doubleValue(), constant.longValue().doubleValue());
     }
     if (expression instanceof Call call
-        && (call.function() == Intrinsic.ADD || call.function() == Intrinsic.SUBTRACT)) {
+        && (call.function().equals("+") || call.function().equals("-"))) {
       ColumnEstimate.Range left = findRange(call.arguments().getFirst());
       ColumnEstimate.Range right = findRange(call.arguments().getLast());
       if (left == null || right == null) {
         return null;
       }
-      return call.function() == Intrinsic.ADD
+      return call.function().equals("+")
           ? new ColumnEstimate.Range(
               left.minimum() + right.minimum(), left.maximum() + right.maximum())
           : new ColumnEstimate.Range(
@@ -244,9 +190,10 @@ final class Selectivity {
   }
 
   private double estimateEquality(Call call) {
-    ColumnEstimate left = describe(call.arguments().getFirst());
-    ColumnEstimate right = describe(call.arguments().getLast());
-    return left.getMatchSkew(right) / Math.max(left.keySpaceSize(), right.keySpaceSize());
+    return 1
+        / Math.max(
+            describe(call.arguments().getFirst()).keySpaceSize(),
+            describe(call.arguments().getLast()).keySpaceSize());
   }
 
   /**
@@ -262,14 +209,12 @@ final class Selectivity {
     double rightKeySpace = 1;
     double independentKeySpace = 1;
     double largestKey = 1;
-    double skew = 1;
     for (Predicates.Equality key : keys) {
       double left = describe(key.left()).keySpaceSize();
       double right = describe(key.right()).keySpaceSize();
       leftKeySpace *= left;
       rightKeySpace *= right;
       independentKeySpace *= Math.max(left, right);
-      skew *= describe(key.left()).getMatchSkew(describe(key.right()));
       largestKey = Math.max(largestKey, Math.max(left, right));
     }
     double referencedRowCount = Math.min(leftRowCount, rightRowCount);
@@ -277,6 +222,6 @@ final class Selectivity {
         > KEY_SPACE_TOLERANCE * Math.min(leftKeySpace, rightKeySpace)) {
       referencedRowCount = leftKeySpace > rightKeySpace ? leftRowCount : rightRowCount;
     }
-    return Math.max(1, independentKeySpace / skew / Math.max(referencedRowCount, largestKey));
+    return Math.max(1, independentKeySpace / Math.max(referencedRowCount, largestKey));
   }
 }

@@ -142,34 +142,6 @@ final class UniqueKeyJoins {
   }
 
   /**
-   * Records in the whole join's {@code columns} that a hot key repeats the row that it looks up.
-   * Large tables come first, so that it reaches the end of a chain of lookups.
-   */
-  void recordHotRows(Map<Column, ColumnEstimate> columns) {
-    for (Lookup lookup : lookups.reversed()) {
-      if (lookup.key.size() != 1) {
-        continue;
-      }
-      for (Predicates.Equality key :
-          findKeys(lookup.inputMask, graph.getFullMask() & ~lookup.inputMask)) {
-        ColumnEstimate source = key.right() instanceof Column column ? columns.get(column) : null;
-        if (key.left().equals(lookup.key.getFirst())
-            && source != null
-            && !source.frequentValues().isEmpty()) {
-          for (Column column : graph.getNodes(lookup.inputMask).getFirst().outputs()) {
-            columns.computeIfPresent(
-                column,
-                (_, estimate) ->
-                    column.equals(key.left())
-                        ? estimate.withFrequentValues(source.frequentValues())
-                        : estimate.repeatRow(source.frequentValues().getFirst().fraction()));
-          }
-        }
-      }
-    }
-  }
-
-  /**
    * Returns {@code sourceMask} and the inputs of {@code mask} that a chain of unique keys leads to
    * from it.
    */
@@ -182,22 +154,17 @@ final class UniqueKeyJoins {
   }
 
   private long findSources(long inputMask, Column column) {
+    JoinGraph.DependentJoin join = graph.findDependentJoin(inputMask);
     long sources = 0;
     for (long rest = graph.getFullMask() & ~inputMask; rest != 0; rest &= rest - 1) {
       long other = Long.lowestOneBit(rest);
-      sources |=
-          findKeys(inputMask, other).stream().anyMatch(key -> key.left().equals(column))
-              ? other
-              : 0;
+      List<Predicates.Equality> keys =
+          join == null
+              ? graph.findInnerKeys(inputMask, other)
+              : JoinGraph.findKeys(join.conditions(), inputMask, other);
+      sources |= keys.stream().anyMatch(key -> key.left().equals(column)) ? other : 0;
     }
     return sources;
-  }
-
-  private List<Predicates.Equality> findKeys(long inputMask, long otherMask) {
-    JoinGraph.DependentJoin join = graph.findDependentJoin(inputMask);
-    return join == null
-        ? graph.findInnerKeys(inputMask, otherMask)
-        : JoinGraph.findKeys(join.conditions(), inputMask, otherMask);
   }
 
   private static List<List<Column>> findUniqueKeys(PlanNode node, Estimator estimator) {

@@ -1,7 +1,7 @@
 package dev.trivet.optimizer.explain;
 
 import dev.trivet.optimizer.OptimizedPlan;
-import dev.trivet.optimizer.cost.Prediction.Segment;
+import dev.trivet.optimizer.Prediction.Segment;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.QueryStatistics;

@@ -2,9 +2,9 @@ package dev.trivet.optimizer.explain;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.expression.resolver.ExpressionPrinter;
+import dev.trivet.expression.ExpressionPrinter;
 import dev.trivet.optimizer.OptimizedPlan;
-import dev.trivet.optimizer.cost.Prediction.Segment;
+import dev.trivet.optimizer.Prediction.Segment;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -22,7 +22,6 @@ import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.RankFilter;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.plan.PlanNode.Series;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
@@ -175,7 +174,6 @@ final class PipelinePrinter {
   private String describeOperator(Unary node, boolean perBucket) {
     return switch (node) {
       case Filter filter -> "Filter " + describeExpression(filter.predicate());
-      case Series _ -> "Generate a series for each row";
       case Expand expand -> "Expand each row to " + expand.projections().size();
       case Aggregate aggregate ->
           (aggregate.partial() ? "Partial aggregate" : "Aggregate")

@@ -1,9 +1,9 @@
 package dev.trivet.optimizer.explain;
 
 import dev.trivet.optimizer.OptimizedPlan;
-import dev.trivet.optimizer.cost.Prediction;
-import dev.trivet.optimizer.cost.Prediction.Boundary;
-import dev.trivet.optimizer.cost.Prediction.Segment;
+import dev.trivet.optimizer.Prediction;
+import dev.trivet.optimizer.Prediction.Boundary;
+import dev.trivet.optimizer.Prediction.Segment;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentStatistics;

@@ -4,7 +4,6 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.execution.aggregation.AggregateFunctions;
 import dev.trivet.execution.aggregation.Decomposition;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Domains;
@@ -12,25 +11,23 @@ import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
-import dev.trivet.plan.SetFunction;
 import dev.trivet.plan.SortKey;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives an aggregate as few states as possible. An average becomes a sum and a count, a count of a
- * column without NULLs or errors becomes {@code count(*)}, and equal calls are computed once.
+ * column without NULLs becomes {@code count(*)}, and equal calls are computed once.
  */
 final class AggregateSimplifier {
   private final ColumnAllocator allocator;
   private final Domains domains = new Domains();
 
   private record CallKey(
-      SetFunction function,
+      String function,
       List<Column> arguments,
       @Nullable Column filter,
       List<SortKey> order,
@@ -52,14 +49,12 @@ final class AggregateSimplifier {
     }
     Map<CallKey, AggregateCall> calls = new LinkedHashMap<>();
     Map<Column, Expression> definitions = new HashMap<>();
-    Predicate<Column> isNeeded =
-        column -> isNullable(column, aggregate.input()) || canFail(column, aggregate.input());
     for (AggregateCall call : aggregate.calls()) {
       definitions.put(
           call.output(),
-          call.function() == AggregateKind.AVG
+          call.function().equals("avg")
               ? addAverage(call, aggregate.input(), calls)
-              : addCall(simplifyCount(call, isNeeded), calls));
+              : addCall(call, aggregate.input(), calls));
     }
     Aggregate simplified =
         new Aggregate(
@@ -72,9 +67,7 @@ final class AggregateSimplifier {
       AggregateCall call, PlanNode input, Map<CallKey, AggregateCall> calls) {
     Decomposition steps = AggregateFunctions.decompose(call, allocator).orElseThrow();
     List<Column> totals =
-        steps.partialCalls().stream()
-            .map(part -> addCall(simplifyCount(part, column -> isNullable(column, input)), calls))
-            .toList();
+        steps.partialCalls().stream().map(part -> addCall(part, input, calls)).toList();
     return Expressions.substitute(
         steps.result(),
         PlanNodes.mapByIndex(
@@ -82,32 +75,15 @@ final class AggregateSimplifier {
   }
 
   /** Returns the column that holds the result of {@code call}. */
-  private static Column addCall(AggregateCall call, Map<CallKey, AggregateCall> calls) {
-    return calls.computeIfAbsent(CallKey.of(call), _ -> call).output();
-  }
-
-  /** Arguments after the first are the fields of a row, which only DISTINCT has needed. */
-  private static AggregateCall simplifyCount(AggregateCall call, Predicate<Column> isNeeded) {
-    if (call.function() != AggregateKind.COUNT) {
-      return call;
-    }
-    List<Column> arguments = call.arguments().stream().limit(1).filter(isNeeded).toList();
-    return new AggregateCall(
-        call.output(), AggregateKind.COUNT, arguments, false, call.filter(), List.of());
-  }
-
-  /**
-   * Returns whether a projection in {@code plan} can raise an error while computing {@code column}.
-   */
-  private static boolean canFail(Column column, PlanNode plan) {
-    if (plan instanceof PlanNode.Project project) {
-      Expression value = project.expressions().get(column.findIndex(project.outputs()));
-      return ExpressionErrors.canFail(value, plan.children())
-          || Expressions.findColumns(value).stream()
-              .anyMatch(operand -> canFail(operand, project.input()));
-    }
-    return plan.children().stream()
-        .anyMatch(child -> child.outputs().contains(column) && canFail(column, child));
+  private Column addCall(AggregateCall call, PlanNode input, Map<CallKey, AggregateCall> calls) {
+    boolean countsAllRows =
+        call.function().equals("count")
+            && call.arguments().stream().noneMatch(argument -> isNullable(argument, input));
+    AggregateCall simplified =
+        countsAllRows
+            ? new AggregateCall(call.output(), "count", List.of(), false, call.filter(), List.of())
+            : call;
+    return calls.computeIfAbsent(CallKey.of(simplified), _ -> simplified).output();
   }
 
   private boolean isNullable(Column column, PlanNode input) {

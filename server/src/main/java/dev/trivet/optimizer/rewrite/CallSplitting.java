@@ -1,19 +1,15 @@
 package dev.trivet.optimizer.rewrite;
 
-import static dev.trivet.optimizer.rewrite.Terms.applyFunction;
+import static dev.trivet.optimizer.rewrite.ExpressionSplitting.resolveCall;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.expression.value.Constants;
-import dev.trivet.plan.AggregateKind;
+import dev.trivet.expression.Constants;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Case;
 import dev.trivet.plan.Expression.Cast;
-import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.SetFunction;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +28,7 @@ final class CallSplitting {
 
   /** Adds a call that has the filter, order and frame of the original one. */
   interface CallSink {
-    void addCall(Column output, SetFunction function, List<Column> arguments);
+    void addCall(Column output, String function, List<Column> arguments);
   }
 
   /** Each output that this splits is added to {@code splitColumns}. */
@@ -41,9 +37,9 @@ final class CallSplitting {
     this.splitColumns = splitColumns;
   }
 
-  void splitCall(Column output, SetFunction function, List<Column> arguments, CallSink sink) {
+  void splitCall(Column output, String function, List<Column> arguments, CallSink sink) {
     SplitNumeric argument = arguments.size() == 1 ? splitColumns.get(arguments.getFirst()) : null;
-    if (argument != null && function == AggregateKind.COUNT) {
+    if (argument != null && function.equals("count")) {
       sink.addCall(output, function, List.of((Column) argument.value()));
       return;
     }
@@ -51,8 +47,8 @@ final class CallSplitting {
         argument == null
             ? null
             : switch (function) {
-              case AggregateKind.SUM -> splitSum(argument, sink);
-              case AggregateKind.MIN, AggregateKind.MAX -> splitExtreme(function, argument, sink);
+              case "sum" -> splitSum(argument, sink);
+              case "min", "max" -> splitExtreme(function, argument, sink);
               default -> null;
             };
     if (result == null) {
@@ -84,21 +80,21 @@ final class CallSplitting {
       return null;
     }
     DataType type = DataType.decimal(DataType.MAX_PRECISION, value.type().scale());
-    Column sum = addCall(AggregateKind.SUM, value, type, sink);
+    Column sum = addCall("sum", value, type, sink);
     if (argument.hasFixedScale()) {
       return SplitNumeric.ofDecimal(sum);
     }
     Expression termScale =
         new Case(
-            List.of(applyFunction(Intrinsic.IS_NULL, value)),
+            List.of(resolveCall("is_null", value)),
             List.of(SplitNumeric.createScale(0)),
             argument.scale());
-    return argument.withParts(sum, addCall(AggregateKind.MAX, termScale, DataType.INTEGER, sink));
+    return argument.withParts(sum, addCall("max", termScale, DataType.INTEGER, sink));
   }
 
   /** Appends the scale to the value as further digits, so that one call finds both. */
   private @Nullable SplitNumeric splitExtreme(
-      SetFunction function, SplitNumeric argument, CallSink sink) {
+      String function, SplitNumeric argument, CallSink sink) {
     DataType type = argument.value().type();
     if (argument.hasFixedScale()) {
       return SplitNumeric.ofDecimal(addCall(function, argument.value(), type, sink));
@@ -106,25 +102,23 @@ final class CallSplitting {
     int shift = type.scale() + SCALE_DIGITS;
     Expression suffix =
         movePoint(new Cast(argument.scale(), DataType.decimal(SCALE_DIGITS, 0)), -shift);
-    Expression packed = applyFunction(Intrinsic.ADD, argument.value(), suffix);
+    Expression packed = resolveCall("+", argument.value(), suffix);
     if (ExpressionSplitting.isNumeric(packed)) {
       return null;
     }
     Column extreme = addCall(function, packed, packed.type(), sink);
     Expression value = new Cast(extreme, type);
     Expression scale =
-        new Cast(
-            movePoint(applyFunction(Intrinsic.SUBTRACT, extreme, value), shift), DataType.INTEGER);
+        new Cast(movePoint(resolveCall("-", extreme, value), shift), DataType.INTEGER);
     return argument.withParts(addColumn(resultColumns, value), addColumn(resultColumns, scale));
   }
 
   private static Expression movePoint(Expression value, int digits) {
-    return applyFunction(
-        Intrinsic.MULTIPLY, value, Constants.ofDecimal(BigDecimal.ONE.movePointRight(digits)));
+    return resolveCall("*", value, Constants.ofDecimal(BigDecimal.ONE.movePointRight(digits)));
   }
 
-  private Column addCall(SetFunction function, Expression argument, DataType type, CallSink sink) {
-    Column output = allocator.allocate(function.toString(), type);
+  private Column addCall(String function, Expression argument, DataType type, CallSink sink) {
+    Column output = allocator.allocate(function, type);
     sink.addCall(output, function, List.of(addColumn(argumentColumns, argument)));
     return output;
   }
@@ -138,7 +132,7 @@ final class CallSplitting {
   private static PlanNode defineColumns(PlanNode input, Map<Expression, Column> columns) {
     return PlanNodes.createProject(
         input,
-        LogicalPlans.concatenate(input.outputs(), columns.values()),
-        LogicalPlans.concatenate(input.outputs(), columns.keySet()));
+        PlanNodes.concat(input.outputs(), columns.values()),
+        PlanNodes.concat(input.outputs(), columns.keySet()));
   }
 }

@@ -1,6 +1,6 @@
 package dev.trivet.optimizer.rewrite;
 
-import dev.trivet.io.scheduling.TimeSlice;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -17,7 +17,6 @@ import dev.trivet.plan.PlanNode.RankFilter;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
-import dev.trivet.plan.PlanNode.Series;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
@@ -25,7 +24,6 @@ import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.PlanNode.Window;
 import dev.trivet.plan.WindowCall;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -65,11 +63,6 @@ public final class ColumnPruner {
               filter, pruneNode(filter.input(), addColumns(outputs, filter.predicate())));
       case Project project -> pruneProject(project, outputs);
       case Expand expand -> pruneExpand(expand, outputs);
-      case Series series ->
-          series.withInput(
-              pruneExactly(
-                  series.input(),
-                  LogicalPlans.concatenate(outputs, PlanNodes.findColumns(series.arguments()))));
       case Join join -> pruneJoin(join, outputs);
       case Aggregate aggregate -> pruneAggregate(aggregate, required);
       case Window window -> pruneWindow(window, required);
@@ -77,13 +70,11 @@ public final class ColumnPruner {
           PlanNodes.replaceInput(
               sort,
               pruneExactly(
-                  sort.input(),
-                  LogicalPlans.concatenate(outputs, PlanNodes.getSortColumns(sort.keys()))));
+                  sort.input(), PlanNodes.concat(outputs, PlanNodes.getSortColumns(sort.keys()))));
       case TopFilter top ->
           PlanNodes.replaceInput(
               top,
-              pruneExactly(
-                  top.input(), LogicalPlans.concatenate(outputs, List.of(top.key().column()))));
+              pruneExactly(top.input(), PlanNodes.concat(outputs, List.of(top.key().column()))));
       case Union union -> pruneUnion(union, outputs);
       case Shared shared -> pruneShared(shared, outputs);
       case ReadOutput _, PerBucket _, RankFilter _, Exchange _ ->
@@ -96,7 +87,7 @@ public final class ColumnPruner {
   private PlanNode pruneExactly(PlanNode node, List<Column> columns) {
     Set<Column> required = Set.copyOf(columns);
     PlanNode pruned = pruneNode(node, required);
-    return LogicalPlans.select(
+    return PlanNodes.selectColumns(
         pruned, pruned.outputs().stream().filter(required::contains).toList());
   }
 
@@ -140,7 +131,7 @@ public final class ColumnPruner {
     if (join.mark() != null && !outputs.contains(join.mark())) {
       return pruneNode(join.left(), Set.copyOf(outputs));
     }
-    return LogicalPlans.createJoin(
+    return PlanNodes.createJoin(
         join.type(),
         pruneNode(join.left(), read),
         pruneNode(join.right(), read),
@@ -165,8 +156,14 @@ public final class ColumnPruner {
     if (calls.isEmpty()) {
       return pruneNode(window.input(), required);
     }
-    List<Column> read =
-        LogicalPlans.concatenate(required, PlanNodes.findInputColumns(window, calls));
+    List<Column> read = PlanNodes.concat(required, window.partitionKeys());
+    read.addAll(PlanNodes.getSortColumns(window.order()));
+    for (WindowCall call : calls) {
+      read.addAll(call.arguments());
+      if (call.filter() != null) {
+        read.add(call.filter());
+      }
+    }
     return new Window(
         pruneExactly(window.input(), read),
         window.partitionKeys(),
@@ -195,7 +192,7 @@ public final class ColumnPruner {
   }
 
   private PlanNode pruneInOrder(PlanNode node, List<Column> columns) {
-    return LogicalPlans.select(pruneNode(node, Set.copyOf(columns)), columns);
+    return PlanNodes.selectColumns(pruneNode(node, Set.copyOf(columns)), columns);
   }
 
   private static List<List<Expression>> selectFromRows(

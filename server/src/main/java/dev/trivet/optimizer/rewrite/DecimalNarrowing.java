@@ -3,7 +3,6 @@ package dev.trivet.optimizer.rewrite;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Domains;
@@ -17,14 +16,11 @@ import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.plan.PlanNode.Series;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.PlanNode.Window;
 import dev.trivet.plan.Plans;
-import dev.trivet.plan.SetFunction;
 import dev.trivet.plan.WindowCall;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -47,8 +43,7 @@ final class DecimalNarrowing {
 
   private static final double MAX_ROWS_PER_SCANNED_ROW = 100;
   private static final double LONG_DECIMAL_LIMIT = 9.9e17;
-  private static final Set<SetFunction> NARROW_ARGUMENT_FUNCTIONS =
-      Set.of(AggregateKind.COUNT, AggregateKind.SUM, AggregateKind.MIN, AggregateKind.MAX);
+  private static final Set<String> NARROW_ARGUMENT_FUNCTIONS = Set.of("count", "sum", "min", "max");
 
   private final ColumnAllocator allocator;
   private final ToLongFunction<Scan> tableRowCounts;
@@ -95,7 +90,7 @@ final class DecimalNarrowing {
         PlanNode left = narrowNode(join.left());
         PlanNode right = narrowNode(join.right());
         Expression condition = narrowPredicate(join.residual(), List.of(left, right));
-        yield LogicalPlans.createJoin(
+        yield PlanNodes.createJoin(
             join.type(), left, right, condition, renameAll(join.outputs()), join.mark());
       }
       case Project project -> narrowProject(project);
@@ -174,7 +169,7 @@ final class DecimalNarrowing {
         && (frame.start().offset() != null || frame.end().offset() != null);
   }
 
-  private static boolean acceptsNarrowInput(SetFunction function, List<Column> arguments) {
+  private static boolean acceptsNarrowInput(String function, List<Column> arguments) {
     return NARROW_ARGUMENT_FUNCTIONS.contains(function)
         || Column.getTypes(arguments).stream()
             .noneMatch(type -> ExpressionNarrowing.isWide(type) || type.equals(DataType.NUMERIC));
@@ -182,15 +177,14 @@ final class DecimalNarrowing {
 
   /** Returns the column that a call with the original {@code arguments} now emits. */
   private Column narrowOutput(
-      Column output, SetFunction function, List<Column> arguments, PlanNode input) {
+      Column output, String function, List<Column> arguments, PlanNode input) {
     List<Column> narrowArguments = renameAll(arguments);
-    if (function == AggregateKind.SUM
+    if (function.equals("sum")
         && ExpressionNarrowing.isWide(output.type())
         && fitsLong(narrowArguments.getFirst(), input)) {
       return narrowColumns.computeIfAbsent(output, this::allocateNarrowColumn);
     }
-    if ((function == AggregateKind.MIN || function == AggregateKind.MAX)
-        && !narrowArguments.equals(arguments)) {
+    if ((function.equals("min") || function.equals("max")) && !narrowArguments.equals(arguments)) {
       return narrowColumns.computeIfAbsent(
           output, wide -> allocator.allocate(wide.name(), narrowArguments.getFirst().type()));
     }
@@ -220,7 +214,6 @@ final class DecimalNarrowing {
       case Scan scan -> tableRowCounts.applyAsLong(scan) + 1.0;
       case Values values -> values.rows().size() + 1.0;
       case Expand expand -> inputs[0] * expand.projections().size();
-      case Series _ -> joinRowLimit;
       case Join _ -> Math.min(inputs[0] * inputs[1], joinRowLimit);
       default -> Arrays.stream(inputs).sum();
     };

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.columnar.DataType;
 import dev.trivet.execution.aggregation.SplitAggregates;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
@@ -16,18 +15,13 @@ import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Expand;
 import dev.trivet.plan.PlanNode.Window;
-import dev.trivet.plan.SetFunction;
 import dev.trivet.plan.SortKey;
 import dev.trivet.plan.WindowCall;
-import dev.trivet.plan.WindowKind;
-import dev.trivet.sql.planner.Conditions;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,13 +29,8 @@ import org.jspecify.annotations.Nullable;
  * arguments, so it is partitioned by them and no task has to hold one group's whole value set.
  */
 final class DistinctAggregates {
-  private static final Set<SetFunction> DUPLICATE_INSENSITIVE =
-      Set.of(
-          AggregateKind.MIN,
-          AggregateKind.MAX,
-          AggregateKind.ANY_VALUE,
-          AggregateKind.BOOL_AND,
-          AggregateKind.BOOL_OR);
+  private static final Set<String> DUPLICATE_INSENSITIVE =
+      Set.of("min", "max", "any_value", "bool_and", "bool_or");
 
   private final ColumnAllocator allocator;
 
@@ -57,26 +46,6 @@ final class DistinctAggregates {
 
     Expression getCondition() {
       return filter == null ? Constant.TRUE : filter;
-    }
-  }
-
-  /** An aggregate whose {@code distinctCalls} must see each of their inputs once. */
-  private record Grouping(
-      PlanNode input,
-      List<Column> keys,
-      List<AggregateCall> distinctCalls,
-      List<AggregateCall> plainCalls) {
-    Aggregate groupByArguments(SplitAggregates split) {
-      return new Aggregate(
-          input, PlanNodes.findInputColumns(keys, distinctCalls), split.partialCalls(), false);
-    }
-
-    List<Column> getOutputs() {
-      return LogicalPlans.concatenate(
-          keys,
-          LogicalPlans.concatenate(distinctCalls, plainCalls).stream()
-              .map(AggregateCall::output)
-              .toList());
     }
   }
 
@@ -96,94 +65,53 @@ final class DistinctAggregates {
       (isDistinct ? distinctCalls : plainCalls).add(bindCall(call, Map.of(), call.filter()));
     }
     List<DistinctInput> inputs = distinctCalls.stream().map(DistinctInput::of).distinct().toList();
-    SplitAggregates split = SplitAggregates.split(plainCalls, allocator);
-    Grouping grouping =
-        new Grouping(aggregate.input(), aggregate.keys(), distinctCalls, plainCalls);
-    GroupingSetRows sets = GroupingSetRows.matchInput(aggregate);
     PlanNode result;
-    if (inputs.isEmpty() || split == null) {
+    if (inputs.isEmpty() || SplitAggregates.split(plainCalls, allocator) == null) {
       result = markFirstRows(aggregate, inputs, distinctCalls, plainCalls);
-    } else if (sets != null && SplitAggregates.split(split.finalCalls(), allocator) != null) {
-      result = groupBeforeSets(grouping, inputs, sets);
+    } else if (inputs.size() == 1) {
+      result = groupTwice(aggregate.input(), aggregate.keys(), distinctCalls, plainCalls);
     } else {
-      result = groupTwice(expandInputs(grouping, inputs));
+      result = expandAndGroupTwice(aggregate, inputs, distinctCalls, plainCalls);
     }
-    return LogicalPlans.select(result, aggregate.outputs());
+    return PlanNodes.selectColumns(result, aggregate.outputs());
   }
 
-  /**
-   * Groups by all keys and the distinct arguments first. Then the sets repeat fewer rows, and those
-   * need no exchange if they are partitioned by the arguments.
-   */
-  private PlanNode groupBeforeSets(
-      Grouping grouping, List<DistinctInput> inputs, GroupingSetRows sets) {
-    PlanNode rows =
-        sets.appendOperands(
-            PlanNodes.findInputColumns(
-                List.of(),
-                LogicalPlans.concatenate(grouping.distinctCalls(), grouping.plainCalls())));
-    Grouping finest =
-        expandInputs(
-            new Grouping(
-                rows,
-                sets.findInputKeys(grouping.keys()),
-                grouping.distinctCalls(),
-                grouping.plainCalls()),
-            inputs);
-    SplitAggregates split = requireNonNull(SplitAggregates.split(finest.plainCalls(), allocator));
-    List<Column> values =
-        PlanNodes.findInputColumns(
-            List.of(), LogicalPlans.concatenate(finest.distinctCalls(), split.finalCalls()));
-    List<Column> copies = PlanNodes.copyColumns(values, allocator);
-    Map<Column, Column> renames = new HashMap<>();
-    values.forEach(value -> renames.put(value, copies.get(renames.size())));
-    UnaryOperator<List<AggregateCall>> renamer =
-        calls ->
-            calls.stream()
-                .map(call -> bindCall(call, renames, renames.get(call.filter())))
-                .toList();
-    PlanNode groups =
-        groupTwice(
-            new Grouping(
-                sets.expandGroups(
-                    finest.groupByArguments(split), grouping.keys(), values, copies, allocator),
-                grouping.keys(),
-                renamer.apply(finest.distinctCalls()),
-                renamer.apply(split.finalCalls())));
-    return PlanNodes.defineColumns(groups, grouping.getOutputs(), split.results());
-  }
-
-  private PlanNode groupTwice(Grouping grouping) {
-    SplitAggregates split = requireNonNull(SplitAggregates.split(grouping.plainCalls(), allocator));
-    Aggregate outer =
+  private PlanNode groupTwice(
+      PlanNode input,
+      List<Column> keys,
+      List<AggregateCall> distinctCalls,
+      List<AggregateCall> plainCalls) {
+    SplitAggregates split = requireNonNull(SplitAggregates.split(plainCalls, allocator));
+    Aggregate inner =
         new Aggregate(
-            grouping.groupByArguments(split),
-            grouping.keys(),
-            LogicalPlans.concatenate(grouping.distinctCalls(), split.finalCalls()),
-            false);
-    return PlanNodes.defineColumns(outer, grouping.getOutputs(), split.results());
+            input, PlanNodes.findInputColumns(keys, distinctCalls), split.partialCalls(), false);
+    Aggregate outer =
+        new Aggregate(inner, keys, PlanNodes.concat(distinctCalls, split.finalCalls()), false);
+    List<Column> outputs = new ArrayList<>(keys);
+    PlanNodes.concat(distinctCalls, plainCalls).forEach(call -> outputs.add(call.output()));
+    return PlanNodes.defineColumns(outer, outputs, split.results());
   }
 
   /**
    * Emits each row once per distinct input, with the other inputs' arguments NULL. Longs that are
    * only counted share one column, so that the rows stay narrow.
    */
-  private Grouping expandInputs(Grouping grouping, List<DistinctInput> inputs) {
-    if (inputs.size() == 1) {
-      return grouping;
-    }
+  private PlanNode expandAndGroupTwice(
+      Aggregate aggregate,
+      List<DistinctInput> inputs,
+      List<AggregateCall> distinctCalls,
+      List<AggregateCall> plainCalls) {
     ExpandBuilder expand = new ExpandBuilder(inputs.size());
-    PlanNodes.findInputColumns(grouping.keys(), grouping.plainCalls()).forEach(expand::addToAll);
+    PlanNodes.findInputColumns(aggregate.keys(), plainCalls).forEach(expand::addToAll);
     List<AggregateCall> boundDistinctCalls = new ArrayList<>();
     Column sharedArgument = allocator.allocate("counted_value", DataType.BIGINT);
     for (int copy = 0; copy < inputs.size(); copy++) {
       DistinctInput input = inputs.get(copy);
-      List<AggregateCall> users = input.selectCalls(grouping.distinctCalls());
+      List<AggregateCall> users = input.selectCalls(distinctCalls);
       Map<Column, Column> arguments = new HashMap<>();
       boolean isShared =
-          input.arguments().size() == 1
-              && input.arguments().getFirst().type().isOrderedLong()
-              && users.stream().allMatch(call -> call.function() == AggregateKind.COUNT);
+          input.arguments().getFirst().type().isOrderedLong()
+              && users.stream().allMatch(call -> call.function().equals("count"));
       for (Column argument : input.arguments()) {
         arguments.put(
             argument,
@@ -197,12 +125,12 @@ final class DistinctAggregates {
       users.forEach(call -> boundDistinctCalls.add(bindCall(call, arguments, filter)));
     }
     List<AggregateCall> boundPlainCalls = new ArrayList<>();
-    for (AggregateCall call : grouping.plainCalls()) {
+    for (AggregateCall call : plainCalls) {
       boundPlainCalls.add(
           bindCall(call, Map.of(), expand.addFilter(0, DistinctInput.of(call).getCondition())));
     }
-    return new Grouping(
-        expand.build(grouping.input()), grouping.keys(), boundDistinctCalls, boundPlainCalls);
+    return groupTwice(
+        expand.build(aggregate.input()), aggregate.keys(), boundDistinctCalls, boundPlainCalls);
   }
 
   /**
@@ -223,8 +151,7 @@ final class DistinctAggregates {
               WindowCall.FrameUnit.ROWS,
               new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, null),
               new WindowCall.Bound(WindowCall.BoundKind.CURRENT_ROW, null));
-      WindowCall numbering =
-          new WindowCall(rowNumber, WindowKind.ROW_NUMBER, List.of(), null, frame);
+      WindowCall numbering = new WindowCall(rowNumber, "row_number", List.of(), null, frame);
       plan =
           new Window(
               plan,
@@ -235,13 +162,11 @@ final class DistinctAggregates {
       Expression condition =
           new And(
               List.of(
-                  Conditions.isEqual(rowNumber, Constant.ofLong(DataType.BIGINT, 1)),
+                  Predicates.createEquality(rowNumber, Constant.ofLong(DataType.BIGINT, 1)),
                   input.getCondition()));
       plan =
           PlanNodes.defineColumns(
-              plan,
-              LogicalPlans.concatenate(plan.outputs(), List.of(isFirst)),
-              Map.of(isFirst, condition));
+              plan, PlanNodes.concat(plan.outputs(), List.of(isFirst)), Map.of(isFirst, condition));
       users.forEach(call -> calls.add(bindCall(call, Map.of(), isFirst)));
     }
     return new Aggregate(plan, aggregate.keys(), calls, false);

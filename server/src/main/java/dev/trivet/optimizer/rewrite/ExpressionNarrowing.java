@@ -3,7 +3,7 @@ package dev.trivet.optimizer.rewrite;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
-import dev.trivet.expression.value.Constants;
+import dev.trivet.expression.Constants;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
 import dev.trivet.plan.Expression;
@@ -13,10 +13,7 @@ import dev.trivet.plan.Expression.Cast;
 import dev.trivet.plan.Expression.Coalesce;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
-import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.ScalarFunction;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,17 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes wide DECIMAL expressions in longs wherever the columns' domains prove that they fit. */
 final class ExpressionNarrowing {
-  static final Set<ScalarFunction> ARITHMETIC =
-      Set.of(Intrinsic.ADD, Intrinsic.SUBTRACT, Intrinsic.MULTIPLY);
-  static final Set<ScalarFunction> COMPARISONS =
-      Set.of(
-          Intrinsic.EQUAL,
-          Intrinsic.NOT_EQUAL,
-          Intrinsic.LESS,
-          Intrinsic.LESS_OR_EQUAL,
-          Intrinsic.GREATER,
-          Intrinsic.GREATER_OR_EQUAL,
-          Intrinsic.IS_NOT_DISTINCT_FROM);
+  static final Set<String> ARITHMETIC = Set.of("+", "-", "*");
+  static final Set<String> COMPARISONS =
+      Set.of("=", "<>", "<", "<=", ">", ">=", "is_not_distinct_from");
 
   private final Map<Column, Domain> domains;
 
@@ -134,7 +123,7 @@ final class ExpressionNarrowing {
         Constant decimal = Constants.ofDecimal(Constants.toDecimal(constant));
         yield isFixedPoint(decimal.type()) ? widen(decimal, decimal.type().scale()) : null;
       }
-      case Call(ScalarFunction function, List<Expression> operands, DataType _)
+      case Call(String function, List<Expression> operands, DataType _)
           when ARITHMETIC.contains(function) ->
           combineFixedPoint(
               function,
@@ -145,11 +134,11 @@ final class ExpressionNarrowing {
   }
 
   private static @Nullable Expression combineFixedPoint(
-      ScalarFunction function, @Nullable Expression left, @Nullable Expression right) {
+      String function, @Nullable Expression left, @Nullable Expression right) {
     if (left == null || right == null) {
       return null;
     }
-    boolean isProduct = function == Intrinsic.MULTIPLY;
+    boolean isProduct = function.equals("*");
     int scale =
         isProduct
             ? left.type().scale() + right.type().scale()
@@ -181,7 +170,7 @@ final class ExpressionNarrowing {
       case Coalesce coalesce -> rebuild(coalesce.arguments(), Coalesce::new);
       case Case choice ->
           rebuild(
-              LogicalPlans.concatenate(choice.results(), List.of(choice.otherwise())),
+              PlanNodes.concat(choice.results(), List.of(choice.otherwise())),
               results ->
                   new Case(
                       choice.conditions().stream().map(this::narrowSubexpressions).toList(),

@@ -1,11 +1,9 @@
 package dev.trivet.optimizer.rewrite;
 
-import static dev.trivet.optimizer.rewrite.Terms.applyFunction;
-
 import dev.trivet.columnar.DataType;
-import dev.trivet.expression.evaluator.ExpressionProperties;
-import dev.trivet.expression.resolver.Casts;
-import dev.trivet.expression.resolver.Functions;
+import dev.trivet.expression.Casts;
+import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.expression.Functions;
 import dev.trivet.optimizer.rewrite.SplitNumeric.Alternatives;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -16,8 +14,6 @@ import dev.trivet.plan.Expression.Coalesce;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expression.InList;
 import dev.trivet.plan.Expressions;
-import dev.trivet.plan.Intrinsic;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -36,6 +32,10 @@ final class ExpressionSplitting {
 
   ExpressionSplitting(Map<Column, SplitNumeric> splitColumns) {
     this.splitColumns = splitColumns;
+  }
+
+  static Expression resolveCall(String function, Expression... arguments) {
+    return Functions.resolve(function, List.of(arguments));
   }
 
   /** Returns an expression of the same type, value and digits that reads no split column. */
@@ -73,7 +73,7 @@ final class ExpressionSplitting {
     return switch (expression) {
       case Call call ->
           ExpressionNarrowing.COMPARISONS.contains(call.function())
-              || call.function() == Intrinsic.IS_NULL;
+              || call.function().equals("is_null");
       case Cast cast -> !cast.type().isString() && !isNumeric(cast);
       case InList _ -> true;
       default -> false;
@@ -118,15 +118,9 @@ final class ExpressionSplitting {
       case Coalesce coalesce -> splitCoalesce(coalesce);
       case Call call ->
           switch (call.function()) {
-            case Intrinsic.ADD, Intrinsic.SUBTRACT, Intrinsic.MULTIPLY -> splitArithmetic(call);
-            case Intrinsic.GREATEST, Intrinsic.LEAST -> splitExtreme(call);
-            case Intrinsic.ABS,
-                Intrinsic.ROUND,
-                Intrinsic.TRUNC,
-                Intrinsic.CEIL,
-                Intrinsic.CEILING,
-                Intrinsic.FLOOR ->
-                splitFunction(call);
+            case "+", "-", "*" -> splitArithmetic(call);
+            case "greatest", "least" -> splitExtreme(call);
+            case "abs", "round", "trunc", "ceil", "ceiling", "floor" -> splitFunction(call);
             default -> null;
           };
       default -> null;
@@ -142,7 +136,7 @@ final class ExpressionSplitting {
 
   private @Nullable SplitNumeric splitCase(Case choice) {
     Alternatives branches =
-        findAlternatives(LogicalPlans.concatenate(choice.results(), List.of(choice.otherwise())));
+        findAlternatives(PlanNodes.concat(choice.results(), List.of(choice.otherwise())));
     if (branches == null) {
       return null;
     }
@@ -159,7 +153,7 @@ final class ExpressionSplitting {
         : selectFirstMatch(
             arguments,
             new Coalesce(arguments.values()),
-            argument -> applyFunction(Intrinsic.NOT, applyFunction(Intrinsic.IS_NULL, argument)));
+            argument -> resolveCall("not", resolveCall("is_null", argument)));
   }
 
   private @Nullable SplitNumeric splitExtreme(Call call) {
@@ -168,8 +162,7 @@ final class ExpressionSplitting {
       return null;
     }
     Expression extreme = new Call(call.function(), arguments.values(), arguments.type());
-    return selectFirstMatch(
-        arguments, extreme, argument -> applyFunction(Intrinsic.EQUAL, argument, extreme));
+    return selectFirstMatch(arguments, extreme, argument -> resolveCall("=", argument, extreme));
   }
 
   /** Gives {@code value} the scale of the first argument for which {@code condition} is true. */
@@ -194,11 +187,11 @@ final class ExpressionSplitting {
     }
     SplitNumeric left = operands.getFirst();
     SplitNumeric right = operands.getLast();
-    Expression value = applyFunction(call.function(), left.value(), right.value());
-    if (call.function() == Intrinsic.MULTIPLY) {
+    Expression value = resolveCall(call.function(), left.value(), right.value());
+    if (call.function().equals("*")) {
       return new SplitNumeric(
           value,
-          applyFunction(Intrinsic.ADD, left.scale(), right.scale()),
+          resolveCall("+", left.scale(), right.scale()),
           left.minScale() + right.minScale(),
           left.maxScale() + right.maxScale());
     }
@@ -215,7 +208,7 @@ final class ExpressionSplitting {
     }
     return right.minScale() >= left.maxScale()
         ? right.scale()
-        : applyFunction(Intrinsic.GREATEST, left.scale(), right.scale());
+        : resolveCall("greatest", left.scale(), right.scale());
   }
 
   /** {@code abs} keeps the display scale, and rounding to a constant digit count sets it. */
@@ -226,12 +219,11 @@ final class ExpressionSplitting {
       return null;
     }
     Expression value =
-        Functions.resolve(
-            call.function(), LogicalPlans.concatenate(List.of(argument.value()), options));
+        Functions.resolve(call.function(), PlanNodes.concat(List.of(argument.value()), options));
     if (isNumeric(value)) {
       return null;
     }
-    return call.function() == Intrinsic.ABS
+    return call.function().equals("abs")
         ? argument.withParts(value, argument.scale())
         : SplitNumeric.ofDecimal(value);
   }

@@ -1,15 +1,15 @@
 package dev.trivet.optimizer.rewrite;
 
+import dev.trivet.columnar.DataType;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expression.Or;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Join;
-import dev.trivet.sql.planner.Conditions;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ final class JoinPushdown {
   static PlanNode push(Join join, List<Expression> conjuncts) {
     Column mark = join.mark();
     if (mark != null) {
-      Expression negation = Conditions.negate(mark);
+      Expression negation = new Call("not", List.of(mark), DataType.BOOLEAN);
       if (conjuncts.contains(mark) || conjuncts.contains(negation)) {
         return PredicatePushdown.push(replaceMark(join, mark, conjuncts.contains(mark)), conjuncts);
       }
@@ -54,7 +54,7 @@ final class JoinPushdown {
   private static PlanNode replaceMark(Join join, Column mark, boolean value) {
     List<Column> outputs = join.outputs().stream().filter(column -> !column.equals(mark)).toList();
     Join replacement =
-        LogicalPlans.createJoin(
+        PlanNodes.createJoin(
             value ? JoinType.SEMI : JoinType.ANTI,
             join.left(),
             join.right(),
@@ -92,13 +92,13 @@ final class JoinPushdown {
     PlanNode right =
         PredicatePushdown.push(OuterJoins.strengthenAll(join.right(), requiredOfRight), toRight);
     Expression residual = Expressions.combineConjuncts(condition.stream().distinct().toList());
-    return LogicalPlans.filter(
-        LogicalPlans.createJoin(type, left, right, residual, join.outputs(), join.mark()), above);
+    return PlanNodes.createFilter(
+        PlanNodes.createJoin(type, left, right, residual, join.outputs(), join.mark()), above);
   }
 
   /** Returns what holds for every pair of rows that match. */
   private List<Expression> collectFacts() {
-    List<Expression> facts = LogicalPlans.concatenate(condition, toLeft);
+    List<Expression> facts = PlanNodes.concat(condition, toLeft);
     facts.addAll(PredicateInference.collectFacts(join.left()));
     facts.addAll(PredicateInference.collectFacts(join.right()));
     return facts;
@@ -120,7 +120,7 @@ final class JoinPushdown {
     for (Expression conjunct : condition) {
       for (Column key : Predicates.findEqualColumns(conjunct)) {
         if (GroupingKeys.isGroupingKey(input, key) && isNullable(key)) {
-          target.add(Conditions.isNotNull(key));
+          target.add(Predicates.createNotNullTest(key));
         }
       }
     }
@@ -135,7 +135,7 @@ final class JoinPushdown {
                 instanceof Predicates.Equality(Column left, Column right, boolean nullSafe)
             && nullSafe
             && !(isNullable(left) && isNullable(right))
-        ? Conditions.isEqual(left, right)
+        ? Predicates.createEquality(left, right)
         : conjunct;
   }
 

@@ -5,12 +5,10 @@ import static dev.trivet.optimizer.rewrite.ExpressionSplitting.isNumeric;
 import dev.trivet.columnar.DataType;
 import dev.trivet.optimizer.rewrite.SplitNumeric.Alternatives;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
-import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Expand;
@@ -18,7 +16,6 @@ import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.plan.PlanNode.Series;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
@@ -26,7 +23,6 @@ import dev.trivet.plan.PlanNode.Window;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.SortKey;
 import dev.trivet.plan.WindowCall;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -68,7 +64,7 @@ final class NumericSplitting {
     for (Join join : Plans.findNodes(root, Join.class)) {
       for (Expression conjunct : Expressions.splitConjuncts(join.residual())) {
         if (conjunct instanceof Expression.Call call
-            && call.function() == Intrinsic.EQUAL
+            && call.function().equals("=")
             && call.arguments().stream().allMatch(Column.class::isInstance)) {
           joinKeys.addAll(call.arguments());
         }
@@ -94,7 +90,7 @@ final class NumericSplitting {
       case Sort sort ->
           new Sort(sort.input(), getValueKeys(sort.keys()), sort.offset(), sort.limit());
       case Join join ->
-          LogicalPlans.createJoin(
+          PlanNodes.createJoin(
               join.type(),
               join.left(),
               join.right(),
@@ -111,7 +107,6 @@ final class NumericSplitting {
         Projections split = splitProjections(expand.outputs(), expand.projections());
         yield new Expand(expand.input(), split.outputs(), split.rows());
       }
-      case Series series -> series.mapArguments(this::rewriteExpression);
       case Values values -> {
         Projections split = splitProjections(values.outputs(), values.rows());
         yield new Values(split.outputs(), split.rows());
@@ -223,7 +218,7 @@ final class NumericSplitting {
       if (split != null && split.scale() instanceof Column scale) {
         // 1.0 and 1.00 are one group, which may display either.
         Column groupScale = allocator.allocate(scale.name(), scale.type());
-        calls.add(LogicalPlans.createAggregateCall(groupScale, AggregateKind.MAX, List.of(scale)));
+        calls.add(new AggregateCall(groupScale, "max", List.of(scale), false, null, List.of()));
         splitColumns.put(key, split.withParts(split.value(), groupScale));
       }
     }

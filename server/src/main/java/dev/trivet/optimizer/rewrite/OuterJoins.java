@@ -9,8 +9,6 @@ import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Project;
-import dev.trivet.sql.planner.Conditions;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +31,7 @@ final class OuterJoins {
             join.type().keepsUnmatchedRight() ? join.left() : strengthenAll(join.left(), conjuncts);
         PlanNode right =
             join.type() == JoinType.INNER ? strengthenAll(join.right(), conjuncts) : join.right();
-        yield LogicalPlans.createJoin(
+        yield PlanNodes.createJoin(
             join.type(), left, right, join.residual(), join.outputs(), join.mark());
       }
       case Filter filter ->
@@ -63,11 +61,11 @@ final class OuterJoins {
     if (keepsRight) {
       return keepsLeft
           ? join
-          : LogicalPlans.createJoin(
+          : PlanNodes.createJoin(
               JoinType.LEFT, join.right(), join.left(), join.residual(), join.outputs(), null);
     }
     JoinType type = keepsLeft ? JoinType.LEFT : JoinType.INNER;
-    return LogicalPlans.createJoin(
+    return PlanNodes.createJoin(
         type, join.left(), join.right(), join.residual(), join.outputs(), null);
   }
 
@@ -81,7 +79,7 @@ final class OuterJoins {
         || rightColumns.stream()
             .noneMatch(
                 column ->
-                    conjuncts.contains(Conditions.isNull(column))
+                    conjuncts.contains(Predicates.createNullTest(column))
                         && (Predicates.rejectsNulls(join.residual(), Set.of(column))
                             || !PlanNodes.isNullable(join.right(), column)))) {
       return null;

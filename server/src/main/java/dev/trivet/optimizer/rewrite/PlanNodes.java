@@ -1,7 +1,7 @@
 package dev.trivet.optimizer.rewrite;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.expression.evaluator.ExpressionProperties;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
@@ -21,7 +21,6 @@ import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.RankFilter;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.plan.PlanNode.Series;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
@@ -29,9 +28,8 @@ import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Window;
 import dev.trivet.plan.SortKey;
-import dev.trivet.plan.WindowCall;
 import dev.trivet.sql.planner.ColumnRenamer;
-import dev.trivet.sql.planner.LogicalPlans;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -71,7 +69,6 @@ public final class PlanNodes {
     return switch (node) {
       case Filter filter -> new Filter(input, filter.predicate());
       case Project project -> new Project(input, project.outputs(), project.expressions());
-      case Series series -> series.withInput(input);
       case Expand expand -> new Expand(input, expand.outputs(), expand.projections());
       case Aggregate aggregate ->
           new Aggregate(input, aggregate.keys(), aggregate.calls(), aggregate.partial());
@@ -92,6 +89,11 @@ public final class PlanNodes {
     return mapper.apply(mapChildren(node, child -> transformBottomUp(child, mapper)));
   }
 
+  /** Returns a node that emits exactly {@code columns} of {@code input}, in that order. */
+  public static PlanNode selectColumns(PlanNode input, List<Column> columns) {
+    return createProject(input, columns, List.copyOf(columns));
+  }
+
   /** Returns a projection, or {@code input} if the projection would change nothing. */
   public static PlanNode createProject(
       PlanNode input, List<Column> outputs, List<Expression> expressions) {
@@ -106,6 +108,10 @@ public final class PlanNodes {
         input,
         outputs,
         outputs.stream().map(output -> Expressions.substitute(output, definitions)).toList());
+  }
+
+  public static PlanNode createFilter(PlanNode input, List<Expression> conjuncts) {
+    return conjuncts.isEmpty() ? input : new Filter(input, Expressions.combineConjuncts(conjuncts));
   }
 
   /** Maps each of {@code columns} to the expression at the same index. */
@@ -138,21 +144,14 @@ public final class PlanNodes {
     return List.copyOf(columns);
   }
 
-  /** Returns the columns that {@code window} reads in order to compute {@code calls}. */
-  static List<Column> findInputColumns(Window window, List<WindowCall> calls) {
-    List<Column> columns =
-        LogicalPlans.concatenate(window.partitionKeys(), getSortColumns(window.order()));
-    for (WindowCall call : calls) {
-      columns.addAll(call.arguments());
-      if (call.filter() != null) {
-        columns.add(call.filter());
-      }
-    }
-    return columns;
-  }
-
   public static List<Column> getSortColumns(List<SortKey> keys) {
     return keys.stream().map(SortKey::column).toList();
+  }
+
+  public static <T> List<T> concat(Collection<? extends T> first, Collection<? extends T> second) {
+    List<T> all = new ArrayList<>(first);
+    all.addAll(second);
+    return all;
   }
 
   public static boolean dropsRows(Sort sort) {
@@ -177,6 +176,18 @@ public final class PlanNodes {
       case RIGHT_ANTI -> JoinType.ANTI;
       case MARK, SINGLE -> null;
     };
+  }
+
+  /** Returns a logical join, which has its whole condition in the residual. */
+  public static Join createJoin(
+      JoinType type,
+      PlanNode left,
+      PlanNode right,
+      Expression condition,
+      List<Column> outputs,
+      @Nullable Column mark) {
+    return new Join(
+        0, type, left, right, List.of(), condition, outputs, mark, List.of(), Join.NO_MEMORY_LIMIT);
   }
 
   static Scan replaceFilter(Scan scan, Expression filter) {
@@ -211,12 +222,6 @@ public final class PlanNodes {
             copies.computeIfAbsent(column, _ -> allocator.allocate(column.name(), column.type())));
   }
 
-  static List<Column> copyColumns(List<Column> columns, ColumnAllocator allocator) {
-    return columns.stream()
-        .map(column -> allocator.allocate(column.name(), column.type()))
-        .toList();
-  }
-
   public static Map<Column, Expression> mapToNulls(List<Column> columns) {
     return mapByIndex(
         columns, columns.stream().map(column -> Constant.ofNull(column.type())).toList());
@@ -229,7 +234,7 @@ public final class PlanNodes {
   /** Returns the NULL-extended rows of a LEFT join. */
   public static PlanNode selectUnmatchedRows(Join join) {
     PlanNode antiJoin =
-        LogicalPlans.createJoin(
+        createJoin(
             JoinType.ANTI, join.left(), join.right(), join.residual(), join.left().outputs(), null);
     return defineColumns(antiJoin, join.outputs(), mapToNulls(join.right().outputs()));
   }

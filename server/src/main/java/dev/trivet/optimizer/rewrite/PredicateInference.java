@@ -12,7 +12,6 @@ import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.Window;
-import dev.trivet.sql.planner.Conditions;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -88,7 +87,7 @@ final class PredicateInference {
   private static void addRenames(Project project, List<Expression> facts) {
     for (int index = 0; index < project.outputs().size(); index++) {
       if (project.expressions().get(index) instanceof Column source) {
-        facts.add(Conditions.isEqual(project.outputs().get(index), source));
+        facts.add(Predicates.createEquality(project.outputs().get(index), source));
       }
     }
   }

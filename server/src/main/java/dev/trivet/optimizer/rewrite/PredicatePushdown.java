@@ -1,7 +1,7 @@
 package dev.trivet.optimizer.rewrite;
 
-import dev.trivet.expression.evaluator.ExpressionProperties;
-import dev.trivet.io.scheduling.TimeSlice;
+import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
@@ -11,13 +11,11 @@ import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.plan.PlanNode.Series;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.PlanNode.Window;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,17 +34,16 @@ final class PredicatePushdown {
     return switch (node) {
       case Scan scan -> pushIntoScan(scan, conjuncts);
       case Filter filter ->
-          push(filter.input(), LogicalPlans.concatenate(List.of(filter.predicate()), conjuncts));
+          push(filter.input(), PlanNodes.concat(List.of(filter.predicate()), conjuncts));
       case Project project -> pushThroughProject(project, conjuncts);
       case Join join -> JoinPushdown.push(join, conjuncts);
       case Union union -> pushThroughUnion(union, conjuncts);
       case Aggregate aggregate -> pushThroughGroups(aggregate, aggregate.keys(), conjuncts);
       case Window window -> pushThroughGroups(window, window.partitionKeys(), conjuncts);
-      case Series series -> pushThroughGroups(series, series.input().outputs(), conjuncts);
       case Sort sort when !PlanNodes.dropsRows(sort) ->
           PlanNodes.replaceInput(sort, push(sort.input(), conjuncts));
       default ->
-          LogicalPlans.filter(
+          PlanNodes.createFilter(
               PlanNodes.mapChildren(node, child -> push(child, List.of())), conjuncts);
     };
   }
@@ -62,8 +59,8 @@ final class PredicatePushdown {
   private static PlanNode pushIntoScan(Scan scan, List<Expression> conjuncts) {
     List<Expression> movable = extractMovable(conjuncts, Set.copyOf(scan.outputs()));
     List<Expression> filter =
-        Predicates.normalize(LogicalPlans.concatenate(List.of(scan.filter()), movable));
-    return LogicalPlans.filter(
+        Predicates.normalize(PlanNodes.concat(List.of(scan.filter()), movable));
+    return PlanNodes.createFilter(
         PlanNodes.replaceFilter(scan, Expressions.combineConjuncts(filter)), conjuncts);
   }
 
@@ -73,7 +70,7 @@ final class PredicatePushdown {
     definitions.values().removeIf(ExpressionProperties::isVolatile);
     List<Expression> movable =
         PlanNodes.substituteAll(extractMovable(conjuncts, definitions.keySet()), definitions);
-    return LogicalPlans.filter(
+    return PlanNodes.createFilter(
         PlanNodes.replaceInput(project, push(project.input(), movable)), conjuncts);
   }
 
@@ -94,7 +91,7 @@ final class PredicatePushdown {
       Unary node, List<Column> keys, List<Expression> conjuncts) {
     List<Expression> movable =
         keys.isEmpty() ? List.of() : extractMovable(conjuncts, Set.copyOf(keys));
-    return LogicalPlans.filter(
+    return PlanNodes.createFilter(
         PlanNodes.replaceInput(node, push(node.input(), movable)), conjuncts);
   }
 }

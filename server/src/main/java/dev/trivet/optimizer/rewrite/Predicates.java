@@ -1,8 +1,8 @@
 package dev.trivet.optimizer.rewrite;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.expression.evaluator.ExpressionProperties;
-import dev.trivet.expression.resolver.ConstantFolder;
+import dev.trivet.expression.ConstantFolder;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.And;
@@ -12,47 +12,28 @@ import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expression.InList;
 import dev.trivet.plan.Expression.Or;
 import dev.trivet.plan.Expressions;
-import dev.trivet.plan.Intrinsic;
-import dev.trivet.plan.ScalarFunction;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Analysis and normalization of predicates. */
 public final class Predicates {
-  public static final Set<ScalarFunction> ORDER_COMPARISONS =
-      Set.of(
-          Intrinsic.LESS, Intrinsic.LESS_OR_EQUAL, Intrinsic.GREATER, Intrinsic.GREATER_OR_EQUAL);
-  private static final Set<ScalarFunction> COMPARISONS =
-      Set.of(
-          Intrinsic.EQUAL,
-          Intrinsic.NOT_EQUAL,
-          Intrinsic.LESS,
-          Intrinsic.LESS_OR_EQUAL,
-          Intrinsic.GREATER,
-          Intrinsic.GREATER_OR_EQUAL);
+  private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
 
   private Predicates() {}
 
   /** An equality whose operands can be hashed alike. If {@code nullSafe}, NULL equals NULL. */
-  public record Equality(Expression left, Expression right, boolean nullSafe) {
-    public Equality swapOperands() {
-      return new Equality(/* left= */ right, /* right= */ left, nullSafe);
-    }
-  }
+  public record Equality(Expression left, Expression right, boolean nullSafe) {}
 
   /** Returns the equality that {@code predicate} states, or null if it cannot be a join key. */
   public static @Nullable Equality findEquality(Expression predicate) {
-    if (predicate instanceof Call(ScalarFunction function, List<Expression> arguments, DataType _)
-        && (function == Intrinsic.EQUAL || function == Intrinsic.IS_NOT_DISTINCT_FROM)
+    if (predicate instanceof Call(String function, List<Expression> arguments, DataType _)
+        && (function.equals("=") || function.equals("is_not_distinct_from"))
         && arguments.getFirst().type().isKeyCompatible(arguments.getLast().type())
         && !ExpressionProperties.isVolatile(predicate)) {
-      return new Equality(arguments.getFirst(), arguments.getLast(), function != Intrinsic.EQUAL);
+      return new Equality(arguments.getFirst(), arguments.getLast(), !function.equals("="));
     }
     return null;
   }
@@ -66,43 +47,16 @@ public final class Predicates {
         : List.of();
   }
 
-  /**
-   * Returns the conjuncts of {@code predicate} that can be keys, with the left input's operand
-   * first.
-   */
-  public static List<Predicates.Equality> findInfallibleKeys(
-      Expression predicate, List<Column> leftColumns, List<Column> rightColumns) {
-    return Expressions.splitConjuncts(predicate).stream()
-        .filter(
-            conjunct ->
-                !ExpressionProperties.canFail(conjunct)
-                    && !ExpressionProperties.isVolatile(predicate))
-        .map(Predicates::findEquality)
-        .filter(Objects::nonNull)
-        .filter(
-            key -> !key.nullSafe() && (key.left().type().isLong() || key.left().type().isString()))
-        .flatMap(key -> Stream.of(key, key.swapOperands()))
-        .filter(
-            key -> isOperandOf(key.left(), leftColumns) && isOperandOf(key.right(), rightColumns))
-        .toList();
+  public static Expression createNotNullTest(Expression value) {
+    return new Call("not", List.of(createNullTest(value)), DataType.BOOLEAN);
   }
 
-  public static boolean isOperandOf(Expression expression, List<Column> columns) {
-    Set<Column> read = Expressions.findColumns(expression);
-    return !read.isEmpty() && columns.containsAll(read);
+  static Expression createNullTest(Expression value) {
+    return new Call("is_null", List.of(value), DataType.BOOLEAN);
   }
 
-  /** Returns the smaller and the larger operand of an inequality of ordered longs, or nothing. */
-  public static List<Expression> findAscendingOperands(Expression predicate) {
-    if (predicate instanceof Call call
-        && ORDER_COMPARISONS.contains(call.function())
-        && call.arguments().getFirst().type().isOrderedLong()
-        && !ExpressionProperties.isVolatile(call)) {
-      return call.function() == Intrinsic.LESS || call.function() == Intrinsic.LESS_OR_EQUAL
-          ? call.arguments()
-          : call.arguments().reversed();
-    }
-    return List.of();
+  public static Expression createEquality(Expression left, Expression right) {
+    return new Call("=", List.of(left, right), DataType.BOOLEAN);
   }
 
   /**
@@ -181,9 +135,9 @@ public final class Predicates {
       case And and -> and.arguments().stream().anyMatch(term -> rejectsNulls(term, columns));
       case Or or -> or.arguments().stream().allMatch(term -> rejectsNulls(term, columns));
       case Call not
-          when not.function() == Intrinsic.NOT
+          when not.function().equals("not")
               && not.arguments().getFirst() instanceof Call test
-              && test.function() == Intrinsic.IS_NULL ->
+              && test.function().equals("is_null") ->
           propagatesNull(test.arguments().getFirst(), columns);
       default -> propagatesNull(predicate, columns);
     };
@@ -227,6 +181,6 @@ public final class Predicates {
             .toList();
     return remainders.contains(Constant.TRUE)
         ? common
-        : LogicalPlans.concatenate(common, List.of(new Or(remainders)));
+        : PlanNodes.concat(common, List.of(new Or(remainders)));
   }
 }

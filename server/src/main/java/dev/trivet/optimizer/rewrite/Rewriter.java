@@ -1,11 +1,9 @@
 package dev.trivet.optimizer.rewrite;
 
-import dev.trivet.expression.resolver.ConstantFolder;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.sql.planner.PlanProperties;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -16,7 +14,7 @@ public final class Rewriter {
   /**
    * Returns an equivalent plan that emits at least {@code resultColumns}. It has no RIGHT,
    * RIGHT_SEMI or RIGHT_ANTI join and no DISTINCT call, and each remaining {@link Shared} is
-   * computed once. Throws the error of an invalid constant that the plan still needs.
+   * computed once.
    */
   public static PlanNode rewrite(
       PlanNode root,
@@ -27,7 +25,6 @@ public final class Rewriter {
     plan = PlanNodes.transformBottomUp(plan, Simplifier::simplify);
     plan = SharedFilters.pushIntoSharedInputs(PredicatePushdown.push(plan, List.of()));
     plan = ColumnPruner.prune(plan, resultColumns);
-    PlanProperties.findInvalidConstant(plan).ifPresent(ConstantFolder::evaluate);
     plan = PlanNodes.transformBottomUp(plan, RankLimits::rewrite);
     plan = PlanNodes.transformBottomUp(plan, new DistinctAggregates(allocator)::rewrite);
     plan = PlanNodes.transformBottomUp(plan, new AggregateSimplifier(allocator)::rewrite);

@@ -1,7 +1,6 @@
 package dev.trivet.optimizer.rewrite;
 
-import dev.trivet.expression.evaluator.ExpressionProperties;
-import dev.trivet.plan.ColumnAllocator;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Project;
@@ -32,11 +31,6 @@ public final class SharedInputs {
                         || isCheapAndDeterministic(shared.input()))
                 ? shared.input()
                 : node);
-  }
-
-  /** Returns {@code input} in a form whose copies return the same rows, and cost little. */
-  public static PlanNode shareIfCostly(PlanNode input, ColumnAllocator allocator) {
-    return isCheapAndDeterministic(input) ? input : PlanNodes.createShared(input, allocator);
   }
 
   private static void countUses(PlanNode node, Map<Integer, Integer> useCounts) {

@@ -2,7 +2,7 @@ package dev.trivet.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.expression.resolver.ConstantFolder;
+import dev.trivet.expression.ConstantFolder;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
@@ -11,7 +11,6 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.Values;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.List;
 
 /** Local simplifications of one node whose children are already simplified. */
@@ -35,12 +34,12 @@ final class Simplifier {
     JoinType type = join.type();
     if (type.tracksRightMatches() && type != JoinType.FULL) {
       JoinType swapped = requireNonNull(PlanNodes.findSwappedType(type));
-      return LogicalPlans.createJoin(
+      return PlanNodes.createJoin(
           swapped, join.right(), join.left(), join.residual(), join.outputs(), null);
     }
     if ((type == JoinType.SINGLE || type == JoinType.LEFT) && hasExactlyOneRow(join.right())) {
       JoinType simpler = join.residual().equals(Constant.TRUE) ? JoinType.INNER : JoinType.LEFT;
-      return LogicalPlans.createJoin(
+      return PlanNodes.createJoin(
           simpler, join.left(), join.right(), join.residual(), join.outputs(), null);
     }
     return join;

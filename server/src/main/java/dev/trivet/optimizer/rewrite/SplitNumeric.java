@@ -2,12 +2,11 @@ package dev.trivet.optimizer.rewrite;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
-import dev.trivet.expression.resolver.Casts;
-import dev.trivet.expression.value.NumericMath;
+import dev.trivet.expression.Casts;
+import dev.trivet.expression.NumericMath;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.PlanNode.ScanColumn;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -44,7 +43,7 @@ record SplitNumeric(Expression value, Expression scale, int minScale, int maxSca
         ? Optional.of(
             new SplitNumeric(
                 new Expression.Cast(stored.column(), type),
-                new Call(Intrinsic.SCALE, List.of(stored.column()), DataType.INTEGER),
+                new Call("scale", List.of(stored.column()), DataType.INTEGER),
                 digits.minScale(),
                 digits.maxScale()))
         : Optional.empty();
@@ -66,7 +65,7 @@ record SplitNumeric(Expression value, Expression scale, int minScale, int maxSca
   Expression toNumeric() {
     return hasFixedScale()
         ? castValue(DataType.NUMERIC)
-        : new Call(Intrinsic.ROUND, List.of(value, scale), DataType.NUMERIC);
+        : new Call("round", List.of(value, scale), DataType.NUMERIC);
   }
 
   Expression castValue(DataType type) {

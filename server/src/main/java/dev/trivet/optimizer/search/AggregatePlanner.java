@@ -14,7 +14,6 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +27,6 @@ final class AggregatePlanner {
 
   /** A partial aggregate with more of the memory may leave too little for the final one. */
   private static final double MAX_PARTIAL_MEMORY_FRACTION = 0.25;
-
-  /** A call with a filter selects its rows first. */
-  private static final long FILTERED_CALL_WEIGHT = 5;
 
   private final CostModel model;
   private final Aggregate aggregate;
@@ -71,7 +67,7 @@ final class AggregatePlanner {
       List<Column> read = PlanNodes.findInputColumns(aggregate.keys(), aggregate.calls());
       Candidate narrowed =
           candidate.addOperator(
-              node -> LogicalPlans.select(node, read),
+              node -> PlanNodes.selectColumns(node, read),
               input.getSize(read),
               candidate.distribution(),
               0);
@@ -184,8 +180,7 @@ final class AggregatePlanner {
     int laneCount = countLanes(candidate);
     Tasks tasks = candidate.getTasks();
     List<Column> outputs =
-        LogicalPlans.concatenate(
-            aggregate.keys(), calls.stream().map(AggregateCall::output).toList());
+        PlanNodes.concat(aggregate.keys(), calls.stream().map(AggregateCall::output).toList());
     RowSize partialSize = input.getSize(outputs).withRowCount(laneGroupCount * laneCount);
     double tableGroupCount =
         output.bucketLocal()
@@ -270,11 +265,7 @@ final class AggregatePlanner {
       RowSize rows, RowSize groups, int tableCount, List<AggregateCall> calls) {
     double tableBytes = groups.getTableBytes() / tableCount;
     return CpuCosts.getLookupNanos(rows.rowCount(), aggregate.keys().size(), tableBytes)
-        + CpuCosts.getExpressionNanos(
-            rows.rowCount(),
-            calls.stream()
-                .mapToLong(call -> call.filter() == null ? 1 : FILTERED_CALL_WEIGHT)
-                .sum())
+        + CpuCosts.getExpressionNanos(rows.rowCount(), calls.size())
         + rows.rowCount() * WideKeys.getLookupNanos(aggregate.keys())
         + CpuCosts.getBuildNanos(groups, tableBytes);
   }

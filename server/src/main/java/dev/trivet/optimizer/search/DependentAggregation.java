@@ -145,7 +145,8 @@ public final class DependentAggregation {
     return !aggregate.keys().isEmpty()
         && aggregate.keys().stream().allMatch(key -> key.type().isCanonical())
         && (minReduction * estimator.estimate(aggregate).rowCount() <= rows.rowCount()
-            || rows.getColumn(aggregate.keys().getFirst()).getLargestFraction()
-                >= MIN_HOT_KEY_FRACTION);
+            || (aggregate.keys().size() == 1
+                && rows.getColumn(aggregate.keys().getFirst()).getLargestFraction()
+                    >= MIN_HOT_KEY_FRACTION));
   }
 }

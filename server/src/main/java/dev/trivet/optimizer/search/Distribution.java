@@ -72,11 +72,9 @@ record Distribution(Tasks tasks, List<BitSet> keys, boolean nullsScattered, bool
    * other}.
    */
   boolean subsumes(Distribution other) {
-    if (tasks.cpuFactor() > other.tasks.cpuFactor() * 1.25) {
-      return false;
-    }
     if (other.keys.isEmpty() && !other.isSingle()) {
-      return tasks.taskCount() >= other.tasks.taskCount();
+      return tasks.taskCount() >= other.tasks.taskCount()
+          && tasks.cpuFactor() <= other.tasks.cpuFactor() * 1.25;
     }
     return tasks.hasSameOwners(other.tasks)
         && (isSingle() || keys.equals(other.keys))

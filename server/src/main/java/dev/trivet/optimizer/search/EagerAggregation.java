@@ -1,7 +1,7 @@
 package dev.trivet.optimizer.search;
 
 import dev.trivet.execution.aggregation.SplitAggregates;
-import dev.trivet.optimizer.cost.PlannerSettings.Optimization;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.estimate.JoinTrees;
@@ -13,7 +13,6 @@ import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -150,8 +149,7 @@ final class EagerAggregation {
 
   private Proposal createProposal(long early) {
     List<Column> earlyKeys = findEarlyKeys(early);
-    List<Column> earlyColumns =
-        LogicalPlans.concatenate(earlyKeys, arguments).stream().distinct().toList();
+    List<Column> earlyColumns = PlanNodes.concat(earlyKeys, arguments).stream().distinct().toList();
     PlanNode earlyRows =
         PlanNodes.defineColumns(
             JoinTrees.joinInputs(graph, null, 0, early), earlyColumns, definitions);

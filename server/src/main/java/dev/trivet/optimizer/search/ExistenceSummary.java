@@ -4,19 +4,14 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expressions;
-import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
-import dev.trivet.plan.ScalarFunction;
-import dev.trivet.plan.SetFunction;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,13 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ExistenceSummary {
   private static final Set<JoinType> EXISTENCE_TYPES =
       Set.of(JoinType.SEMI, JoinType.ANTI, JoinType.MARK);
-  private static final Set<ScalarFunction> INEQUALITIES =
-      Set.of(
-          Intrinsic.LESS,
-          Intrinsic.LESS_OR_EQUAL,
-          Intrinsic.GREATER,
-          Intrinsic.GREATER_OR_EQUAL,
-          Intrinsic.NOT_EQUAL);
+  private static final Set<String> INEQUALITIES = Set.of("<", "<=", ">", ">=", "<>");
 
   private ExistenceSummary() {}
 
@@ -51,19 +40,14 @@ final class ExistenceSummary {
     for (int index = 0; index < conditions.size() && calls.isEmpty(); index++) {
       Expression predicate = conditions.get(index).predicate();
       Column compared = findComparedColumn(predicate, rows);
-      if (compared != null
-          && conditions.stream()
-                  .filter(
-                      condition ->
-                          Expressions.findColumns(condition.predicate()).contains(compared))
-                  .count()
-              == 1) {
+      if (compared != null) {
         // An inequality holds for some row of a group exactly if it holds for the minimum or the
         // maximum.
         List<Expression> tests = new ArrayList<>();
-        for (SetFunction function : List.of(AggregateKind.MIN, AggregateKind.MAX)) {
-          Column extreme = allocator.allocate(function.toString(), compared.type());
-          calls.add(LogicalPlans.createAggregateCall(extreme, function, List.of(compared)));
+        for (String function : List.of("min", "max")) {
+          Column extreme = allocator.allocate(function, compared.type());
+          calls.add(
+              new AggregateCall(extreme, function, List.of(compared), false, null, List.of()));
           tests.add(Expressions.substitute(predicate, Map.of(compared, extreme)));
         }
         conditions.set(

@@ -1,6 +1,6 @@
 package dev.trivet.optimizer.search;
 
-import dev.trivet.optimizer.cost.Prediction;
+import dev.trivet.optimizer.Prediction;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.estimate.RowCountCorrection;
 import dev.trivet.plan.Column;

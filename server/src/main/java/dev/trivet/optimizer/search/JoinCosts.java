@@ -1,10 +1,10 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
 import dev.trivet.optimizer.cost.ExpressionCosts;
-import dev.trivet.optimizer.cost.PlannerSettings.Strategy;
 import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.RowSize;
@@ -61,11 +61,9 @@ final class JoinCosts {
             * (locality == Locality.PER_BUCKET
                 ? tableBytes * tasks.taskCount() * CONCURRENT_BUCKET_COUNT
                 : totalBytes);
-    double keyBufferBytes =
-        locality == Locality.REPLICATED ? estimateKeyBufferBytes(context, problem, build) : 0;
     double freeBytes =
         model.getTableCapacityBytes(
-            probe.cost().peakBytes() + build.cost().heldBytes() + keyBufferBytes, build.size());
+            probe.cost().peakBytes() + build.cost().heldBytes(), build.size());
     TableMemory memory = TableMemory.allot(freeBytes, workerBytes, tableBytes);
     if (memory.spills()
         && probe.cost().heldBytes() > 0
@@ -122,16 +120,6 @@ final class JoinCosts {
         probe.sourceIds());
   }
 
-  /** A runtime filter buffers its keys while the hash table grows, in the same memory grant. */
-  private static double estimateKeyBufferBytes(
-      SearchContext context, JoinProblem problem, Candidate build) {
-    boolean hasFilter =
-        context.usesRuntimeFilters()
-            && !problem.type().keepsUnmatchedLeft()
-            && problem.matchFraction() <= RuntimeFilterPlacer.MAX_MATCH_FRACTION;
-    return hasFilter ? Long.BYTES * build.size().rowCount() : 0;
-  }
-
   private static double getProbeNanos(
       JoinProblem problem, RowSize probe, RowSize build, double tableBytes) {
     double pairCount =
@@ -162,10 +150,6 @@ final class JoinCosts {
     return problem.residual().isEmpty()
         ? 1
         : build.rowCount()
-            * problem.keys().stream()
-                .mapToDouble(key -> key.probe().estimate().getMatchSkew(key.build().estimate()))
-                .max()
-                .orElse(1)
             / problem
                 .estimator()
                 .countCombinations(
@@ -262,22 +246,13 @@ final class JoinCosts {
     if (locality == Locality.REPLICATED) {
       return probe;
     }
-    // The matches of a hot build key stay on its task.
-    boolean repeatsBuildRows =
-        type == JoinType.INNER || type == JoinType.LEFT || type.tracksRightMatches();
-    Tasks tasks =
-        repeatsBuildRows
-                && !probe.keys().isEmpty()
-                && build.tasks().memoryFactor() > probe.tasks().memoryFactor()
-            ? build.tasks()
-            : probe.tasks();
     if (type == JoinType.FULL) {
-      return Distribution.ofTasks(tasks);
+      return Distribution.ofTasks(probe.tasks());
     }
     Distribution preserved = type.tracksRightMatches() ? build : probe;
     boolean keepsUnmatchedRows = type.keepsUnmatchedLeft() || type.keepsUnmatchedRight();
     return new Distribution(
-        tasks,
+        probe.tasks(),
         preserved.keys(),
         preserved.nullsScattered() && keepsUnmatchedRows,
         locality == Locality.PER_BUCKET);

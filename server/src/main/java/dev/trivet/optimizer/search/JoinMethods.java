@@ -1,8 +1,8 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.optimizer.PlannerSettings.JoinDistribution;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.cost.CostModel;
-import dev.trivet.optimizer.cost.PlannerSettings.JoinDistribution;
-import dev.trivet.optimizer.cost.PlannerSettings.Optimization;
 import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.RowSize;

@@ -2,9 +2,8 @@ package dev.trivet.optimizer.search;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.expression.resolver.ExpressionPrinter;
+import dev.trivet.expression.ExpressionPrinter;
 import dev.trivet.optimizer.cost.CpuCosts;
-import dev.trivet.optimizer.cost.PlannerSettings.Optimization;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.estimate.RowSize;
@@ -12,9 +11,7 @@ import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
-import dev.trivet.plan.Expression.Or;
 import dev.trivet.plan.JoinType;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The join of two disjoint sets of inputs. If one is a dependent input, it is the right one. */
 final class JoinPair {
-  /** With fewer rows for each key on one side, comparing all pairs costs less than derived keys. */
-  private static final double MIN_ROWS_PER_KEY = 8;
-
   private final SearchContext context;
   private final JoinEstimator estimator;
   private final JoinColumns columns;
@@ -41,7 +35,6 @@ final class JoinPair {
 
   private final Map<Column, Expression> computedLeftKeys = new LinkedHashMap<>();
   private final Map<Column, Expression> computedRightKeys = new LinkedHashMap<>();
-  private final @Nullable DerivedKeys derivedKeys;
 
   /** One key, with the distinct values that each side has left. */
   private record KeyPair(
@@ -91,63 +84,12 @@ final class JoinPair {
         }
       }
     }
-    derivedKeys =
-        residual.isEmpty() || !context.settings().allows(Optimization.DERIVED_KEYS)
-            ? null
-            : deriveKeys();
-    if (derivedKeys != null) {
-      addDerivedKeys(derivedKeys);
-    }
-  }
-
-  private @Nullable DerivedKeys deriveKeys() {
-    if (dependentJoin != null && dependentJoin.type() == JoinType.FULL) {
-      return null;
-    }
-    boolean canRepeatLeft = dependentJoin == null;
-    double keyCount =
-        keys.stream()
-            .mapToDouble(
-                key ->
-                    Math.max(key.leftCount(), key.rightCount())
-                        / key.left().estimate().getMatchSkew(key.right().estimate()))
-            .reduce(1, (first, second) -> first * second);
-    if (Math.min(left.size().rowCount(), right.size().rowCount()) < MIN_ROWS_PER_KEY * keyCount) {
-      return null;
-    }
-    for (Expression conjunct : residual) {
-      DerivedKeys found =
-          conjunct instanceof Or disjunction
-              ? new DisjunctionKeys(estimator, context.allocator(), disjunction)
-                  .deriveKeys(left, right, canRepeatLeft)
-              : null;
-      if (found != null) {
-        return found;
-      }
-    }
-    return new BandKeys(estimator, context.allocator(), left, right)
-        .deriveKeys(residual, keyCount, canRepeatLeft);
-  }
-
-  private void addDerivedKeys(DerivedKeys derived) {
-    residual.addAll(derived.residual());
-    for (int index = 0; index < derived.left().keys().size(); index++) {
-      keys.add(
-          new KeyPair(
-              derived.left().keys().get(index),
-              derived.right().keys().get(index),
-              false,
-              left.size().rowCount(),
-              right.size().rowCount()));
-    }
   }
 
   /** Returns whether the left set can be the build side. */
   boolean canSwap() {
     return dependentJoin == null
-        || (!keys.isEmpty()
-            && derivedKeys == null
-            && PlanNodes.findSwappedType(dependentJoin.type()) != null);
+        || (!keys.isEmpty() && PlanNodes.findSwappedType(dependentJoin.type()) != null);
   }
 
   /**
@@ -157,10 +99,6 @@ final class JoinPair {
   void offerCandidates(boolean swapped) {
     Frontier leftFrontier = addComputedKeys(left, computedLeftKeys);
     Frontier rightFrontier = addComputedKeys(right, computedRightKeys);
-    if (derivedKeys != null) {
-      leftFrontier = leftFrontier.map(derivedKeys.left()::addKeys);
-      rightFrontier = rightFrontier.map(derivedKeys.right()::addKeys);
-    }
     JoinProblem problem = createProblem(swapped);
     new JoinMethods(
             context,
@@ -176,7 +114,8 @@ final class JoinPair {
     if (!filters.isEmpty()) {
       candidate =
           joined.addOperator(
-              input -> LogicalPlans.select(LogicalPlans.filter(input, filters), result.columns()),
+              input ->
+                  PlanNodes.selectColumns(PlanNodes.createFilter(input, filters), result.columns()),
               result.size(),
               joined.distribution(),
               CpuCosts.getExpressionNanos(joined.size().rowCount(), filters.size())
@@ -205,7 +144,7 @@ final class JoinPair {
     List<Column> outputs = result.columns();
     RowSize outputSize = result.size();
     if (!filters.isEmpty()) {
-      outputs = List.copyOf(PlanNodes.findColumns(LogicalPlans.concatenate(outputs, filters)));
+      outputs = List.copyOf(PlanNodes.findColumns(PlanNodes.concat(outputs, filters)));
       outputSize = outputSize.withRowCount(Math.max(outputSize.rowCount(), left.size().rowCount()));
     }
     return new JoinProblem(
@@ -218,8 +157,7 @@ final class JoinPair {
         matchFraction,
         estimator,
         (swapped ? right : left).mask(),
-        (swapped ? left : right).mask(),
-        derivedKeys != null);
+        (swapped ? left : right).mask());
   }
 
   private void addClassKeys(JoinGraph graph) {
@@ -265,14 +203,15 @@ final class JoinPair {
     Column key =
         context.allocator().allocate(ExpressionPrinter.print(expression), expression.type());
     computedKeys.put(key, expression);
-    return JoinProblem.Operand.ofComputed(key, expression, estimator.describe(expression));
+    return new JoinProblem.Operand(
+        key, expression, Distribution.getIds(List.of(key)), estimator.describe(expression));
   }
 
   private static Frontier addComputedKeys(JoinSet set, Map<Column, Expression> computedKeys) {
     if (computedKeys.isEmpty()) {
       return set.frontier();
     }
-    List<Column> outputs = LogicalPlans.concatenate(set.columns(), computedKeys.keySet());
+    List<Column> outputs = PlanNodes.concat(set.columns(), computedKeys.keySet());
     double cpuNanos = CpuCosts.getExpressionNanos(set.size().rowCount(), computedKeys.size());
     return set.frontier()
         .map(

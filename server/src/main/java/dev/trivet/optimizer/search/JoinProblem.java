@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * What one join must compute, with its probe and build sides decided.
  *
  * @param matchFraction the part of the probe rows whose keys have a match
- * @param hasDerivedKeys whether the sides have {@link DerivedKeys}, which may repeat their rows
  */
 record JoinProblem(
     JoinType type,
@@ -27,8 +26,7 @@ record JoinProblem(
     double matchFraction,
     JoinEstimator estimator,
     long probeMask,
-    long buildMask,
-    boolean hasDerivedKeys) {
+    long buildMask) {
   /** One equality between the sides. */
   record Key(Operand probe, Operand build, boolean nullSafe, double matchFraction) {
     Operand getOperand(Side side) {
@@ -37,11 +35,7 @@ record JoinProblem(
   }
 
   /** One side of a key, with the ids of the columns that equal it, and its definition. */
-  record Operand(Column column, Expression definition, BitSet equalIds, ColumnEstimate estimate) {
-    static Operand ofComputed(Column column, Expression definition, ColumnEstimate estimate) {
-      return new Operand(column, definition, Distribution.getIds(List.of(column)), estimate);
-    }
-  }
+  record Operand(Column column, Expression definition, BitSet equalIds, ColumnEstimate estimate) {}
 
   /** An input of the join. */
   enum Side {
@@ -60,8 +54,7 @@ record JoinProblem(
         newMatchFraction,
         estimator,
         probeMask,
-        buildMask,
-        hasDerivedKeys);
+        buildMask);
   }
 
   /**

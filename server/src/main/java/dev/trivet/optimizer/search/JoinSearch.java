@@ -2,12 +2,12 @@ package dev.trivet.optimizer.search;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.optimizer.cost.PlannerSettings.Optimization;
-import dev.trivet.optimizer.cost.PlannerSettings.Strategy;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
+import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
+import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -164,7 +164,7 @@ final class JoinSearch {
         frontier.map(
             candidate ->
                 candidate.addOperator(
-                    input -> LogicalPlans.select(input, set.columns()),
+                    input -> PlanNodes.selectColumns(input, set.columns()),
                     set.size(),
                     candidate
                         .distribution()

@@ -1,12 +1,12 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Exchange;
-import dev.trivet.plan.PlanNode.Expand;
 import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
@@ -14,11 +14,9 @@ import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.RankFilter;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.plan.PlanNode.Series;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Window;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -66,7 +64,7 @@ final class KeyTracer {
     for (int index = 0; keepsOnlyMatches && index < join.keys().size(); index++) {
       JoinKey key = join.keys().get(index);
       if (!key.nullSafe() && (column.equals(key.left()) || column.equals(key.right()))) {
-        return LogicalPlans.concatenate(
+        return PlanNodes.concat(
             List.of(new Restriction(join, index)), findRestrictions(join.left(), key.left()));
       }
     }
@@ -82,10 +80,6 @@ final class KeyTracer {
     switch (node) {
       case Scan scan -> origins.add(new Origin(scan, column, crossesExchange));
       case Filter _, PerBucket _ -> trace(node.children().getFirst(), column, crossesExchange);
-      case Series series when series.input().outputs().contains(column) ->
-          trace(series.input(), column, crossesExchange);
-      case Expand expand when expand.input().outputs().contains(column) ->
-          trace(expand.input(), column, crossesExchange);
       case Exchange exchange -> trace(exchange.input(), column, true);
       case Aggregate aggregate when aggregate.keys().contains(column) ->
           trace(aggregate.input(), column, crossesExchange);

@@ -2,8 +2,6 @@ package dev.trivet.optimizer.search;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.columnar.Field;
-import dev.trivet.columnar.RowLayout;
 import dev.trivet.optimizer.estimate.Estimate;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.estimate.JoinEstimator;
@@ -12,6 +10,7 @@ import dev.trivet.optimizer.estimate.JoinTrees;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.optimizer.estimate.ScanEstimator;
 import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
@@ -24,8 +23,6 @@ import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
-import dev.trivet.sql.planner.Conditions;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -108,7 +105,7 @@ public final class LateMaterialization {
     long early = findEarlyInputs();
     Set<Column> lateColumns =
         PlanNodes.findColumns(
-            LogicalPlans.concatenate(graph.outputExpressions(), graph.findSharedColumns(early)));
+            PlanNodes.concat(graph.outputExpressions(), graph.findSharedColumns(early)));
     lateColumns.removeAll(
         PlanNodes.findColumns(List.of(Expressions.substitute(firstKey, definitions))));
     List<Lookup> lookups =
@@ -197,8 +194,7 @@ public final class LateMaterialization {
           && !candidate.domain().nullable()
           && estimate.getColumn(key).keySpaceSize()
               >= ScanEstimator.MIN_UNIQUE_FRACTION * estimate.unfilteredRowCount()
-          && key.type().isCanonical()
-          && RowLayout.isPacked(new Field(key.type(), candidate.domain()))) {
+          && key.type().isOrderedLong()) {
         List<Column> columns =
             scan.outputs().stream()
                 .filter(column -> lateColumns.contains(column) && !column.equals(key))
@@ -249,14 +245,14 @@ public final class LateMaterialization {
             CANDIDATES_ID,
             new Project(candidates, List.copyOf(renames.values()), List.copyOf(renames.keySet())));
     Expression isCandidate =
-        Conditions.isEqual(tableKey, requireNonNull(renames.get(lookup.key())));
-    PlanNode rows = LogicalPlans.createJoin(JoinType.SEMI, table, keys, isCandidate, outputs, null);
-    return LogicalPlans.createJoin(
+        Predicates.createEquality(tableKey, requireNonNull(renames.get(lookup.key())));
+    PlanNode rows = PlanNodes.createJoin(JoinType.SEMI, table, keys, isCandidate, outputs, null);
+    return PlanNodes.createJoin(
         JoinType.SINGLE,
         plan,
         rows,
-        Conditions.isEqual(lookup.key(), tableKey),
-        LogicalPlans.concatenate(plan.outputs(), outputs),
+        Predicates.createEquality(lookup.key(), tableKey),
+        PlanNodes.concat(plan.outputs(), outputs),
         null);
   }
 

@@ -2,13 +2,13 @@ package dev.trivet.optimizer.search;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.execution.aggregation.SplitAggregates;
-import dev.trivet.expression.resolver.ConstantFolder;
+import dev.trivet.expression.ConstantFolder;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.estimate.JoinTrees;
 import dev.trivet.optimizer.rewrite.ExpressionErrors;
 import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
@@ -19,9 +19,6 @@ import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
-import dev.trivet.plan.SetFunction;
-import dev.trivet.sql.planner.Conditions;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -37,13 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class OuterAggregateSplit {
   /** The functions whose result for any number of equal values is that value. */
-  private static final Set<SetFunction> IDEMPOTENT_FUNCTIONS =
-      Set.of(
-          AggregateKind.MIN,
-          AggregateKind.MAX,
-          AggregateKind.ANY_VALUE,
-          AggregateKind.BOOL_AND,
-          AggregateKind.BOOL_OR);
+  private static final Set<String> IDEMPOTENT_FUNCTIONS =
+      Set.of("min", "max", "any_value", "bool_and", "bool_or");
 
   private static final Constant ONE = Constant.ofLong(DataType.BIGINT, 1);
 
@@ -79,7 +71,7 @@ final class OuterAggregateSplit {
     definitions = PlanNodes.mapByIndex(aggregate.input().outputs(), graph.outputExpressions());
     nullRow = PlanNodes.mapToNulls(input.outputs());
     rowCount = allocator.allocate("count", DataType.BIGINT);
-    earlyCalls.add(LogicalPlans.createAggregateCall(rowCount, AggregateKind.COUNT, List.of()));
+    earlyCalls.add(new AggregateCall(rowCount, "count", List.of(), false, null, List.of()));
     earlyKeys.addAll(ExistenceSummary.findReadOutputs(graph.getPredicates(), input));
     aggregate.keys().forEach(this::addKey);
   }
@@ -140,12 +132,12 @@ final class OuterAggregateSplit {
   private boolean tryAddCall(AggregateCall call) {
     List<Column> operands = PlanNodes.findInputColumns(List.of(), List.of(call));
     boolean isRepeatable =
-        call.function() == AggregateKind.COUNT || IDEMPOTENT_FUNCTIONS.contains(call.function());
+        call.function().equals("count") || IDEMPOTENT_FUNCTIONS.contains(call.function());
     if (isRepeatable && (getMask(operands) & inputMask) == 0) {
       lateValues.put(call.output(), aggregateCopies(call, new Coalesce(List.of(rowCount, ONE))));
       return true;
     }
-    if (!(isRepeatable || call.function() == AggregateKind.SUM) || !canComputeEarly(operands)) {
+    if (!(isRepeatable || call.function().equals("sum")) || !canComputeEarly(operands)) {
       return false;
     }
     Column early = allocator.allocate(call.output().name(), call.output().type());
@@ -168,10 +160,11 @@ final class OuterAggregateSplit {
   private Expression aggregateCopies(AggregateCall call, Expression copyCount) {
     List<Expression> conjuncts =
         new ArrayList<>(List.of(call.filter() == null ? Constant.TRUE : resolve(call.filter())));
-    call.arguments().forEach(argument -> conjuncts.add(Conditions.isNotNull(resolve(argument))));
+    call.arguments()
+        .forEach(argument -> conjuncts.add(Predicates.createNotNullTest(resolve(argument))));
     List<Expression> condition = List.of(Expressions.combineConjuncts(conjuncts));
     DataType type = call.output().type();
-    return call.function() == AggregateKind.COUNT
+    return call.function().equals("count")
         ? new Case(condition, List.of(copyCount), Constant.ofLong(type, 0))
         : new Case(
             condition,
@@ -187,7 +180,7 @@ final class OuterAggregateSplit {
     Expression value = ConstantFolder.fold(Expressions.substitute(unmatched, nullRow));
     return value instanceof Constant constant && constant.isNull()
         ? matched
-        : new Case(List.of(Conditions.isNotNull(rowCount)), List.of(matched), value);
+        : new Case(List.of(Predicates.createNotNullTest(rowCount)), List.of(matched), value);
   }
 
   /** The early aggregate also sees rows that the join drops, and those must raise no error. */

@@ -2,18 +2,13 @@ package dev.trivet.optimizer.search;
 
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.rewrite.PlanNodes;
-import dev.trivet.optimizer.rewrite.Predicates;
-import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.Plans;
-import dev.trivet.sql.planner.Conditions;
-import dev.trivet.sql.planner.LogicalPlans;
 import dev.trivet.sql.planner.PlanProperties;
 import java.util.List;
 import java.util.Objects;
@@ -59,40 +54,11 @@ public final class OuterJoinUnion {
         <= estimator.estimate(join.right()).rowCount();
   }
 
-  /**
-   * Only an inner join can derive keys from its left side's bounds, so without an equality the left
-   * rows are compared with those that it matches.
-   */
-  private static PlanNode selectUnmatchedRows(Join join, ColumnAllocator allocator) {
-    List<Column> keys = ExistenceSummary.findReadOutputs(List.of(join.residual()), join.left());
-    if (keys.isEmpty()
-        || !keys.stream().allMatch(key -> key.type().isCanonical())
-        || Expressions.splitConjuncts(join.residual()).stream()
-            .anyMatch(conjunct -> Predicates.findEquality(conjunct) != null)) {
-      return PlanNodes.selectUnmatchedRows(join);
-    }
-    PlanNode matchedKeys =
-        PlanNodes.copyPlan(
-            LogicalPlans.distinct(
-                LogicalPlans.createJoin(
-                    JoinType.INNER, join.left(), join.right(), join.residual(), keys, null),
-                keys),
-            allocator);
-    return PlanNodes.defineColumns(
-        LogicalPlans.join(
-            JoinType.ANTI,
-            join.left(),
-            matchedKeys,
-            Expressions.combineConjuncts(Conditions.areNotDistinct(keys, matchedKeys.outputs()))),
-        join.outputs(),
-        PlanNodes.mapToNulls(join.right().outputs()));
-  }
-
   private static PlanNode createUnion(Join join, Estimator estimator, ColumnAllocator allocator) {
     PlanNode matched =
-        LogicalPlans.createJoin(
+        PlanNodes.createJoin(
             JoinType.INNER, join.left(), join.right(), join.residual(), join.outputs(), null);
-    PlanNode unmatched = PlanNodes.copyPlan(selectUnmatchedRows(join, allocator), allocator);
+    PlanNode unmatched = PlanNodes.copyPlan(PlanNodes.selectUnmatchedRows(join), allocator);
     return new Union(
         List.of(
             PlanNodes.copyPlan(matched, allocator),

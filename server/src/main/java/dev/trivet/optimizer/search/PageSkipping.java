@@ -6,11 +6,11 @@ import dev.trivet.optimizer.estimate.ColumnEstimate;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.estimate.ScanEstimator;
+import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.sql.planner.LogicalPlans;
-import dev.trivet.storage.table.TableLayout;
+import dev.trivet.storage.TableLayout;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +50,7 @@ final class PageSkipping {
         continue;
       }
       for (Predicates.Equality key :
-          LogicalPlans.concatenate(
-              graph.findInnerKeys(scanMask, other), graph.findSemiJoinKeys(other))) {
+          PlanNodes.concat(graph.findInnerKeys(scanMask, other), graph.findSemiJoinKeys(other))) {
         if (key.left() instanceof Column column
             && graph.getMask(column) == scanMask
             && !key.nullSafe()

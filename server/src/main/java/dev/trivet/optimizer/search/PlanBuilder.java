@@ -1,11 +1,11 @@
 package dev.trivet.optimizer.search;
 
 import dev.trivet.columnar.Field;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
+import dev.trivet.optimizer.Prediction;
+import dev.trivet.optimizer.Prediction.Boundary;
+import dev.trivet.optimizer.Prediction.Segment;
 import dev.trivet.optimizer.cost.CostModel;
-import dev.trivet.optimizer.cost.PlannerSettings.Optimization;
-import dev.trivet.optimizer.cost.Prediction;
-import dev.trivet.optimizer.cost.Prediction.Boundary;
-import dev.trivet.optimizer.cost.Prediction.Segment;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.RowCountCorrection;
 import dev.trivet.optimizer.estimate.RowSize;
@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Turns chosen candidates into fragments, and records what is predicted for each segment. */
 final class PlanBuilder {
@@ -101,12 +102,9 @@ final class PlanBuilder {
     return List.copyOf(fragments);
   }
 
-  Prediction createPrediction(Candidate result, int stageCount) {
-    Work work = segments.stream().map(Segment::work).reduce(Work.NONE, Work::add);
+  Prediction createPrediction(Candidate result, double deliverySeconds) {
     return new Prediction(
-        sharedSeconds
-            + result.cost().getSeconds()
-            + context.model().getOverheadSeconds(stageCount, work, result.size()),
+        sharedSeconds + result.cost().getSeconds() + deliverySeconds,
         List.copyOf(segments),
         Map.copyOf(rowCounts),
         segments.stream()
@@ -142,7 +140,10 @@ final class PlanBuilder {
         addFragment(
             step.input(), step.writeWork(), residentFraction, shouldMirror(step.input()), boundary);
     ReadOutput read =
-        new ReadOutput(fragment.id(), fragment.root().outputs(), fragment.outputDomains());
+        new ReadOutput(
+            fragment.id(),
+            fragment.root().outputs(),
+            Domains.getFields(fragment.root()).stream().map(Field::domain).toList());
     trace.storedOutputs.put(step, new FinishedFragments.StoredInput(read, materialized));
     return read;
   }
@@ -178,15 +179,7 @@ final class PlanBuilder {
     boolean usesThreshold =
         context.usesRuntimeFilters() && context.settings().allows(Optimization.TOP_THRESHOLDS);
     Fragment fragment =
-        new Fragment(
-            fragments.size(),
-            root,
-            residentFraction,
-            mirrored,
-            usesThreshold,
-            boundary == Boundary.RESULT
-                ? List.of()
-                : Domains.getFields(root).stream().map(Field::domain).toList());
+        new Fragment(fragments.size(), root, residentFraction, mirrored, usesThreshold);
     fragments.add(fragment);
 
     state.fragmentSegments.forEach(segment -> segments.add(segment.withFragmentId(fragment.id())));
@@ -254,7 +247,6 @@ final class PlanBuilder {
     }
     if (context.limitsBroadcasts()
         && !problem.keys().isEmpty()
-        && !problem.hasDerivedKeys()
         && build instanceof Exchange exchange
         && exchange.routing() instanceof Routing.Broadcast broadcast) {
       Routing limited =
@@ -294,15 +286,11 @@ final class PlanBuilder {
             MIN_BROADCAST_LIMIT,
             size.rowCount() * Math.max(MIN_BROADCAST_EXCESS, Math.min(timeRatio, memoryRatio)));
     // The run shows only a lower bound of the row count.
-    long mask = step.problem().buildMask();
+
+    Set<PlanNode> inputs =
+        step.problem().estimator().getGraph().identifyInputs(step.problem().buildMask());
     corrections.put(
-        joinId,
-        RowCountCorrection.of(
-            step.problem().estimator().getGraph(),
-            mask,
-            mask,
-            MIN_BROADCAST_EXCESS * maxRowCount,
-            true));
+        joinId, new RowCountCorrection(inputs, inputs, MIN_BROADCAST_EXCESS * maxRowCount, true));
     return (long) maxRowCount;
   }
 

@@ -1,21 +1,16 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.optimizer.Prediction;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
-import dev.trivet.optimizer.cost.Prediction;
 import dev.trivet.optimizer.estimate.RowCountCorrection;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.PlanNode.Exchange;
-import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Project;
-import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Sort;
-import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.SortKey;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -59,11 +54,11 @@ public final class PlanSearch {
     List<SortKey> order = sort == null || best.distribution().isSingle() ? List.of() : sort.keys();
     List<Column> orderColumns = PlanNodes.getSortColumns(order);
     List<Column> outputs =
-        LogicalPlans.concatenate(resultColumns, orderColumns).stream().distinct().toList();
+        PlanNodes.concat(resultColumns, orderColumns).stream().distinct().toList();
     Candidate result =
         best.addOperator(
             node ->
-                LogicalPlans.select(
+                PlanNodes.selectColumns(
                     sort == null ? node : addProjections(root, node, orderColumns), outputs),
             best.size(),
             best.distribution(),
@@ -81,19 +76,9 @@ public final class PlanSearch {
             (long) builder.getPeakBytes(result));
     return new Result(
         plan,
-        builder.createPrediction(result, countStages(plan)),
+        builder.createPrediction(result, model.getDeliverySeconds(result.size())),
         builder.getCorrections(),
         builder.getTrace());
-  }
-
-  private int countStages(QueryPlan plan) {
-    return (int)
-        plan.fragments().stream()
-            .skip(context.finished().fragments().size())
-            .flatMap(fragment -> Plans.findNodes(fragment.root(), PlanNode.class).stream())
-            .filter(
-                node -> node instanceof Scan || node instanceof Join || node instanceof Exchange)
-            .count();
   }
 
   private static @Nullable Sort findResultSort(PlanNode node) {
@@ -113,7 +98,7 @@ public final class PlanSearch {
     }
     return PlanNodes.defineColumns(
         addProjections(project.input(), sorted, orderColumns),
-        LogicalPlans.concatenate(project.outputs(), orderColumns).stream().distinct().toList(),
+        PlanNodes.concat(project.outputs(), orderColumns).stream().distinct().toList(),
         PlanNodes.mapByIndex(project.outputs(), project.expressions()));
   }
 }

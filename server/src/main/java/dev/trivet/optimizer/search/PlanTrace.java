@@ -2,7 +2,7 @@ package dev.trivet.optimizer.search;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.optimizer.cost.Prediction;
+import dev.trivet.optimizer.Prediction;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.Observation;
 import dev.trivet.optimizer.estimate.RowCountCorrection;
@@ -77,10 +77,9 @@ public final class PlanTrace {
       for (Relation relation : findRelations(fragmentId, observation)) {
         JoinEstimator current = context.estimator().findCounterpart(relation.estimator);
         RowCountCorrection correction =
-            RowCountCorrection.of(
-                current.getGraph(),
-                relation.mask,
-                relation.findKeyMask(),
+            new RowCountCorrection(
+                current.getGraph().identifyInputs(relation.mask),
+                current.getGraph().identifyInputs(relation.findKeyMask()),
                 observation.rowCount(),
                 observation.isLowerBound());
         double estimate = current.estimateRowCount(relation.mask);
@@ -128,14 +127,8 @@ public final class PlanTrace {
     JoinProblem problem = join.problem();
     long mask = problem.probeMask() | problem.buildMask();
     return switch (observation.part()) {
-      case PROBE ->
-          problem.hasDerivedKeys()
-              ? List.of()
-              : List.of(Relation.ofSide(problem, problem.probeMask(), join.probe()));
-      case BUILD ->
-          problem.hasDerivedKeys()
-              ? List.of()
-              : List.of(Relation.ofSide(problem, problem.buildMask(), join.build()));
+      case PROBE -> List.of(Relation.ofSide(problem, problem.probeMask(), join.probe()));
+      case BUILD -> List.of(Relation.ofSide(problem, problem.buildMask(), join.build()));
       // Conditions on the columns of an outer join are applied after it, to more rows than the
       // set's.
       default ->

@@ -4,7 +4,6 @@ import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
 import dev.trivet.optimizer.cost.ExpressionCosts;
-import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.estimate.JoinEstimator;
@@ -22,7 +21,6 @@ import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.plan.PlanNode.Series;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
@@ -30,7 +28,6 @@ import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.PlanNode.Window;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -89,9 +86,7 @@ final class RelationPlanner {
               project,
               List.of(project.expressions()),
               plan(project.input(), mapToInput(project, project.expressions(), colocatingKeys)));
-      case Expand expand -> planExpand(expand);
-      case Series series ->
-          planProjections(series, List.of(List.copyOf(series.outputs())), plan(series.input()));
+      case Expand expand -> planProjections(expand, expand.projections(), plan(expand.input()));
       case Aggregate aggregate -> planAggregate(aggregate, colocatingKeys);
       case Window window -> planWindow(window, colocatingKeys);
       case Sort sort -> plan(sort.input()).map(candidate -> sorts.planInnerSort(sort, candidate));
@@ -109,31 +104,6 @@ final class RelationPlanner {
           throw new IllegalArgumentException(
               "not a logical node: " + node.getClass().getSimpleName());
     };
-  }
-
-  /** Groups that are partitioned by the keys which every projection keeps stay partitioned. */
-  private Frontier planExpand(Expand expand) {
-    Frontier results = planProjections(expand, expand.projections(), plan(expand.input()));
-    List<Column> keys =
-        expand.input() instanceof Aggregate aggregate
-            ? aggregate.keys().stream()
-                .filter(key -> expand.projections().stream().allMatch(row -> row.contains(key)))
-                .toList()
-            : List.of();
-    if (!keys.isEmpty()) {
-      Tasks tasks =
-          model.addSkew(
-              model.getHashTasks(), 1 / estimator.countKeyCombinations(expand.input(), keys));
-      Frontier inputs =
-          plan(expand.input(), List.of(keys))
-              .map(
-                  input ->
-                      input.distribution().keepsGroupsTogether(keys)
-                          ? input
-                          : input.repartition(keys, tasks, model));
-      planProjections(expand, expand.projections(), inputs).getCandidates().forEach(results::add);
-    }
-    return results.trim();
   }
 
   private Frontier planJoins(PlanNode root) {
@@ -159,18 +129,8 @@ final class RelationPlanner {
   }
 
   private Frontier planAggregate(Aggregate aggregate, List<List<Column>> colocatingKeys) {
-    // One exchange can serve both levels of a distinct aggregate, if statistics show the keys'
-    // skew.
-    List<List<Column>> inputKeys =
-        aggregate.input() instanceof Aggregate
-                && !aggregate.keys().isEmpty()
-                && aggregate.keys().stream()
-                    .allMatch(key -> estimator.estimate(aggregate).getColumn(key).origin() != null)
-            ? List.of(aggregate.keys())
-            : List.of();
     Frontier frontier =
-        new AggregatePlanner(context, aggregate)
-            .plan(plan(aggregate.input(), inputKeys), colocatingKeys);
+        new AggregatePlanner(context, aggregate).plan(plan(aggregate.input()), colocatingKeys);
     if (!eagerAggregates.contains(aggregate)) {
       for (EagerAggregation.Proposal proposal : EagerAggregation.propose(context, aggregate)) {
         eagerAggregates.addAll(proposal.aggregates());
@@ -196,7 +156,7 @@ final class RelationPlanner {
             window.input(),
             keys.isEmpty() || commonKeys.contains(keys)
                 ? commonKeys
-                : LogicalPlans.concatenate(commonKeys, List.of(keys)));
+                : PlanNodes.concat(commonKeys, List.of(keys)));
     Frontier results = inputs.map(input -> sorts.planWindow(window, input, keys));
     commonKeys.forEach(
         common -> results.add(sorts.planWindow(window, inputs.getFastest(), common)));

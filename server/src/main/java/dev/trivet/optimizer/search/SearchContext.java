@@ -1,8 +1,8 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.optimizer.PlannerSettings;
+import dev.trivet.optimizer.PlannerSettings.Switch;
 import dev.trivet.optimizer.cost.CostModel;
-import dev.trivet.optimizer.cost.PlannerSettings;
-import dev.trivet.optimizer.cost.PlannerSettings.Switch;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.plan.ColumnAllocator;
 

@@ -9,10 +9,8 @@ import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expressions;
-import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -77,11 +75,11 @@ final class SemiJoinPushdown {
           reducerKeys.add(copy.outputs().get(index));
           conjuncts.add(
               new Call(
-                  keys.get(index).nullSafe() ? Intrinsic.IS_NOT_DISTINCT_FROM : Intrinsic.EQUAL,
+                  keys.get(index).nullSafe() ? "is_not_distinct_from" : "=",
                   List.of(column, reducerKeys.getLast()),
                   DataType.BOOLEAN));
         });
-    return LogicalPlans.createJoin(
+    return PlanNodes.createJoin(
         JoinType.SEMI, node, copy, Expressions.combineConjuncts(conjuncts), node.outputs(), null);
   }
 }

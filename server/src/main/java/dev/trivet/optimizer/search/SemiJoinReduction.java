@@ -1,7 +1,7 @@
 package dev.trivet.optimizer.search;
 
-import dev.trivet.expression.evaluator.ExpressionProperties;
-import dev.trivet.expression.resolver.ExpressionPrinter;
+import dev.trivet.expression.ExpressionPrinter;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;

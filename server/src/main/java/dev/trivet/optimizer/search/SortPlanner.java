@@ -23,9 +23,6 @@ final class SortPlanner {
   /** Buffering a window's row, gathering it in sorted order and evaluating its frames. */
   private static final double WINDOW_NANOS_PER_ROW = 150;
 
-  /** A row is copied into a run, through a merge and to the output. */
-  private static final double WINDOW_COPY_COUNT = 8;
-
   private final Estimator estimator;
   private final CostModel model;
 
@@ -78,8 +75,7 @@ final class SortPlanner {
         model.addLaneSkew(
             CpuCosts.getSortNanos(
                     rows.rowCount(), sorted.rowCount() / (isPerBucket ? model.getBucketCount() : 1))
-                + sorted.rowCount() * WINDOW_NANOS_PER_ROW
-                + WINDOW_COPY_COUNT * CpuCosts.getCopyNanos(sorted),
+                + sorted.rowCount() * WINDOW_NANOS_PER_ROW,
             Math.min(maxFraction, estimate.findLargestFraction(window.partitionKeys())),
             partitioned.getTasks());
     UnaryOperator<PlanNode> factory = node -> PlanNodes.replaceInput(window, node);

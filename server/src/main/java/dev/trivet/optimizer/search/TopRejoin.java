@@ -6,6 +6,7 @@ import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.estimate.JoinTrees;
 import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
@@ -15,8 +16,6 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
-import dev.trivet.sql.planner.Conditions;
-import dev.trivet.sql.planner.LogicalPlans;
 import dev.trivet.sql.planner.PlanProperties;
 import java.util.Comparator;
 import java.util.List;
@@ -67,7 +66,7 @@ public final class TopRejoin {
     }
     PlanNode joined = JoinTrees.joinInputs(graph, null, 0, graph.getFullMask());
     List<Column> narrowColumns =
-        LogicalPlans.concatenate(List.of(key), sortColumns).stream().distinct().toList();
+        PlanNodes.concat(List.of(key), sortColumns).stream().distinct().toList();
     Sort copy =
         (Sort)
             PlanNodes.copyPlan(
@@ -82,11 +81,11 @@ public final class TopRejoin {
             keepsTies ? new TopFilter(copy.input(), copy.keys().getFirst(), (int) limit) : copy,
             allocator);
     PlanNode restricted =
-        LogicalPlans.createJoin(
+        PlanNodes.createJoin(
             JoinType.SEMI,
             joined,
             candidates,
-            Conditions.isEqual(key, candidates.outputs().getFirst()),
+            Predicates.createEquality(key, candidates.outputs().getFirst()),
             joined.outputs(),
             null);
     return PlanNodes.replaceInput(

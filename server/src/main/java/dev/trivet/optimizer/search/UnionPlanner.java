@@ -72,20 +72,10 @@ final class UnionPlanner {
         IntStream.range(0, inputs.size())
             .mapToObj(index -> partitionInput(index, partitioning))
             .toList();
-    boolean movesRows =
-        parts.stream()
-            .anyMatch(
-                part ->
-                    part.step() instanceof Step.Transfer
-                        && part.size().rowCount() > partitioning.tasks().taskCount());
-    double largestFraction =
-        movesRows
-            ? context.estimator().estimate(union).findLargestFraction(getKeys(union, partitioning))
-            : 0;
     return concatenate(
         parts,
         new Distribution(
-            context.model().addSkew(partitioning.tasks(), largestFraction),
+            partitioning.tasks(),
             Distribution.createKeys(getKeys(union, partitioning)),
             parts.stream().anyMatch(part -> part.distribution().nullsScattered()),
             parts.stream().allMatch(part -> part.distribution().bucketLocal())));

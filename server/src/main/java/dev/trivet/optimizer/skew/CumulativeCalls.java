@@ -1,16 +1,14 @@
 package dev.trivet.optimizer.skew;
 
-import static dev.trivet.optimizer.rewrite.Terms.applyFunction;
-import static dev.trivet.optimizer.rewrite.Terms.createBigint;
-import static dev.trivet.optimizer.rewrite.Terms.createChoice;
+import static dev.trivet.optimizer.skew.Terms.applyFunction;
+import static dev.trivet.optimizer.skew.Terms.createBigint;
+import static dev.trivet.optimizer.skew.Terms.createChoice;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.execution.aggregation.AggregateFunctions;
 import dev.trivet.execution.aggregation.Decomposition;
-import dev.trivet.optimizer.rewrite.SharedCopy;
-import dev.trivet.optimizer.rewrite.Terms;
+import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
@@ -19,22 +17,18 @@ import dev.trivet.plan.Expression.Cast;
 import dev.trivet.plan.Expression.Coalesce;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
-import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
+import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Window;
-import dev.trivet.plan.SetFunction;
 import dev.trivet.plan.SortKey;
 import dev.trivet.plan.WindowCall;
 import dev.trivet.plan.WindowCall.BoundKind;
 import dev.trivet.plan.WindowCall.Frame;
-import dev.trivet.plan.WindowKind;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CumulativeCalls {
   private final ColumnAllocator allocator;
-
-  /** Whether each range is one group of peers, so that a frame consists of whole ranges. */
-  private final boolean arePeerRanges;
 
   /** Calls over the rows of one range. */
   private final List<WindowCall> localCalls = new ArrayList<>();
@@ -56,8 +47,7 @@ final class CumulativeCalls {
   /** Calls over the totals of a partition's ranges. */
   private final List<WindowCall> offsetCalls = new ArrayList<>();
 
-  CumulativeCalls(ColumnAllocator allocator, boolean arePeerRanges) {
-    this.arePeerRanges = arePeerRanges;
+  CumulativeCalls(ColumnAllocator allocator) {
     this.allocator = allocator;
   }
 
@@ -66,7 +56,7 @@ final class CumulativeCalls {
   }
 
   /** Adds a call without arguments over each range, whose result is a BIGINT. */
-  Column addLocalCount(SetFunction function, Frame frame) {
+  Column addLocalCount(String function, Frame frame) {
     return addCall(localCalls, function, List.of(), null, frame, DataType.BIGINT);
   }
 
@@ -77,30 +67,19 @@ final class CumulativeCalls {
   @Nullable Expression defineResult(WindowCall call) {
     Constant one = createBigint(1);
     return switch (call.function()) {
-      case WindowKind.ROW_NUMBER, WindowKind.RANK -> countRows(call.function());
-      case WindowKind.DENSE_RANK -> {
-        Column local = addLocalCount(WindowKind.DENSE_RANK, LogicalPlans.DEFAULT_FRAME);
+      case "row_number", "rank" -> countRows(call.function());
+      case "dense_rank" -> {
+        Column local = addLocalCount("dense_rank", Terms.UP_TO_PEERS);
         yield combineResults(
-            AggregateKind.SUM,
-            local,
-            addOffset(
-                AggregateKind.SUM,
-                addTotal(AggregateKind.MAX, List.of(local)),
-                Terms.PRECEDING_ROWS));
+            "sum", local, addOffset("sum", addTotal("max", List.of(local)), Terms.PRECEDING_ROWS));
       }
-      case WindowKind.PERCENT_RANK ->
+      case "percent_rank" ->
           divideCounts(
-              applyFunction(Intrinsic.SUBTRACT, countRows(WindowKind.RANK), one),
-              applyFunction(
-                  Intrinsic.GREATEST,
-                  applyFunction(Intrinsic.SUBTRACT, countPartitionRows(), one),
-                  one));
-      case WindowKind.CUME_DIST ->
-          divideCounts(countRows(AggregateKind.COUNT), countPartitionRows());
-      case AggregateKind.COUNT, AggregateKind.SUM, AggregateKind.MIN, AggregateKind.MAX ->
-          defineAggregate(call);
-      case AggregateKind.AVG -> defineAverage(call);
-      case WindowKind.FIRST_VALUE, WindowKind.LAST_VALUE -> defineEndValue(call);
+              applyFunction("-", countRows("rank"), one),
+              applyFunction("greatest", applyFunction("-", countPartitionRows(), one), one));
+      case "cume_dist" -> divideCounts(countRows("count"), countPartitionRows());
+      case "count", "sum", "min", "max" -> defineAggregate(call);
+      case "avg" -> defineAverage(call);
       default -> null;
     };
   }
@@ -108,117 +87,66 @@ final class CumulativeCalls {
   /** Returns {@code ntile}: sizes differ by at most one row, and the larger tiles come first. */
   Expression defineTile(long tileCount) {
     Constant one = createBigint(1);
-    Expression index = applyFunction(Intrinsic.SUBTRACT, countRows(WindowKind.ROW_NUMBER), one);
-    Expression smallSize =
-        applyFunction(Intrinsic.DIVIDE, countPartitionRows(), createBigint(tileCount));
-    Expression largeSize = applyFunction(Intrinsic.ADD, smallSize, one);
-    Expression largeCount =
-        applyFunction(Intrinsic.REMAINDER, countPartitionRows(), createBigint(tileCount));
+    Expression index = applyFunction("-", countRows("row_number"), one);
+    Expression smallSize = applyFunction("/", countPartitionRows(), createBigint(tileCount));
+    Expression largeSize = applyFunction("+", smallSize, one);
+    Expression largeCount = applyFunction("%", countPartitionRows(), createBigint(tileCount));
     return applyFunction(
-        Intrinsic.ADD,
+        "+",
         one,
         createChoice(
-            applyFunction(
-                Intrinsic.LESS, index, applyFunction(Intrinsic.MULTIPLY, largeCount, largeSize)),
-            applyFunction(Intrinsic.DIVIDE, index, largeSize),
-            applyFunction(
-                Intrinsic.DIVIDE,
-                applyFunction(Intrinsic.SUBTRACT, index, largeCount),
-                smallSize)));
+            applyFunction("<", index, applyFunction("*", largeCount, largeSize)),
+            applyFunction("/", index, largeSize),
+            applyFunction("/", applyFunction("-", index, largeCount), smallSize)));
   }
 
-  /**
-   * Joins the totals of the ranges of {@code locals}, which {@code ranges} order, to {@code rows},
-   * which have its columns.
-   */
-  PlanNode joinOffsets(
-      PlanNode rows, PlanNode locals, List<Column> partitionKeys, List<SortKey> ranges) {
+  /** Joins the totals of other ranges to {@code rows}, which have the columns of {@code locals}. */
+  PlanNode joinOffsets(PlanNode rows, Shared locals, List<Column> partitionKeys, SortKey range) {
     if (offsetCalls.isEmpty()) {
       return rows;
     }
     SharedCopy copy = SharedCopy.create(locals, allocator);
-    List<Column> keys =
-        Stream.concat(partitionKeys.stream(), ranges.stream().map(SortKey::column))
-            .distinct()
-            .toList();
+    List<Column> keys = PlanNodes.concat(partitionKeys, List.of(range.column()));
     List<AggregateCall> calls =
         totalCalls.stream().map(call -> copy.createTotal(call, call.output())).toList();
     PlanNode offsets =
         new Window(
             new Aggregate(copy.node(), copy.renameColumns(keys), calls, false),
             copy.renameColumns(partitionKeys),
-            ranges.stream().map(key -> key.withColumn(copy.renameColumn(key.column()))).toList(),
+            List.of(range.withColumn(copy.renameColumn(range.column()))),
             offsetCalls);
     return Terms.joinTotals(rows, keys, offsets, copy.renameColumns(keys));
   }
 
-  private @Nullable Expression defineEndValue(WindowCall call) {
-    Frame frame = call.frame();
-    if (!frame.coversPartition() && !isRunning(frame)) {
-      return null;
-    }
-    DataType type = call.output().type();
-    Column local = addCall(localCalls, call.function(), call.arguments(), null, frame, type);
-    if (isRunning(frame) && call.function() == WindowKind.LAST_VALUE) {
-      return local;
-    }
-    Column total =
-        addCall(totalCalls, AggregateKind.ANY_VALUE, List.of(local), null, Terms.ALL_ROWS, type);
-    return addOffset(call.function(), total, Terms.ALL_ROWS);
-  }
-
-  private static boolean isRunning(Frame frame) {
-    return frame.start().kind() == BoundKind.UNBOUNDED_PRECEDING
-        && frame.end().kind() == BoundKind.CURRENT_ROW;
-  }
-
   private @Nullable Expression defineAggregate(WindowCall call) {
     DataType type = call.output().type();
-    SetFunction merger =
-        call.function() == AggregateKind.COUNT ? AggregateKind.SUM : call.function();
+    String merger = call.function().equals("count") ? "sum" : call.function();
     boolean isExact =
         type.isOrderedLong()
-            || (type.isString() && type.isCanonical())
-            || (merger == AggregateKind.SUM
+            || (merger.equals("sum")
                 && (type.kind() == DataType.Kind.DECIMAL || type.equals(DataType.NUMERIC)));
     Frame frame = call.frame();
-    boolean isRemainder =
-        frame.start().kind() == BoundKind.CURRENT_ROW
-            && frame.end().kind() == BoundKind.UNBOUNDED_FOLLOWING;
-    if (!isExact
-        || !(arePeerRanges
-            || isRemainder
-            || isRunning(frame)
-            || frame.equals(Terms.PRECEDING_ROWS)
-            || frame.coversPartition())) {
+    boolean isRunning =
+        frame.start().kind() == BoundKind.UNBOUNDED_PRECEDING
+            && frame.end().kind() == BoundKind.CURRENT_ROW;
+    if (!isExact || !(isRunning || frame.coversPartition())) {
       return null;
     }
     Column total =
         addCall(totalCalls, call.function(), call.arguments(), call.filter(), Terms.ALL_ROWS, type);
-    if (arePeerRanges) {
-      Column merged = addOffset(merger, total, frame);
-      return call.function() == AggregateKind.COUNT
-          ? new Coalesce(List.of(merged, createBigint(0)))
-          : merged;
-    }
     return frame.coversPartition()
         ? addOffset(merger, total, Terms.ALL_ROWS)
         : combineResults(
             merger,
             addCall(localCalls, call.function(), call.arguments(), call.filter(), frame, type),
-            addOffset(merger, total, isRemainder ? Terms.FOLLOWING_ROWS : Terms.PRECEDING_ROWS));
+            addOffset(merger, total, Terms.PRECEDING_ROWS));
   }
 
   private @Nullable Expression defineAverage(WindowCall call) {
     Decomposition steps =
         AggregateFunctions.decompose(
                 new AggregateCall(
-                    call.output(),
-                    AggregateKind.AVG,
-                    call.arguments(),
-                    false,
-                    call.filter(),
-                    List.of()),
+                    call.output(), "avg", call.arguments(), false, call.filter(), List.of()),
                 allocator)
             .orElseThrow();
     Map<Column, Expression> definitions = new HashMap<>();
@@ -237,30 +165,29 @@ final class CumulativeCalls {
   }
 
   /** Returns the local result of {@code function} plus the rows of all preceding ranges. */
-  private Expression countRows(SetFunction function) {
+  private Expression countRows(String function) {
     return combineResults(
-        AggregateKind.SUM,
-        addLocalCount(function, LogicalPlans.DEFAULT_FRAME),
-        addOffset(
-            AggregateKind.SUM, addTotal(AggregateKind.COUNT, List.of()), Terms.PRECEDING_ROWS));
+        "sum",
+        addLocalCount(function, Terms.UP_TO_PEERS),
+        addOffset("sum", addTotal("count", List.of()), Terms.PRECEDING_ROWS));
   }
 
   private Column countPartitionRows() {
-    return addOffset(AggregateKind.SUM, addTotal(AggregateKind.COUNT, List.of()), Terms.ALL_ROWS);
+    return addOffset("sum", addTotal("count", List.of()), Terms.ALL_ROWS);
   }
 
-  private Column addTotal(SetFunction function, List<Column> arguments) {
+  private Column addTotal(String function, List<Column> arguments) {
     return addCall(totalCalls, function, arguments, null, Terms.ALL_ROWS, DataType.BIGINT);
   }
 
-  private Column addOffset(SetFunction merger, Column total, Frame frame) {
+  private Column addOffset(String merger, Column total, Frame frame) {
     return addCall(offsetCalls, merger, List.of(total), null, frame, total.type());
   }
 
   /** Returns the output of an equal call in {@code calls}, which is added if there is none. */
   private Column addCall(
       List<WindowCall> calls,
-      SetFunction function,
+      String function,
       List<Column> arguments,
       @Nullable Column filter,
       Frame frame,
@@ -272,28 +199,22 @@ final class CumulativeCalls {
       }
     }
     calls.add(
-        new WindowCall(
-            allocator.allocate(function.toString(), type), function, arguments, filter, frame));
+        new WindowCall(allocator.allocate(function, type), function, arguments, filter, frame));
     return calls.getLast().output();
   }
 
   /** Like the aggregate {@code merger}, the result ignores a NULL operand. */
-  private static Expression combineResults(SetFunction merger, Column local, Column offset) {
+  private static Expression combineResults(String merger, Column local, Column offset) {
     Expression both =
-        merger == AggregateKind.SUM
-            ? new Call(Intrinsic.ADD, List.of(local, offset), local.type())
+        merger.equals("sum")
+            ? new Call("+", List.of(local, offset), local.type())
             : createChoice(
-                applyFunction(
-                    merger == AggregateKind.MIN ? Intrinsic.LESS : Intrinsic.GREATER,
-                    offset,
-                    local),
-                offset,
-                local);
+                applyFunction(merger.equals("min") ? "<" : ">", offset, local), offset, local);
     return new Coalesce(List.of(both, local, offset));
   }
 
   private static Expression divideCounts(Expression dividend, Expression divisor) {
     return applyFunction(
-        Intrinsic.DIVIDE, new Cast(dividend, DataType.DOUBLE), new Cast(divisor, DataType.DOUBLE));
+        "/", new Cast(dividend, DataType.DOUBLE), new Cast(divisor, DataType.DOUBLE));
   }
 }

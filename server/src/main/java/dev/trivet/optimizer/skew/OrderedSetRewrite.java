@@ -1,16 +1,15 @@
 package dev.trivet.optimizer.skew;
 
-import static dev.trivet.optimizer.rewrite.Terms.applyFunction;
-import static dev.trivet.optimizer.rewrite.Terms.createBigint;
+import static dev.trivet.optimizer.skew.Terms.applyFunction;
+import static dev.trivet.optimizer.skew.Terms.createBigint;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.execution.aggregation.SplitAggregates;
+import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.rewrite.PlanNodes;
-import dev.trivet.optimizer.rewrite.Terms;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
@@ -18,21 +17,16 @@ import dev.trivet.plan.Expression.And;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Cast;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Window;
-import dev.trivet.plan.ScalarFunction;
-import dev.trivet.plan.SetFunction;
 import dev.trivet.plan.SortKey;
 import dev.trivet.plan.WindowCall;
 import dev.trivet.plan.WindowCall.Bound;
 import dev.trivet.plan.WindowCall.BoundKind;
 import dev.trivet.plan.WindowCall.Frame;
 import dev.trivet.plan.WindowCall.FrameUnit;
-import dev.trivet.plan.WindowKind;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -113,9 +107,9 @@ final class OrderedSetRewrite {
 
   private static boolean canRewrite(AggregateCall call, PlanNode input) {
     return switch (call.function()) {
-      case AggregateKind.MODE -> true;
-      case AggregateKind.PERCENTILE_DISC -> findFraction(call, input) != null;
-      case AggregateKind.PERCENTILE_CONT ->
+      case "mode" -> true;
+      case "percentile_disc" -> findFraction(call, input) != null;
+      case "percentile_cont" ->
           call.output().type().equals(DataType.DOUBLE) && findFraction(call, input) != null;
       default -> false;
     };
@@ -123,24 +117,14 @@ final class OrderedSetRewrite {
 
   /** Returns null unless the fraction is a constant that raises no error. */
   private static @Nullable Constant findFraction(AggregateCall call, PlanNode input) {
-    if (findDefinition(input, call.arguments().getFirst()) instanceof Constant constant
+    if (input instanceof Project project
+        && project.expressions().get(call.arguments().getFirst().findIndex(project.outputs()))
+            instanceof Constant constant
         && constant.longValue() != null) {
       double fraction = Double.longBitsToDouble(constant.longValue());
       return fraction >= 0 && fraction <= 1 ? constant : null;
     }
     return null;
-  }
-
-  /** A DISTINCT call beside the percentile puts a window above the projection of its operands. */
-  private static Expression findDefinition(PlanNode node, Expression value) {
-    return switch (node) {
-      case Project project when value instanceof Column column ->
-          findDefinition(
-              project.input(), project.expressions().get(column.findIndex(project.outputs())));
-      case Window window when window.input().outputs().contains(value) ->
-          findDefinition(window.input(), value);
-      default -> value;
-    };
   }
 
   private PlanNode createPlan(
@@ -154,7 +138,7 @@ final class OrderedSetRewrite {
         new Aggregate(
             aggregate.input(),
             valueKeys,
-            LogicalPlans.concatenate(countCalls, others.partialCalls()),
+            PlanNodes.concat(countCalls, others.partialCalls()),
             false);
     for (Map.Entry<List<SortKey>, List<WindowCall>> entry : windowCalls.entrySet()) {
       plan =
@@ -165,7 +149,7 @@ final class OrderedSetRewrite {
         new Aggregate(
             Terms.appendColumns(plan, operands),
             aggregate.keys(),
-            LogicalPlans.concatenate(finalCalls, others.finalCalls()),
+            PlanNodes.concat(finalCalls, others.finalCalls()),
             false);
     return PlanNodes.defineColumns(plan, aggregate.outputs(), results);
   }
@@ -174,28 +158,22 @@ final class OrderedSetRewrite {
     SortKey key = call.order().getFirst().withColumn(call.arguments().getLast());
     Counts counts =
         countsByOrder.computeIfAbsent(new ValueOrder(key, call.filter()), this::addCounts);
-    if (call.function() == AggregateKind.MODE) {
+    if (call.function().equals("mode")) {
       return defineMode(counts, key);
     }
     Constant fraction = requireNonNull(findFraction(call, aggregate.input()));
     Constant one = createBigint(1);
-    if (call.function() == AggregateKind.PERCENTILE_DISC) {
-      Expression number =
-          roundIndex(Intrinsic.CEIL, applyFunction(Intrinsic.MULTIPLY, fraction, counts.total()));
-      return selectIndex(
-          counts,
-          applyFunction(Intrinsic.SUBTRACT, applyFunction(Intrinsic.GREATEST, number, one), one));
+    if (call.function().equals("percentile_disc")) {
+      Expression number = roundIndex("ceil", applyFunction("*", fraction, counts.total()));
+      return selectIndex(counts, applyFunction("-", applyFunction("greatest", number, one), one));
     }
-    Expression index =
-        applyFunction(
-            Intrinsic.MULTIPLY, fraction, applyFunction(Intrinsic.SUBTRACT, counts.total(), one));
-    Column weight =
-        addOperand(applyFunction(Intrinsic.SUBTRACT, index, applyFunction(Intrinsic.FLOOR, index)));
+    Expression index = applyFunction("*", fraction, applyFunction("-", counts.total(), one));
+    Column weight = addOperand(applyFunction("-", index, applyFunction("floor", index)));
     return new Call(
-        Intrinsic.INTERPOLATE,
+        ExpressionCompiler.INTERPOLATE_FUNCTION,
         List.of(
-            selectIndex(counts, roundIndex(Intrinsic.FLOOR, index)),
-            selectIndex(counts, roundIndex(Intrinsic.CEIL, index)),
+            selectIndex(counts, roundIndex("floor", index)),
+            selectIndex(counts, roundIndex("ceil", index)),
             selectValue(weight, null)),
         DataType.DOUBLE);
   }
@@ -205,22 +183,19 @@ final class OrderedSetRewrite {
     Bound peers = new Bound(BoundKind.CURRENT_ROW, null);
     Column frequency =
         addWindowCall(
-            List.of(key),
-            AggregateKind.SUM,
-            List.of(counts.count()),
-            new Frame(FrameUnit.RANGE, peers, peers));
+            List.of(key), "sum", List.of(counts.count()), new Frame(FrameUnit.RANGE, peers, peers));
     Column number =
         addWindowCall(
             List.of(new SortKey(frequency, true, false), key),
-            WindowKind.ROW_NUMBER,
+            "row_number",
             List.of(),
-            LogicalPlans.DEFAULT_FRAME);
+            Terms.UP_TO_PEERS);
     return selectValue(
         counts.value(),
         new And(
             List.of(
-                applyFunction(Intrinsic.EQUAL, number, createBigint(1)),
-                applyFunction(Intrinsic.GREATER, frequency, createBigint(0)))));
+                applyFunction("=", number, createBigint(1)),
+                applyFunction(">", frequency, createBigint(0)))));
   }
 
   /** NULL values, and rows that the filter rejects, have the count 0. */
@@ -228,26 +203,25 @@ final class OrderedSetRewrite {
     Column value = order.key().column();
     Column count = allocator.allocate("value_count", DataType.BIGINT);
     countCalls.add(
-        new AggregateCall(
-            count, AggregateKind.COUNT, List.of(value), false, order.filter(), List.of()));
+        new AggregateCall(count, "count", List.of(value), false, order.filter(), List.of()));
     List<SortKey> keys = List.of(order.key());
     return new Counts(
         value,
         count,
-        addWindowCall(keys, AggregateKind.SUM, List.of(count), Terms.UP_TO_ROW),
-        addWindowCall(keys, AggregateKind.SUM, List.of(count), Terms.ALL_ROWS));
+        addWindowCall(keys, "sum", List.of(count), Terms.UP_TO_ROW),
+        addWindowCall(keys, "sum", List.of(count), Terms.ALL_ROWS));
   }
 
   private Column addWindowCall(
-      List<SortKey> order, SetFunction function, List<Column> arguments, Frame frame) {
-    Column output = allocator.allocate(function.toString(), DataType.BIGINT);
+      List<SortKey> order, String function, List<Column> arguments, Frame frame) {
+    Column output = allocator.allocate(function, DataType.BIGINT);
     windowCalls
         .computeIfAbsent(order, _ -> new ArrayList<>())
         .add(new WindowCall(output, function, arguments, null, frame));
     return output;
   }
 
-  private static Expression roundIndex(ScalarFunction function, Expression index) {
+  private static Expression roundIndex(String function, Expression index) {
     return new Cast(applyFunction(function, index), DataType.BIGINT);
   }
 
@@ -256,11 +230,8 @@ final class OrderedSetRewrite {
         counts.value(),
         new And(
             List.of(
-                applyFunction(Intrinsic.LESS, index, counts.end()),
-                applyFunction(
-                    Intrinsic.GREATER_OR_EQUAL,
-                    index,
-                    applyFunction(Intrinsic.SUBTRACT, counts.end(), counts.count())))));
+                applyFunction("<", index, counts.end()),
+                applyFunction(">=", index, applyFunction("-", counts.end(), counts.count())))));
   }
 
   private Column selectValue(Column value, @Nullable Expression condition) {
@@ -268,7 +239,7 @@ final class OrderedSetRewrite {
     finalCalls.add(
         new AggregateCall(
             output,
-            AggregateKind.ANY_VALUE,
+            "any_value",
             List.of(value),
             false,
             condition == null ? null : addOperand(condition),

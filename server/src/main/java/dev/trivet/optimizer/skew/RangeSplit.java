@@ -1,24 +1,19 @@
 package dev.trivet.optimizer.skew;
 
-import static dev.trivet.optimizer.rewrite.Terms.applyFunction;
-import static dev.trivet.optimizer.rewrite.Terms.createBigint;
+import static dev.trivet.optimizer.skew.Terms.applyFunction;
+import static dev.trivet.optimizer.skew.Terms.createBigint;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
-import dev.trivet.optimizer.estimate.ColumnEstimate;
 import dev.trivet.optimizer.estimate.Estimate;
-import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.rewrite.PlanNodes;
-import dev.trivet.optimizer.rewrite.SharedCopy;
-import dev.trivet.optimizer.rewrite.Terms;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Domains;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Or;
-import dev.trivet.plan.Intrinsic;
+import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Shared;
@@ -26,8 +21,6 @@ import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Window;
 import dev.trivet.plan.SortKey;
 import dev.trivet.plan.WindowCall;
-import dev.trivet.plan.WindowKind;
-import dev.trivet.sql.planner.LogicalPlans;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,7 +44,6 @@ final class RangeSplit {
   private static final int MIN_RANGE_REACHES = 32;
 
   private final Window window;
-  private final Estimator estimator;
   private final ColumnAllocator allocator;
   private final List<Field> fields;
   private final CumulativeCalls cumulativeCalls;
@@ -59,18 +51,17 @@ final class RangeSplit {
   private final List<WindowCall> boundedCalls = new ArrayList<>();
   private Reach reach = new Reach(0, 0);
 
-  private RangeSplit(Window window, Estimator estimator, ColumnAllocator allocator) {
-    this.estimator = estimator;
+  private RangeSplit(Window window, ColumnAllocator allocator) {
     this.window = window;
     this.allocator = allocator;
     fields = Domains.getFields(window.input());
-    cumulativeCalls = new CumulativeCalls(allocator, /* arePeerRanges= */ false);
+    cumulativeCalls = new CumulativeCalls(allocator);
   }
 
   /** Returns null if the sort key or one of the calls does not allow it. */
   static @Nullable PlanNode splitWindow(
       Window window, SkewDetector detector, ColumnAllocator allocator) {
-    RangeSplit split = new RangeSplit(window, detector.estimator(), allocator);
+    RangeSplit split = new RangeSplit(window, allocator);
     if (window.order().isEmpty() || !window.calls().stream().allMatch(split::tryAddCall)) {
       return null;
     }
@@ -85,14 +76,7 @@ final class RangeSplit {
     Expression range =
         SortRanges.createRangeExpression(
             key, split.getDomain(key), rows.getColumn(key), rangeCount);
-    return range == null
-        ? null
-        : split.createPlan(
-            range,
-            Math.min(
-                totalCount,
-                rows.countKeyCombinations(
-                    LogicalPlans.concatenate(window.partitionKeys(), List.of(key)))));
+    return range == null ? null : split.createPlan(range);
   }
 
   private boolean tryAddCall(WindowCall call) {
@@ -103,7 +87,7 @@ final class RangeSplit {
       return true;
     }
     Expression result =
-        call.function() == WindowKind.NTILE ? defineTile(call) : cumulativeCalls.defineResult(call);
+        call.function().equals("ntile") ? defineTile(call) : cumulativeCalls.defineResult(call);
     if (result != null) {
       results.put(call.output(), result);
     }
@@ -121,35 +105,31 @@ final class RangeSplit {
     return fields.get(column.findIndex(window.input().outputs())).domain();
   }
 
-  private PlanNode createPlan(Expression rangeExpression, double rangeCount) {
+  private PlanNode createPlan(Expression rangeExpression) {
     Column range = allocator.allocate("sort_range", DataType.BIGINT);
-    estimator.addKnownColumns(Map.of(range, ColumnEstimate.ofDistinctCount(rangeCount)));
     SortKey rangeKey = window.order().getFirst().withColumn(range);
-    Column number =
-        cumulativeCalls.addLocalCount(WindowKind.ROW_NUMBER, LogicalPlans.DEFAULT_FRAME);
-    Column size = cumulativeCalls.addLocalCount(AggregateKind.COUNT, Terms.ALL_ROWS);
+    Column number = cumulativeCalls.addLocalCount("row_number", Terms.UP_TO_PEERS);
+    Column size = cumulativeCalls.addLocalCount("count", Terms.ALL_ROWS);
     Shared locals =
         PlanNodes.createShared(
             new Window(
                 Terms.appendColumns(window.input(), Map.of(range, rangeExpression)),
-                LogicalPlans.concatenate(window.partitionKeys(), List.of(range)),
+                PlanNodes.concat(window.partitionKeys(), List.of(range)),
                 window.order(),
-                LogicalPlans.concatenate(boundedCalls, cumulativeCalls.getLocalCalls())),
+                PlanNodes.concat(boundedCalls, cumulativeCalls.getLocalCalls())),
             allocator);
-    PlanNode rows =
-        boundedCalls.isEmpty() ? locals : correctEnds(locals, rangeKey, number, size, rangeCount);
+    PlanNode rows = boundedCalls.isEmpty() ? locals : correctEnds(locals, rangeKey, number, size);
     return PlanNodes.defineColumns(
-        cumulativeCalls.joinOffsets(rows, locals, window.partitionKeys(), List.of(rangeKey)),
+        cumulativeCalls.joinOffsets(rows, locals, window.partitionKeys(), rangeKey),
         window.outputs(),
         results);
   }
 
   /** Returns the rows of {@code locals} with the right results of the bounded calls. */
-  private PlanNode correctEnds(
-      Shared locals, SortKey range, Column number, Column size, double rangeCount) {
+  private PlanNode correctEnds(Shared locals, SortKey range, Column number, Column size) {
     Expression isWrong = reachesBeyondRange(reach, number, size);
     SharedCopy ends = SharedCopy.create(locals, allocator);
-
+    Map<Column, Expression> renames = PlanNodes.mapByIndex(locals.outputs(), ends.node().outputs());
     List<Column> correctedColumns = new ArrayList<>(ends.node().outputs());
     List<WindowCall> calls = new ArrayList<>();
     for (WindowCall call : boundedCalls) {
@@ -157,16 +137,12 @@ final class RangeSplit {
       calls.add(ends.renameCall(call, output));
       correctedColumns.set(call.output().findIndex(locals.outputs()), output);
     }
-    Expression isEnd =
-        ends.renameExpression(
-            reachesBeyondRange(new Reach(reach.getRowCount(), reach.getRowCount()), number, size));
-    estimator.addKnownFilter(
-        isEnd,
-        rows -> rows.withRowCount(Math.min(rows.rowCount(), 2 * rangeCount * reach.getRowCount())));
     // The row number keeps peers in the order that the first window gave them.
     PlanNode corrected =
         new Window(
-            new Filter(ends.node(), isEnd),
+            ends.filterRows(
+                reachesBeyondRange(
+                    new Reach(reach.getRowCount(), reach.getRowCount()), number, size)),
             ends.renameColumns(window.partitionKeys()),
             List.of(
                 range.withColumn(ends.renameColumn(range.column())),
@@ -174,19 +150,17 @@ final class RangeSplit {
             calls);
     return new Union(
         List.of(
-            SharedCopy.create(locals, allocator).filterRows(applyFunction(Intrinsic.NOT, isWrong)),
-            LogicalPlans.select(
-                new Filter(corrected, ends.renameExpression(isWrong)), correctedColumns)),
+            SharedCopy.create(locals, allocator).filterRows(applyFunction("not", isWrong)),
+            PlanNodes.selectColumns(
+                new Filter(corrected, Expressions.substitute(isWrong, renames)), correctedColumns)),
         locals.outputs());
   }
 
   private static Expression reachesBeyondRange(Reach reach, Column number, Column size) {
     return new Or(
         List.of(
-            applyFunction(Intrinsic.LESS_OR_EQUAL, number, createBigint(reach.precedingCount())),
+            applyFunction("<=", number, createBigint(reach.precedingCount())),
             applyFunction(
-                Intrinsic.LESS,
-                applyFunction(Intrinsic.SUBTRACT, size, number),
-                createBigint(reach.followingCount()))));
+                "<", applyFunction("-", size, number), createBigint(reach.followingCount()))));
   }
 }

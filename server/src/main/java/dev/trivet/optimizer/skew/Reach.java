@@ -1,13 +1,12 @@
 package dev.trivet.optimizer.skew;
 
 import dev.trivet.columnar.Domain;
+import dev.trivet.execution.window.WindowFunctions;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.WindowCall;
 import dev.trivet.plan.WindowCall.Bound;
 import dev.trivet.plan.WindowCall.BoundKind;
 import dev.trivet.plan.WindowCall.FrameUnit;
-import dev.trivet.plan.WindowKind;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +17,8 @@ record Reach(long precedingCount, long followingCount) {
 
   /** Returns null if the reach is unbounded or large. {@code domains} describes the arguments. */
   static @Nullable Reach findReach(WindowCall call, Function<Column, Domain> domains) {
-    boolean isLag = call.function() == WindowKind.LAG;
-    if (isLag || call.function() == WindowKind.LEAD) {
+    boolean isLag = call.function().equals("lag");
+    if (isLag || call.function().equals("lead")) {
       Domain offsets =
           call.arguments().size() == 1
               ? Domain.ofRange(false, 1, 1)
@@ -29,9 +28,8 @@ record Reach(long precedingCount, long followingCount) {
     }
     // The rounding of a floating-point aggregate depends on where its partition starts.
     boolean readsFrame =
-        Set.of(WindowKind.FIRST_VALUE, WindowKind.LAST_VALUE, WindowKind.NTH_VALUE)
-                .contains(call.function())
-            || (!(call.function() instanceof WindowKind)
+        call.function().endsWith("_value")
+            || (!WindowFunctions.isWindowFunction(call.function())
                 && !call.output().type().isFloatingPoint());
     return readsFrame && call.frame().unit() == FrameUnit.ROWS
         ? createReach(getOffset(call.frame().start()), getOffset(call.frame().end()))

@@ -13,10 +13,4 @@ public sealed interface Alteration {
 
   /** RENAME TO. */
   record RenameTable(String newName) implements Alteration {}
-
-  /** SET SCHEMA. */
-  record SetSchema(String schema) implements Alteration {}
-
-  /** OWNER TO. */
-  record SetOwner(RoleName owner) implements Alteration {}
 }

@@ -19,13 +19,8 @@ public record Query(
         : new Query(List.of(), body, List.of(), null, null, false);
   }
 
-  /**
-   * One entry of a WITH clause. It reads no later entry.
-   *
-   * @param recursive whether {@code query} is a UNION whose last operand reads this entry, once
-   */
-  public record CommonTable(
-      String name, List<String> columnNames, Query query, boolean recursive, int position) {}
+  /** One entry of a WITH clause. */
+  public record CommonTable(String name, List<String> columnNames, Query query, int position) {}
 
   /** One key of an ORDER BY clause. */
   public record OrderItem(SqlExpression expression, boolean descending, boolean nullsFirst) {}

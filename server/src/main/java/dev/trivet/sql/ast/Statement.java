@@ -33,21 +33,13 @@ public sealed interface Statement {
   /** One column of an UPDATE's SET clause. */
   record Assignment(String columnName, SqlExpression value) {}
 
-  /** ALTER TABLE, or ALTER VIEW if {@code viewOnly}. */
-  record AlterTable(
-      QualifiedName table, boolean viewOnly, boolean ifExists, List<Alteration> alterations)
+  /** ALTER TABLE. */
+  record AlterTable(QualifiedName table, boolean ifExists, List<Alteration> alterations)
       implements Statement {}
-
-  /** A statement about schemas, owners or privileges. */
-  record Access(AccessCommand command) implements Statement {}
 
   /** CREATE TABLE with a column list. */
   record CreateTable(
-      QualifiedName table,
-      boolean ifNotExists,
-      List<TableElement> columns,
-      Placement placement,
-      boolean dropOnCommit)
+      QualifiedName table, boolean ifNotExists, List<TableElement> columns, Placement placement)
       implements Statement {}
 
   /** CREATE TABLE AS. WITH NO DATA becomes LIMIT 0 in {@code query}. */
@@ -56,8 +48,7 @@ public sealed interface Statement {
       boolean ifNotExists,
       List<String> columnNames,
       Query query,
-      Placement placement,
-      boolean dropOnCommit)
+      Placement placement)
       implements Statement {}
 
   /** {@code queryText} is the text of {@code query}, which the catalog stores. */

@@ -2,7 +2,7 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
-import dev.trivet.expression.resolver.Casts;
+import dev.trivet.expression.Casts;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.sql.SqlException;

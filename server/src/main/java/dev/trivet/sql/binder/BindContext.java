@@ -1,13 +1,10 @@
 package dev.trivet.sql.binder;
 
-import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.CatalogSnapshot;
-import dev.trivet.catalog.Permission;
-import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
-import dev.trivet.expression.resolver.Casts;
-import dev.trivet.io.scheduling.TimeSlice;
+import dev.trivet.expression.Casts;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.SqlLimits;
@@ -33,7 +30,6 @@ final class BindContext {
   private final Typing typing;
   private final PlanContext plans;
   private final Set<String> relationNames = new HashSet<>();
-  private final Map<String, String> resolvedSchemas = new HashMap<>();
   private final ExpressionMatcher matcher;
   private final List<Column> references = new ArrayList<>();
   private final Map<List<String>, Set<Integer>> relationPositions = new HashMap<>();
@@ -41,7 +37,6 @@ final class BindContext {
   private @Nullable View currentView;
   private int nestingDepth;
   private boolean readsCatalog;
-  private boolean omitsSystemRows;
 
   BindContext(
       CatalogSnapshot snapshot,
@@ -62,25 +57,6 @@ final class BindContext {
 
   SessionContext getSession() {
     return session;
-  }
-
-  NameResolver getNames() {
-    return new NameResolver(snapshot.getState(), session);
-  }
-
-  /** Returns the modifiable map from each unqualified relation name to its schema. */
-  Map<String, String> getResolvedSchemas() {
-    return resolvedSchemas;
-  }
-
-  /** A view reads relations with the privileges of its owner. */
-  void requirePrivilege(String relationKey, Privilege privilege) {
-    String roleName =
-        currentView == null
-            ? session.getUserName()
-            : snapshot.getState().schemas().getMember(currentView.name()).acl().owner();
-    session.requirePermission(
-        new Permission(roleName, CatalogObject.ofRelation(relationKey), privilege));
   }
 
   Parameters getParameters() {
@@ -151,18 +127,6 @@ final class BindContext {
     } finally {
       currentView = enclosing;
     }
-  }
-
-  /**
-   * For a view that is only inspected, perhaps in order to compute the rows of a system table that
-   * it reads.
-   */
-  void omitSystemRows() {
-    omitsSystemRows = true;
-  }
-
-  boolean omitsSystemRows() {
-    return omitsSystemRows;
   }
 
   boolean isCatalogRead() {

@@ -1,8 +1,6 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.CatalogSnapshot;
-import dev.trivet.catalog.Privilege;
-import dev.trivet.catalog.RelationName;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
@@ -14,17 +12,13 @@ import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
-import dev.trivet.sql.parser.TableReferences;
 import dev.trivet.sql.planner.ErrorDeferral;
 import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.PlanContext;
 import dev.trivet.sql.planner.PlanProperties;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -42,7 +36,7 @@ public final class Binder {
 
   public BoundQuery bindQuery(Query query) {
     Relation relation = new QueryBinder(context).bindQuery(query, Scope.EMPTY);
-    PlanNode root = finishPlan(relation.plan());
+    PlanNode root = finishPlan(relation);
     if (!relation.order().isEmpty()
         && !(root instanceof PlanNode.Sort sort && sort.keys().equals(relation.order()))) {
       root = new PlanNode.Sort(root, relation.order(), 0, PlanNode.Sort.NO_LIMIT);
@@ -77,12 +71,12 @@ public final class Binder {
   }
 
   public BoundInsert bindInsert(Statement.Insert insert) {
-    Table table = resolveTable(insert.table(), Privilege.INSERT);
+    Table table = resolveTable(insert.table());
     Relation rows = new InsertBinder(context, table, insert).bindRows();
     return new BoundInsert(
         table,
         createBoundQuery(
-            finishPlan(rows.plan()), rows, () -> createGuardedBinder().bindInsert(insert).query()));
+            finishPlan(rows), rows, () -> createGuardedBinder().bindInsert(insert).query()));
   }
 
   /** See {@link RowChangeBinder#bindChange}. */
@@ -100,68 +94,20 @@ public final class Binder {
     return bindRows(updatedRows, RowChangeBinder::bindReplacedRows);
   }
 
-  /**
-   * Binds the engine's own query of {@code tables}, by their names in it. It needs no privilege.
-   */
-  public BoundQuery bindInternalQuery(Query query, Map<String, Table> tables) {
-    Scope scope = Scope.EMPTY;
-    for (Map.Entry<String, Table> entry : new TreeMap<>(tables).entrySet()) {
-      Relation scan =
-          new RelationBinder(context).bindScan(entry.getValue(), entry.getValue().layout());
-      scope =
-          scope.addCommonTable(entry.getKey(), Relation.of(context.getPlans().share(scan.plan())));
-    }
-    Relation rows = new QueryBinder(context).bindQuery(query, scope);
-    return createBoundQuery(
-        finishPlan(rows.plan()),
-        rows,
-        () -> createGuardedBinder().bindInternalQuery(query, tables));
-  }
-
   private BoundQuery bindRows(Table table, Function<RowChangeBinder, Relation> step) {
     Relation rows = step.apply(new RowChangeBinder(context, table));
     return createBoundQuery(
-        finishPlan(rows.plan()), rows, () -> createGuardedBinder().bindRows(table, step));
-  }
-
-  /** Returns the view's query with the present names of the relations that it reads. */
-  public String getViewText(View view) {
-    if (view.originalKeys().isEmpty()) {
-      return view.sql();
-    }
-    List<DataType> _ = getViewTypes(view);
-    Map<Integer, List<String>> newNames = new HashMap<>();
-    for (String key : view.originalKeys().keySet()) {
-      RelationName name = context.getSnapshot().getState().schemas().getName(key);
-      context
-          .getRelationPositions(view, key)
-          .forEach(position -> newNames.put(position, List.of(name.schema(), name.name())));
-    }
-    return TableReferences.renameTables(view.sql(), newNames);
+        finishPlan(rows), rows, () -> createGuardedBinder().bindRows(table, step));
   }
 
   public List<DataType> getViewTypes(View view) {
-    context.omitSystemRows();
     Relation rows = new RelationBinder(context).bindView(view);
     return DeclaredTypes.deriveTypes(rows.plan(), rows.columns(), context.getTyping());
   }
 
-  /** Returns the stored table that {@code name} denotes, if the user has all {@code privileges}. */
-  public Table resolveTable(QualifiedName name, Privilege... privileges) {
-    Table table = new RelationBinder(context).resolveTable(name);
-    for (Privilege privilege : privileges) {
-      context.requirePrivilege(table.name(), privilege);
-    }
-    return table;
-  }
-
-  public Table resolveTarget(Statement.ChangeRows change) {
-    return resolveTable(change.table(), change.isUpdate() ? Privilege.UPDATE : Privilege.DELETE);
-  }
-
-  /** Returns the schema of each unqualified relation name that has been bound. */
-  public Map<String, String> getResolvedSchemas() {
-    return Map.copyOf(context.getResolvedSchemas());
+  /** Returns the stored table that a statement changes. */
+  public Table resolveTable(QualifiedName name) {
+    return new RelationBinder(context).resolveTable(name);
   }
 
   /**
@@ -177,11 +123,11 @@ public final class Binder {
         syntax.position());
   }
 
-  private PlanNode finishPlan(PlanNode plan) {
-    PlanProperties.checkDepth(plan);
+  private PlanNode finishPlan(Relation relation) {
+    PlanProperties.checkDepth(relation.plan());
     return context.getPlans().isGuarded()
-        ? ErrorDeferral.deferErrors(context.getPlans(), plan)
-        : plan;
+        ? ErrorDeferral.deferErrors(context.getPlans(), relation.plan())
+        : relation.plan();
   }
 
   private Binder createGuardedBinder() {
@@ -196,11 +142,7 @@ public final class Binder {
     PlanContext plans = context.getPlans();
     boolean hasGuardedPlan =
         !plans.isGuarded()
-            && (plans.hasUnguardedSubquery()
-                || plans.getRecursiveTables().stream()
-                    .flatMap(table -> table.getTerms().stream())
-                    .anyMatch(ErrorDeferral::isApplicable)
-                || ErrorDeferral.isApplicable(relation.plan()));
+            && (plans.hasUnguardedSubquery() || ErrorDeferral.isApplicable(relation.plan()));
     return new BoundQuery(
         root,
         relation.columns(),
@@ -208,7 +150,6 @@ public final class Binder {
         relation.names(),
         context.getPlans().getAllocator(),
         Set.copyOf(context.getRelationNames()),
-        plans.getRecursiveTables().stream().map(table -> table.mapTerms(this::finishPlan)).toList(),
         hasGuardedPlan ? guardedQuery : null);
   }
 }

@@ -2,11 +2,10 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
-import dev.trivet.plan.SetFunction;
 import dev.trivet.plan.SortKey;
 import dev.trivet.plan.WindowCall;
 import dev.trivet.sql.ast.WindowDefinition;
-import dev.trivet.sql.planner.LogicalPlans;
+import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -50,7 +49,7 @@ record BlockCalls(
 
   /** A resolved call whose operands are not yet columns. */
   record BoundCall(
-      SetFunction function,
+      String function,
       List<Expression> arguments,
       boolean distinct,
       @Nullable Expression filter,
@@ -89,14 +88,14 @@ record BlockCalls(
   /** The partitioning and order of a window. */
   record WindowKeys(List<Expression> partitionKeys, List<OrderKey> order) {
     List<Expression> getOperands() {
-      return LogicalPlans.concatenate(partitionKeys, OrderKey.getExpressions(order));
+      return Plans.concatenate(partitionKeys, OrderKey.getExpressions(order));
     }
   }
 
   /** A call with an OVER clause. */
   record BoundWindowCall(BoundCall call, WindowKeys keys, WindowCall.Frame frame) {
     List<Expression> getOperands() {
-      return LogicalPlans.concatenate(call.getOperands(), keys.getOperands());
+      return Plans.concatenate(call.getOperands(), keys.getOperands());
     }
   }
 }

@@ -4,7 +4,6 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.sql.planner.RecursiveTable;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param declaredTypes the type of each result column in PostgreSQL, which omits inferred modifiers
  * @param names the client's name for each result column
  * @param relationNames the tables and views that the text names directly, on which a view depends
- * @param recursiveTables the tables to compute before {@code root} can be optimized
  * @param guardedQuery if a subquery of {@code root} can raise an error on a row that no outer row
  *     needs, binds a slower plan in which it cannot
  */
@@ -29,21 +27,4 @@ public record BoundQuery(
     List<String> names,
     ColumnAllocator allocator,
     Set<String> relationNames,
-    List<RecursiveTable> recursiveTables,
-    @Nullable Supplier<BoundQuery> guardedQuery) {
-  /**
-   * Returns a query of the same statement, for {@code columns} of a plan that scans no recursive
-   * table.
-   */
-  public BoundQuery withPlan(PlanNode plan, List<Column> columns) {
-    return new BoundQuery(
-        plan,
-        columns,
-        Column.getTypes(columns),
-        columns.stream().map(Column::name).toList(),
-        allocator,
-        relationNames,
-        List.of(),
-        null);
-  }
-}
+    @Nullable Supplier<BoundQuery> guardedQuery) {}

@@ -5,13 +5,9 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.aggregation.AggregateFunctions;
 import dev.trivet.execution.aggregation.Signature;
 import dev.trivet.execution.window.WindowFunctions;
-import dev.trivet.expression.evaluator.ErrorCalls;
-import dev.trivet.expression.evaluator.ExpressionProperties;
-import dev.trivet.expression.resolver.ConstantFolder;
-import dev.trivet.plan.AggregateKind;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
-import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Query;
@@ -24,13 +20,11 @@ import dev.trivet.sql.binder.BlockCalls.BoundCall;
 import dev.trivet.sql.binder.BlockCalls.BoundWindowCall;
 import dev.trivet.sql.binder.BlockCalls.OrderKey;
 import dev.trivet.sql.planner.Conditions;
-import dev.trivet.sql.planner.LogicalPlans;
+import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds function calls, and registers aggregate and window calls with their query block. */
@@ -160,17 +154,10 @@ final class CallBinder {
   }
 
   private Expression resolveScalarCall(String name, List<Expression> arguments, int position) {
-    Optional<Expression> stableCall =
-        new SessionFunctions(context, expressions)
-            .bind(name, arguments, position)
-            .or(() -> new CatalogFunctions(context).bindCall(name, arguments));
-    if (stableCall.isEmpty()) {
-      return Expressions.checkSize(context.getTyping().resolveCall(name, arguments));
-    }
-    context.getTyping().getConstantMarker().recordStableCall();
-    return name.equals("pg_typeof")
-        ? Conditions.evaluateAfter(arguments, stableCall.get())
-        : stableCall.get();
+    return new SessionFunctions(context, expressions)
+        .bind(name, arguments, position)
+        .or(() -> new CatalogFunctions(context).bindCall(name, arguments))
+        .orElseGet(() -> Expressions.checkSize(context.getTyping().resolveCall(name, arguments)));
   }
 
   List<OrderKey> bindOrder(List<Query.OrderItem> items) {
@@ -214,16 +201,10 @@ final class CallBinder {
       Expression value = context.getTyping().castExplicitly(key.expression(), DataType.DOUBLE);
       order = List.of(new OrderKey(value, key.descending(), key.nullsFirst()));
     }
-    if (name.equals("count")
-        && order.isEmpty()
-        && call.arguments().size() == 1
-        && call.arguments().getFirst() instanceof SqlExpression.Row row) {
-      return bindRowCount(call, row);
-    }
     List<Expression> arguments = expressions.bindAll(call.arguments());
     Expression filter = bindFilter(call);
     if (call.withinGroup()) {
-      arguments = LogicalPlans.concatenate(arguments, OrderKey.getExpressions(order));
+      arguments = Plans.concatenate(arguments, OrderKey.getExpressions(order));
     } else if (call.distinct() && !arguments.containsAll(OrderKey.getExpressions(order))) {
       throw new SqlException(
           SqlState.INVALID_COLUMN_REFERENCE,
@@ -231,33 +212,13 @@ final class CallBinder {
           call.position());
     }
     Signature signature = AggregateFunctions.resolve(name, getTypes(arguments));
-    return registerAggregate(
-        call, createCall(call, signature, arguments, filter, order), signature.resultType());
-  }
-
-  /** A row is never NULL, so a constant is counted, and the fields only define the duplicates. */
-  private Expression bindRowCount(FunctionCall call, SqlExpression.Row row) {
-    List<Expression> fields = bindFields(row).toList();
-    List<Expression> arguments =
-        LogicalPlans.concatenate(List.of(Constant.TRUE), call.distinct() ? fields : List.of());
-    Signature signature = new Signature(AggregateKind.COUNT, getTypes(arguments), DataType.BIGINT);
-    return registerAggregate(
-        call, createCall(call, signature, arguments, bindFilter(call), List.of()), DataType.BIGINT);
-  }
-
-  private Stream<Expression> bindFields(SqlExpression value) {
-    return value instanceof SqlExpression.Row row
-        ? row.fields().stream().flatMap(this::bindFields)
-        : Stream.of(expressions.resolveUntyped(expressions.bind(value)));
-  }
-
-  private Expression registerAggregate(FunctionCall call, BoundCall bound, DataType type) {
+    BoundCall bound = createCall(call, signature, arguments, filter, order);
     return registerCall(
         findOwningCalls(call.position()).aggregates(),
         bound,
         bound.mapOperands(expressions::isolateIfVolatile),
-        call.name(),
-        type);
+        name,
+        signature.resultType());
   }
 
   private Expression bindWindowCall(FunctionCall call, WindowDefinition window) {
@@ -317,14 +278,8 @@ final class CallBinder {
     for (DataType type : signature.argumentTypes()) {
       Expression operand = context.getTyping().castImplicitly(arguments.get(operands.size()), type);
       // An argument must not raise an error on a row that the filter rejects.
-      boolean isDirectArgument =
-          call.withinGroup()
-              && order.stream()
-                  .noneMatch(key -> arguments.lastIndexOf(key.expression()) == operands.size());
       boolean needsGuard =
           filter != null
-              && !isDirectArgument
-              && !ErrorCalls.hasInvalidConstant(ConstantFolder.fold(operand))
               && (ExpressionProperties.canFail(operand) || context.getPlans().isGuarded())
               && !ExpressionProperties.isVolatile(filter);
       operands.add(filter != null && needsGuard ? Conditions.nullUnless(filter, operand) : operand);
@@ -349,7 +304,7 @@ final class CallBinder {
   }
 
   private static boolean isOrderSensitive(Signature signature) {
-    return signature.function() == AggregateKind.STRING_AGG;
+    return signature.function().equals("string_agg");
   }
 
   /** An aggregate belongs to the innermost block whose columns it names, also in a subquery. */

@@ -2,7 +2,6 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -67,7 +66,7 @@ final class CatalogArrays {
             builder.addColumn(Constant.ofString(DataType.TEXT, ",")));
     Column elements = context.getPlans().allocate("elements", DataType.TEXT);
     AggregateCall call =
-        new AggregateCall(elements, AggregateKind.STRING_AGG, arguments, false, null, rows.order());
+        new AggregateCall(elements, "string_agg", arguments, false, null, rows.order());
     PlanNode plan = new PlanNode.Aggregate(builder.getPlan(), List.of(), List.of(call), false);
     Expression array =
         new CatalogFunctions(context).expandBody("concat('{', $1, '}')", List.of(elements));

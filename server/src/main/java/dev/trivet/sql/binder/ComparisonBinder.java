@@ -5,15 +5,14 @@ import static dev.trivet.sql.planner.Conditions.negate;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.expression.resolver.ConstantFolder;
+import dev.trivet.expression.ConstantFolder;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.planner.Conditions;
-import dev.trivet.sql.planner.LogicalPlans;
-import dev.trivet.sql.planner.PlanProperties;
+import dev.trivet.sql.planner.Plans;
 import dev.trivet.sql.planner.Subquery;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,8 +115,7 @@ final class ComparisonBinder {
           new CatalogArrays(context, "ANY", quantified.position())
               .bindCall(
                   "array_contains",
-                  LogicalPlans.concatenate(
-                      List.of(expressions.bind(quantified.source())), operand));
+                  Plans.concatenate(List.of(expressions.bind(quantified.source())), operand));
     } else {
       List<Expression> elements =
           arrays.bindArray(quantified.source(), ConstantFolder::fold).getComparedValues();
@@ -128,11 +126,6 @@ final class ComparisonBinder {
                   elements.stream()
                       .map(element -> comparator.compare(operand, List.of(element)))
                       .toList());
-      // PostgreSQL evaluates the operand and the whole array, whatever decides the result.
-      if (elements.size() > 1 && !elements.stream().allMatch(Constant.class::isInstance)) {
-        any = Conditions.evaluateAfter(LogicalPlans.concatenate(operand, elements), any);
-      }
-      any = retainFoldedOperands(LogicalPlans.concatenate(operand, elements), any);
     }
     return quantified.all() ? negate(any) : any;
   }
@@ -152,10 +145,6 @@ final class ComparisonBinder {
           subquery.position());
     }
     Expression comparison = comparator.compare(operand, List.copyOf(rows.columns()));
-    if (PlanProperties.findInvalidConstant(rows.plan()).isPresent()) {
-      // PostgreSQL plans the subquery even if the operand is NULL.
-      comparison = Conditions.retainOperands(List.copyOf(rows.columns()), comparison);
-    }
     return context.getPlans().addSubquery(new Subquery(kind, rows.plan(), comparison));
   }
 
@@ -198,11 +187,6 @@ final class ComparisonBinder {
       String operator, List<Expression> left, List<Expression> right) {
     List<Expression> undecided = new ArrayList<>(compareFields("=", left, right));
     List<Expression> results = new ArrayList<>(compareFields(operator, left, right));
-    for (int index = 0; index < left.size(); index++) {
-      results.set(
-          index,
-          retainFoldedOperands(List.of(left.get(index), right.get(index)), results.get(index)));
-    }
     undecided.removeLast();
     Expression last = results.removeLast();
     List<Expression> decided =
@@ -210,13 +194,6 @@ final class ComparisonBinder {
             .map(equal -> negate(Conditions.isNotDistinct(equal, Constant.TRUE)))
             .toList();
     return new Expression.Case(decided, results, last);
-  }
-
-  /** In PostgreSQL, a NULL removes no operand of a comparison of arrays or of ordered rows. */
-  private static Expression retainFoldedOperands(List<Expression> operands, Expression comparison) {
-    return ConstantFolder.fold(comparison) instanceof Constant
-        ? Conditions.evaluateAfter(operands, comparison)
-        : comparison;
   }
 
   private List<Expression> compareFields(

@@ -3,11 +3,11 @@ package dev.trivet.sql.binder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.expression.resolver.ConstantFolder;
+import dev.trivet.expression.ConstantFolder;
+import dev.trivet.expression.IntervalQualifier;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -105,13 +105,12 @@ final class DeclaredTypes {
     return switch (expression) {
       case Column column -> columnTypes.getOrDefault(column, type.withoutModifiers());
       case Constant constant when typing.hasDeclaredType(constant) -> markInterval(type);
-      case Expression.Call call when call.function() == Intrinsic.RESTRICT_INTERVAL ->
+      case Expression.Call call when call.function().equals(IntervalQualifier.FUNCTION) ->
           markInterval(type);
       case Expression.Cast _ -> type;
       case Expression.Case choice -> deriveCommonType(type, findBranches(choice));
       case Expression.Coalesce coalesce -> deriveCommonType(type, coalesce.arguments());
-      case Expression.Call call
-          when Set.of(Intrinsic.GREATEST, Intrinsic.LEAST).contains(call.function()) ->
+      case Expression.Call call when Set.of("greatest", "least").contains(call.function()) ->
           deriveCommonType(type, call.arguments());
       default -> type.withoutModifiers();
     };

@@ -4,9 +4,9 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.expression.evaluator.ExpressionProperties;
-import dev.trivet.expression.resolver.ConstantFolder;
-import dev.trivet.expression.value.Constants;
+import dev.trivet.expression.ConstantFolder;
+import dev.trivet.expression.Constants;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -54,16 +54,7 @@ final class ExpressionBinder {
   Expression bind(SqlExpression syntax) {
     try {
       Expression bound =
-          context.bindNested(
-              syntax.position(),
-              () ->
-                  locateErrors(
-                      syntax,
-                      () ->
-                          context
-                              .getTyping()
-                              .getConstantMarker()
-                              .bindAndMark(syntax, () -> bindNode(syntax))));
+          context.bindNested(syntax.position(), () -> locateErrors(syntax, () -> bindNode(syntax)));
       // Each use of a view binds its text again, so the statement's length is no bound.
       return HeapAccount.chargeObject(bound, Expressions.BYTES_PER_TERM);
     } catch (SqlException error) {

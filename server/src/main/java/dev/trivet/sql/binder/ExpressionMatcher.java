@@ -6,8 +6,8 @@ import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.planner.ColumnRenamer;
-import dev.trivet.sql.planner.LogicalPlans;
 import dev.trivet.sql.planner.PlanContext;
+import dev.trivet.sql.planner.Plans;
 import dev.trivet.sql.planner.Subquery;
 import java.util.Collection;
 import java.util.HashMap;
@@ -89,15 +89,14 @@ final class ExpressionMatcher {
   }
 
   private static List<Column> listColumns(PlanNode plan) {
-    return LogicalPlans.listNodes(plan).stream()
+    return Plans.listNodes(plan).stream()
         .flatMap(node -> node.outputs().stream())
         .distinct()
         .toList();
   }
 
   private static boolean isIsolatedValue(Subquery subquery) {
-    return subquery.kind() == Subquery.Kind.SCALAR
-        && subquery.plan().equals(LogicalPlans.SINGLE_ROW);
+    return subquery.kind() == Subquery.Kind.SCALAR && subquery.plan().equals(Plans.SINGLE_ROW);
   }
 
   private static Expression eraseOperands(Expression expression) {

@@ -2,7 +2,7 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
-import dev.trivet.expression.resolver.Casts;
+import dev.trivet.expression.Casts;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -16,9 +16,9 @@ import dev.trivet.sql.ast.FromItem.JoinedTables;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.SqlExpression.FunctionCall;
 import dev.trivet.sql.binder.Namespace.NamedColumn;
-import dev.trivet.sql.planner.LogicalPlans;
 import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.PlanProperties;
+import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -35,7 +35,7 @@ final class FromBinder {
 
   Source bindAll(List<FromItem> items) {
     if (items.isEmpty()) {
-      return new Source(LogicalPlans.SINGLE_ROW, Namespace.EMPTY, List.of());
+      return new Source(Plans.SINGLE_ROW, Namespace.EMPTY, List.of());
     }
     Source result = bindItem(items.getFirst(), Namespace.EMPTY);
     for (FromItem item : items.subList(1, items.size())) {
@@ -43,9 +43,7 @@ final class FromBinder {
       PlanNode joined = join(JoinType.INNER, result.plan(), right.plan(), Constant.TRUE);
       result =
           new Source(
-              joined,
-              result.namespace().merge(right.namespace()),
-              getJoinOrder(JoinType.INNER, result, right));
+              joined, result.namespace().merge(right.namespace()), getJoinOrder(result, right));
     }
     return result;
   }
@@ -129,19 +127,14 @@ final class FromBinder {
     return new Source(
         join(join.type(), left.plan(), right.plan(), condition),
         namespace,
-        getJoinOrder(join.type(), left, right));
+        getJoinOrder(left, right));
   }
 
-  /**
-   * Returns the order of a nested loop, which is PostgreSQL's only plan for a LATERAL join and for
-   * one without an equality, and a possible plan for the others. Its outer input is the preserved
-   * one.
-   */
-  private static List<SortKey> getJoinOrder(JoinType type, Source left, Source right) {
-    if (type == JoinType.RIGHT) {
-      return LogicalPlans.refineOrder(right.order(), left.order());
-    }
-    if (left.order().isEmpty() && right.order().isEmpty()) {
+  /** PostgreSQL runs a LATERAL join as a nested loop, which keeps the order of its inputs. */
+  private static List<SortKey> getJoinOrder(Source left, Source right) {
+    boolean isSorted = !left.order().isEmpty() || !right.order().isEmpty();
+    if (!isSorted
+        || PlanProperties.findReadColumns(right.plan(), left.plan().outputs()).isEmpty()) {
       return List.of();
     }
     // The rows of one evaluation of the right input stay adjacent.
@@ -149,8 +142,7 @@ final class FromBinder {
         PlanProperties.findReadColumns(right.plan(), left.plan().outputs()).stream()
             .map(column -> new SortKey(column, false, false))
             .toList();
-    return LogicalPlans.refineOrder(
-        LogicalPlans.refineOrder(left.order(), outerKeys), right.order());
+    return Plans.refineOrder(Plans.refineOrder(left.order(), outerKeys), right.order());
   }
 
   private PlanNode join(JoinType type, PlanNode left, PlanNode right, Expression condition) {
@@ -215,18 +207,13 @@ final class FromBinder {
             .filter(column -> !names.contains(column.name()))
             .toList();
     Namespace namespace =
-        left.namespace()
-            .merge(right.namespace(), LogicalPlans.concatenate(common.columns(), others));
-    return new Source(builder.getPlan(), namespace, getJoinOrder(join.type(), left, right));
+        left.namespace().merge(right.namespace(), Plans.concatenate(common.columns(), others));
+    return new Source(builder.getPlan(), namespace, List.of());
   }
 
   private Expression mergeColumns(
       JoinType joinType, Source leftSource, Column left, Source rightSource, Column right) {
     DataType type = Casts.findCommonType("JOIN/USING", List.of(left, right));
-    if (type.precision() > 0
-        && !deriveDeclaredType(leftSource, left).equals(deriveDeclaredType(rightSource, right))) {
-      type = type.withoutModifiers();
-    }
     Expression leftValue = context.getTyping().castImplicitly(left, type);
     Expression rightValue = context.getTyping().castImplicitly(right, type);
     return switch (joinType) {
@@ -244,12 +231,9 @@ final class FromBinder {
     if (DeclaredTypes.isQualifiedInterval(source.plan(), column, context.getTyping())) {
       return false;
     }
-    return column.type().equals(type) || deriveDeclaredType(source, column).equals(type);
-  }
-
-  private DataType deriveDeclaredType(Source source, Column column) {
-    return DeclaredTypes.deriveTypes(source.plan(), List.of(column), context.getTyping())
-        .getFirst();
+    return column.type().equals(type)
+        || DeclaredTypes.deriveTypes(source.plan(), List.of(column), context.getTyping())
+            .contains(type);
   }
 
   private static List<String> findCommonNames(Source left, Source right) {

@@ -3,7 +3,6 @@ package dev.trivet.sql.binder;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.aggregation.AggregateFunctions;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -15,9 +14,9 @@ import dev.trivet.sql.binder.BlockCalls.BoundCall;
 import dev.trivet.sql.binder.BlockCalls.OrderKey;
 import dev.trivet.sql.planner.ColumnRenamer;
 import dev.trivet.sql.planner.GroupingSets;
-import dev.trivet.sql.planner.LogicalPlans;
 import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.PlanContext;
+import dev.trivet.sql.planner.Plans;
 import dev.trivet.sql.planner.Subquery;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -74,7 +73,7 @@ final class GroupingPlanner {
           grouping.createMask(
               arguments.stream().map(this::getGroupingArgument).map(columns).toList()));
     }
-    builder.setPlan(LogicalPlans.extend(grouped, List.copyOf(calls.groupings().values()), masks));
+    builder.setPlan(Plans.extend(grouped, List.copyOf(calls.groupings().values()), masks));
     calls.aggregates().keySet().forEach(this::checkDirectArguments);
   }
 
@@ -136,10 +135,10 @@ final class GroupingPlanner {
       Function<Expression, Column> columns,
       List<SortKey> inputOrder) {
     List<SortKey> order = OrderKey.toSortKeys(call.order(), columns);
-    if (call.function() == AggregateKind.STRING_AGG) {
+    if (call.function().equals("string_agg")) {
       // PostgreSQL removes duplicates by sorting the arguments.
       order =
-          LogicalPlans.refineOrder(
+          Plans.refineOrder(
               order,
               call.distinct()
                   ? List.of(new SortKey(columns.apply(call.arguments().getFirst()), false, false))

@@ -1,11 +1,10 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.Column;
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
-import dev.trivet.sql.planner.LogicalPlans;
+import dev.trivet.sql.planner.Plans;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -49,11 +48,11 @@ record Namespace(List<NamedTable> tables, List<NamedColumn> columns) {
             0);
       }
     }
-    return new Namespace(LogicalPlans.concatenate(tables, other.tables), newColumns);
+    return new Namespace(Plans.concatenate(tables, other.tables), newColumns);
   }
 
   Namespace merge(Namespace other) {
-    return merge(other, LogicalPlans.concatenate(columns, other.columns));
+    return merge(other, Plans.concatenate(columns, other.columns));
   }
 
   Optional<NamedTable> findTable(List<String> qualifiers) {
@@ -62,16 +61,10 @@ record Namespace(List<NamedTable> tables, List<NamedColumn> columns) {
         Identifiers.resolveName(
             qualifiers.getLast(),
             whole -> tables.stream().anyMatch(table -> table.name().equals(whole)));
-    List<NamedTable> matches =
-        tables.stream()
-            .filter(table -> table.name().equals(name))
-            .filter(table -> count == 1 || qualifiers.get(count - 2).equals(table.schema()))
-            .toList();
-    if (matches.size() > 1) {
-      throw new TrivetException(
-          SqlState.AMBIGUOUS_ALIAS, "table reference \"" + name + "\" is ambiguous");
-    }
-    return matches.stream().findFirst();
+    return tables.stream()
+        .filter(table -> table.name().equals(name))
+        .filter(table -> count == 1 || qualifiers.get(count - 2).equals(table.schema()))
+        .findFirst();
   }
 
   static String resolveName(List<NamedColumn> candidates, String identifier) {

@@ -1,13 +1,13 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.SqlState;
-import dev.trivet.expression.datetime.IntervalQualifier;
+import dev.trivet.expression.IntervalQualifier;
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.QueryBody;
 import dev.trivet.sql.ast.SqlExpression;
-import dev.trivet.sql.planner.LogicalPlans;
+import dev.trivet.sql.planner.Plans;
 import java.util.List;
 import java.util.Optional;
 
@@ -41,7 +41,7 @@ final class OutputNames {
               .formatted(table, names.size(), aliases.size()),
           position);
     }
-    return LogicalPlans.concatenate(
+    return Plans.concatenate(
         aliases.stream().map(Identifiers::truncateName).toList(),
         names.subList(aliases.size(), names.size()));
   }

@@ -6,15 +6,16 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.SortKey;
-import dev.trivet.plan.WindowKind;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.QueryBody;
 import dev.trivet.sql.ast.SqlExpression;
-import dev.trivet.sql.planner.LogicalPlans;
+import dev.trivet.sql.planner.Plans;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -61,20 +62,17 @@ final class QueryBinder {
             table.position());
       }
       context.getPlans().countTable();
-      Relation relation =
-          table.recursive()
-              ? new RecursiveBinder(context, table).bindTable(scope)
-              : bindQuery(table.query(), scope);
+      Relation relation = bindQuery(table.query(), scope);
       Set<Column> columns = new LinkedHashSet<>(relation.columns());
       relation.order().stream().map(SortKey::column).forEach(columns::add);
       PlanNode shared =
-          context.getPlans().share(LogicalPlans.select(relation.plan(), List.copyOf(columns)));
+          context.getPlans().share(Plans.select(relation.plan(), List.copyOf(columns)));
       List<String> columnNames =
           OutputNames.applyAliases(
               relation.names(), table.columnNames(), table.name(), table.position());
-      scope =
-          scope.addCommonTable(
-              table.name(), relation.withPlan(shared, relation.order()).withNames(columnNames));
+      Map<String, Relation> visible = new HashMap<>(scope.commonTables());
+      visible.put(table.name(), relation.withPlan(shared, relation.order()).withNames(columnNames));
+      scope = scope.withCommonTables(visible);
     }
     return scope;
   }
@@ -91,9 +89,8 @@ final class QueryBinder {
       if (limit > 0 && limit < Long.MAX_VALUE - offset) {
         // Keys inherited from a sorted subquery follow those of ORDER BY, and do not define ties.
         List<SortKey> keys = relation.order().subList(0, query.order().size());
-        PlanNode ranked =
-            LogicalPlans.rank(context.getPlans(), plan, WindowKind.RANK, List.of(), keys);
-        plan = LogicalPlans.limitRank(ranked, 0, offset + limit);
+        PlanNode ranked = Plans.rank(context.getPlans(), plan, "rank", List.of(), keys);
+        plan = Plans.limitRank(ranked, 0, offset + limit);
         limit = PlanNode.Sort.NO_LIMIT;
       }
     }

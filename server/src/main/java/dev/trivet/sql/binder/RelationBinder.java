@@ -1,8 +1,6 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.CatalogSnapshot;
-import dev.trivet.catalog.Privilege;
-import dev.trivet.catalog.RelationName;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
@@ -14,17 +12,20 @@ import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.binder.VirtualTables.VirtualTable;
 import dev.trivet.sql.parser.SqlParser;
-import dev.trivet.storage.table.TableLayout;
-import dev.trivet.storage.table.TableLayout.ColumnLayout;
+import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves a relation name: to a CTE, a table of {@code pg_catalog}, or a stored table or view. */
 final class RelationBinder {
+  static final String USER_SCHEMA = "public";
+  private static final String CATALOG_SCHEMA = "pg_catalog";
 
   private final BindContext context;
 
@@ -33,64 +34,71 @@ final class RelationBinder {
   }
 
   Source bind(QualifiedName identifier, Scope scope) {
+    QualifiedName name = resolveName(context.getSnapshot(), identifier);
     context.getPlans().countTable();
-    String localName = Identifiers.truncateName(identifier.name());
-    Relation commonTable = identifier.schema() == null ? scope.commonTables().get(localName) : null;
+    Relation commonTable =
+        name.schema() == null
+            ? scope.commonTables().get(Identifiers.truncateName(name.name()))
+            : null;
     if (commonTable != null) {
-      return createSource(commonTable.instantiate(context.getPlans()), null, localName);
+      return createSource(commonTable.instantiate(context.getPlans()), null, name);
     }
-    RelationName name = resolveName(identifier);
-    String key =
-        context
-            .findCurrentView()
-            .flatMap(view -> view.findDependency(name.getKey()))
-            .orElse(name.getKey());
+    Optional<VirtualTable> virtual = findVirtualTable(name);
+    if (virtual.isPresent()) {
+      String schema = Objects.requireNonNullElse(name.schema(), CATALOG_SCHEMA);
+      if (schema.equals(CATALOG_SCHEMA)) {
+        context.markCatalogRead();
+      }
+      return createSource(bindVirtualTable(virtual.get()), schema, name);
+    }
     Relation relation =
-        context.getNames().isSystemTable(name)
-            ? bindVirtualTable(name)
-            : bindStoredRelation(key, identifier.position());
-    return createSource(relation, name.schema(), name.name());
+        findView(name).map(this::bindView).orElseGet(() -> bindTable(resolveTable(name)));
+    context.getRelationNames().add(name.name());
+    context
+        .findCurrentView()
+        .ifPresent(view -> context.getRelationPositions(view, name.name()).add(name.position()));
+    return createSource(relation, USER_SCHEMA, name);
+  }
+
+  static QualifiedName resolveName(CatalogSnapshot snapshot, QualifiedName identifier) {
+    String name =
+        Identifiers.resolveName(
+            identifier.name(),
+            whole -> snapshot.findTable(whole).isPresent() || snapshot.findView(whole).isPresent());
+    return new QualifiedName(identifier.schema(), name, identifier.position());
   }
 
   Table resolveTable(QualifiedName identifier) {
-    RelationName name = resolveName(identifier);
-    CatalogSnapshot snapshot = context.getSnapshot();
-    return snapshot
-        .findTable(name.getKey())
-        .filter(_ -> snapshot.getState().hasRelation(name))
+    QualifiedName name = resolveName(context.getSnapshot(), identifier);
+    if (findView(name).isPresent() || findVirtualTable(name).isPresent()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a stored table", name.position());
+    }
+    return context
+        .getSnapshot()
+        .findTable(name.name())
+        .filter(_ -> isInUserSchema(name))
         .orElseThrow(
             () ->
                 new SqlException(
-                    SqlState.WRONG_OBJECT_TYPE,
-                    "\"" + identifier + "\" is not a stored table",
-                    identifier.position()));
+                    SqlState.UNDEFINED_TABLE,
+                    "relation \"" + name + "\" does not exist",
+                    name.position()));
   }
 
-  private RelationName resolveName(QualifiedName identifier) {
-    Optional<View> view = context.findCurrentView();
-    if (view.isPresent()) {
-      return context.getNames().resolveInView(identifier, view.get());
-    }
-    RelationName name = context.getNames().resolveRelation(identifier);
-    if (identifier.schema() == null) {
-      context.getResolvedSchemas().put(identifier.name(), name.schema());
-    }
-    return name;
+  static boolean isInUserSchema(QualifiedName name) {
+    return name.schema() == null || name.schema().equals(USER_SCHEMA);
   }
 
-  private Relation bindStoredRelation(String key, int position) {
-    context.requirePrivilege(key, Privilege.SELECT);
-    CatalogSnapshot snapshot = context.getSnapshot();
-    Relation relation =
-        snapshot
-            .findView(key)
-            .map(this::bindView)
-            .orElseGet(() -> bindTable(snapshot.findTable(key).orElseThrow()));
-    context.getRelationNames().add(key);
-    context
-        .findCurrentView()
-        .ifPresent(view -> context.getRelationPositions(view, key).add(position));
-    return relation;
+  private Optional<View> findView(QualifiedName name) {
+    return context.getSnapshot().findView(name.name()).filter(_ -> isInUserSchema(name));
+  }
+
+  private Optional<VirtualTable> findVirtualTable(QualifiedName name) {
+    return context
+        .getSession()
+        .getVirtualTables()
+        .findTable(Objects.requireNonNullElse(name.schema(), CATALOG_SCHEMA), name.name());
   }
 
   private Relation bindTable(Table table) {
@@ -147,26 +155,17 @@ final class RelationBinder {
         Map.of());
   }
 
-  private Relation bindVirtualTable(RelationName tableName) {
-    if (tableName.schema().equals(VirtualTables.CATALOG_SCHEMA)) {
-      context.markCatalogRead();
-    }
-    VirtualTable table =
-        context
-            .getSession()
-            .getVirtualTables()
-            .findTable(tableName.schema(), tableName.name())
-            .orElseThrow();
+  private Relation bindVirtualTable(VirtualTable table) {
     List<Column> columns = new ArrayList<>();
     for (String name : table.columnNames()) {
       columns.add(context.getPlans().allocate(name, table.columnTypes().get(columns.size())));
     }
-    return Relation.of(
-        new PlanNode.Values(columns, context.omitsSystemRows() ? List.of() : table.rows().get()));
+    return Relation.of(new PlanNode.Values(columns, table.rows().get()));
   }
 
-  private static Source createSource(Relation relation, @Nullable String schema, String name) {
+  private static Source createSource(
+      Relation relation, @Nullable String schema, QualifiedName name) {
     Source source = Source.of(relation);
-    return source.withNamespace(source.namespace().nameTable(schema, name));
+    return source.withNamespace(source.namespace().nameTable(schema, name.name()));
   }
 }

@@ -1,7 +1,5 @@
 package dev.trivet.sql.binder;
 
-import dev.trivet.catalog.Privilege;
-import dev.trivet.catalog.RelationName;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
@@ -10,16 +8,16 @@ import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.WindowKind;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.SqlParser;
-import dev.trivet.sql.planner.LogicalPlans;
 import dev.trivet.sql.planner.PlanBuilder;
-import dev.trivet.storage.table.HiddenColumn;
+import dev.trivet.sql.planner.Plans;
+import dev.trivet.storage.HiddenColumn;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -32,8 +30,8 @@ record RowChangeBinder(BindContext context, Table table) {
   /** The addresses are distinct, so the sum of their bits is their union. */
   private static final String WORDS_QUERY =
       """
-      SELECT rowset_key, load_id, word_index, sum(row_bits)::bigint, count(*)
-      FROM addresses AS a (rowset_key, load_id, word_index, row_bits)
+      SELECT section_key, load_id, word_index, sum(row_bits)::bigint, count(*)
+      FROM addresses AS a (section_key, load_id, word_index, row_bits)
       GROUP BY 1, 2, 3""";
 
   /**
@@ -45,10 +43,11 @@ record RowChangeBinder(BindContext context, Table table) {
     Relation target = bindTarget();
     Relation visible = target.selectFirstColumns(table.layout().columns().size());
     String alias = change.alias();
-    RelationName name = context.getSnapshot().getState().schemas().getName(table.name());
     Namespace names =
         Namespace.of(visible.names(), visible.columns())
-            .nameTable(alias == null ? name.schema() : null, alias == null ? name.name() : alias);
+            .nameTable(
+                alias == null ? RelationBinder.USER_SCHEMA : null,
+                alias == null ? table.name() : alias);
     PlanBuilder builder = new PlanBuilder(context.getPlans(), target.plan());
     boolean hasJoin = !change.from().isEmpty();
     if (hasJoin) {
@@ -63,21 +62,16 @@ record RowChangeBinder(BindContext context, Table table) {
     }
     List<Column> address = getAddress(target);
     if (!change.isUpdate()) {
-      requireSelectIfRead(visible);
       return groupAddresses(
-          hasJoin ? LogicalPlans.distinct(builder.getPlan(), address) : builder.getPlan(), address);
+          hasJoin ? Plans.distinct(builder.getPlan(), address) : builder.getPlan(), address);
     }
     List<Column> columns =
         builder.addDistinctColumns(bindValues(change.assignments(), target, scope), target.names());
-    requireSelectIfRead(visible);
     PlanNode plan = builder.getPlan();
     if (hasJoin) {
       plan =
-          LogicalPlans.limitRank(
-              LogicalPlans.rank(
-                  context.getPlans(), plan, WindowKind.ROW_NUMBER, address, List.of()),
-              0,
-              1);
+          Plans.limitRank(
+              Plans.rank(context.getPlans(), plan, "row_number", address, List.of()), 0, 1);
     }
     return Relation.of(plan, columns, target.names());
   }
@@ -92,8 +86,7 @@ record RowChangeBinder(BindContext context, Table table) {
                 "=",
                 target.columns().get(table.layout().columns().size()),
                 Constant.ofLong(DataType.BIGINT, labelId));
-    return groupAddresses(
-        LogicalPlans.filter(target.plan(), List.of(hasLabel)), getAddress(target));
+    return groupAddresses(Plans.filter(target.plan(), List.of(hasLabel)), getAddress(target));
   }
 
   /**
@@ -103,12 +96,6 @@ record RowChangeBinder(BindContext context, Table table) {
   Relation bindReplacedRows() {
     Relation rows = new RelationBinder(context).bindScan(table, table.layout());
     return groupAddresses(rows.plan(), getAddress(rows));
-  }
-
-  private void requireSelectIfRead(Relation target) {
-    if (context.getReferencesFrom(0).stream().anyMatch(Set.copyOf(target.columns())::contains)) {
-      context.requirePrivilege(table.name(), Privilege.SELECT);
-    }
   }
 
   private Relation bindTarget() {
@@ -140,10 +127,11 @@ record RowChangeBinder(BindContext context, Table table) {
   }
 
   private Relation groupAddresses(PlanNode plan, List<Column> address) {
-    Relation addresses = Relation.of(context.getPlans().share(LogicalPlans.select(plan, address)));
+    Relation addresses = Relation.of(context.getPlans().share(Plans.select(plan, address)));
     return new QueryBinder(context)
         .bindQuery(
-            SqlParser.parseQuery(WORDS_QUERY), Scope.EMPTY.addCommonTable("addresses", addresses));
+            SqlParser.parseQuery(WORDS_QUERY),
+            Scope.EMPTY.withCommonTables(Map.of("addresses", addresses)));
   }
 
   private static List<Column> getAddress(Relation rows) {

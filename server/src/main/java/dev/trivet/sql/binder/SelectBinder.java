@@ -1,23 +1,19 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.SqlState;
-import dev.trivet.expression.evaluator.ErrorCalls;
-import dev.trivet.expression.resolver.ConstantFolder;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.SortKey;
-import dev.trivet.plan.WindowKind;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.QueryBody.SelectBlock;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.binder.BlockCalls.OrderKey;
-import dev.trivet.sql.planner.Conditions;
-import dev.trivet.sql.planner.LogicalPlans;
 import dev.trivet.sql.planner.PlanBuilder;
+import dev.trivet.sql.planner.Plans;
 import dev.trivet.sql.planner.Subquery;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -73,10 +69,7 @@ final class SelectBinder {
             || !calls.groupings().isEmpty();
     UnaryOperator<Expression> rewriter =
         isGrouped ? addGrouping(groupingSets) : UnaryOperator.identity();
-    // An invalid constant stays in place, even if it is also a grouping key.
-    List<Expression> invalidConstants =
-        ErrorCalls.findInvalidConstant(ConstantFolder.fold(having)).stream().toList();
-    builder.addFilter(Conditions.evaluateAfter(invalidConstants, rewriter.apply(having)));
+    builder.addFilter(rewriter.apply(having));
     WindowPlanner.addWindows(builder, calls.windows(), rewriter, getInputOrder(builder.getPlan()));
     return addOutputs(list, order, distinctKeys, rewriter);
   }
@@ -144,7 +137,7 @@ final class SelectBinder {
         new ArrayList<>(
             list.getValues().stream().map(context.getTyping()::resolveUntyped).toList());
     List<String> names = new ArrayList<>(list.getNames());
-    for (Expression key : LogicalPlans.concatenate(OrderKey.getExpressions(order), distinctKeys)) {
+    for (Expression key : Plans.concatenate(OrderKey.getExpressions(order), distinctKeys)) {
       if (!expressions.contains(key)) {
         if (block.distinct()) {
           throw createReferenceError(
@@ -160,7 +153,7 @@ final class SelectBinder {
     List<SortKey> sortKeys = OrderKey.toSortKeys(order, findColumn);
 
     PlanNode plan =
-        block.distinct() ? LogicalPlans.distinct(builder.getPlan(), columns) : builder.getPlan();
+        block.distinct() ? Plans.distinct(builder.getPlan(), columns) : builder.getPlan();
     if (!distinctKeys.isEmpty()) {
       plan =
           keepFirstRows(plan, distinctKeys.stream().map(findColumn).distinct().toList(), sortKeys);
@@ -176,7 +169,7 @@ final class SelectBinder {
         plan,
         columns.subList(0, list.getValues().size()),
         list.getNames(),
-        LogicalPlans.refineOrder(sortKeys, getInputOrder(plan)),
+        Plans.refineOrder(sortKeys, getInputOrder(plan)),
         untypedValues);
   }
 
@@ -187,9 +180,9 @@ final class SelectBinder {
           "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
     }
     List<SortKey> remaining =
-        LogicalPlans.refineOrder(order.subList(leading.size(), order.size()), getInputOrder(plan));
-    return LogicalPlans.limitRank(
-        LogicalPlans.rank(context.getPlans(), plan, WindowKind.ROW_NUMBER, keys, remaining), 0, 1);
+        Plans.refineOrder(order.subList(leading.size(), order.size()), getInputOrder(plan));
+    return Plans.limitRank(
+        Plans.rank(context.getPlans(), plan, "row_number", keys, remaining), 0, 1);
   }
 
   private static SqlException createReferenceError(String message) {

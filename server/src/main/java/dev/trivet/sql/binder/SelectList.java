@@ -1,7 +1,7 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.SqlState;
-import dev.trivet.expression.evaluator.ExpressionProperties;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -13,8 +13,8 @@ import dev.trivet.sql.ast.QueryBody.SelectItem;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.LiteralKind;
 import dev.trivet.sql.binder.BlockCalls.OrderKey;
-import dev.trivet.sql.planner.LogicalPlans;
 import dev.trivet.sql.planner.PlanBuilder;
+import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -51,7 +51,7 @@ final class SelectList {
       if (item.expression() instanceof SqlExpression.Star star) {
         for (Namespace.NamedColumn column : expandStar(star, binder.getScope())) {
           names.add(column.name());
-          values.add(context.addReference(column.column()));
+          values.add(column.column());
         }
       } else {
         names.add(
@@ -74,8 +74,7 @@ final class SelectList {
     PlanBuilder builder = new PlanBuilder(context.getPlans(), rows.plan());
     Function<Expression, Column> columns = builder.addColumns(OrderKey.getExpressions(keys));
     return rows.withPlan(
-        builder.getPlan(),
-        LogicalPlans.refineOrder(OrderKey.toSortKeys(keys, columns), rows.order()));
+        builder.getPlan(), Plans.refineOrder(OrderKey.toSortKeys(keys, columns), rows.order()));
   }
 
   List<OrderKey> bindOrder(List<Query.OrderItem> items, ExpressionBinder binder) {
@@ -100,7 +99,7 @@ final class SelectList {
       Expression match =
           context
               .getMatcher()
-              .findMatch(bound, LogicalPlans.concatenate(values, hiddenKeys))
+              .findMatch(bound, Plans.concatenate(values, hiddenKeys))
               .orElse(bound);
       index = values.indexOf(match);
       if (index < 0) {

@@ -1,14 +1,10 @@
 package dev.trivet.sql.binder;
 
-import dev.trivet.catalog.Permission;
-import dev.trivet.catalog.Schema;
 import dev.trivet.sql.SqlException;
-import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.List;
 import java.util.Optional;
 
 /** The session values that a statement can read. The binder turns each into a constant. */
@@ -44,23 +40,5 @@ public interface SessionContext {
     throw SqlException.unsupported("set_config", position);
   }
 
-  /** Returns whether the caller signals the sessions that the call at {@code position} returns. */
-  default boolean isSignalAllowed(int position) {
-    return false;
-  }
-
   VirtualTables getVirtualTables();
-
-  /** Returns the entries of {@code search_path}, which need not exist. */
-  default List<String> getSearchPath() {
-    return List.of(Schema.PUBLIC);
-  }
-
-  /** Returns the name that the session's temporary schema has, or will have. */
-  default String getTemporarySchema() {
-    return QualifiedName.TEMPORARY_SCHEMA;
-  }
-
-  /** Throws unless {@code permission} is granted. */
-  void requirePermission(Permission permission);
 }

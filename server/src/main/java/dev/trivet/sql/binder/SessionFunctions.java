@@ -19,13 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class SessionFunctions {
   private final SessionContext session;
   private final Typing typing;
-  private final NameResolver names;
   private final ExpressionBinder expressions;
 
   SessionFunctions(BindContext context, ExpressionBinder expressions) {
     this.session = context.getSession();
     this.typing = context.getTyping();
-    this.names = context.getNames();
     this.expressions = expressions;
   }
 
@@ -40,24 +38,13 @@ final class SessionFunctions {
               typing.resolveCall(
                   "age", typing.castExplicitly(getCurrentDate(), getAgeType(first)), first);
           case "current_schemas/1" ->
-              createText(
-                  "{"
-                      + String.join(",", names.getSearchedSchemas(first.equals(Constant.TRUE)))
-                      + "}");
+              createText(first.equals(Constant.TRUE) ? "{pg_catalog,public}" : "{public}");
           case "pg_typeof/1" -> createText(getTypeName(first.type()));
           // With a column as its argument, it is a catalog function that reads pg_settings.
           case "current_setting/1" ->
               Expressions.findColumns(first).isEmpty()
                   ? getSetting(first, Constant.FALSE, position)
                   : null;
-          case "pg_cancel_backend/1", "pg_terminate_backend/1" -> {
-            if (!session.isSignalAllowed(position)) {
-              throw SqlException.unsupported(
-                  name + " other than as an item of a SELECT statement's select list, before any *",
-                  position);
-            }
-            yield typing.castForAssignment(first, DataType.INTEGER, "pid");
-          }
           case "set_config/3" -> assignSetting(arguments, position);
           case "current_setting/2" -> getSetting(first, arguments.getLast(), position);
           default -> null;
@@ -74,18 +61,11 @@ final class SessionFunctions {
               typing.castExplicitly(
                   createTimestamp(session.getTransactionStartTime()), DataType.TIMESTAMP);
           case "current_date" -> getCurrentDate();
-          case "localtime" ->
-              typing.castExplicitly(
-                  createTimestamp(session.getTransactionStartTime()), DataType.TIME);
-          case "current_time" -> throw SqlException.unsupported("type timetz", position);
+          case "current_time", "localtime" -> throw SqlException.unsupported("type time", position);
           case "current_user", "current_role", "session_user", "user" ->
               createText(session.getUserName());
           case "current_catalog", "current_database" -> createText(session.getDatabaseName());
-          case "current_schema" ->
-              names.getSearchedSchemas(false).stream()
-                  .findFirst()
-                  .map(SessionFunctions::createText)
-                  .orElse(Constant.ofNull(DataType.TEXT));
+          case "current_schema" -> createText(RelationBinder.USER_SCHEMA);
           case "version" -> createText(session.getVersion());
           case "pg_backend_pid" -> Constant.ofLong(DataType.INTEGER, session.getProcessId());
           default -> null;

@@ -2,20 +2,19 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
-import dev.trivet.expression.resolver.Casts;
+import dev.trivet.expression.Casts;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.WindowKind;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.QueryBody.SetOperation;
 import dev.trivet.sql.ast.QueryBody.SetOperator;
 import dev.trivet.sql.planner.Conditions;
-import dev.trivet.sql.planner.LogicalPlans;
 import dev.trivet.sql.planner.PlanBuilder;
+import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -57,8 +56,7 @@ final class SetOperationBinder {
   private static boolean convertsValues(
       SetOperation operation, List<Relation> prefix, Relation next) {
     List<DataType> sources = findColumnTypes(operation, prefix);
-    List<DataType> targets =
-        findColumnTypes(operation, LogicalPlans.concatenate(prefix, List.of(next)));
+    List<DataType> targets = findColumnTypes(operation, Plans.concatenate(prefix, List.of(next)));
     return IntStream.range(0, sources.size())
         .filter(index -> !(sources.get(index).isString() && targets.get(index).isString()))
         .anyMatch(index -> sources.get(index).kind() != targets.get(index).kind());
@@ -77,22 +75,19 @@ final class SetOperationBinder {
       return OrderedUnion.concatenateRows(context.getPlans(), converted);
     }
     List<PlanNode> plans =
-        converted.stream()
-            .map(operand -> LogicalPlans.select(operand.plan(), operand.columns()))
-            .toList();
+        converted.stream().map(operand -> Plans.select(operand.plan(), operand.columns())).toList();
     List<String> names = operands.getFirst().names();
     if (operation.operator() == SetOperator.UNION) {
       List<Column> columns = context.getPlans().allocateLike(plans.getFirst().outputs());
       PlanNode union = new PlanNode.Union(plans, columns);
-      return Relation.of(
-          operation.all() ? union : LogicalPlans.distinct(union, columns), columns, names);
+      return Relation.of(operation.all() ? union : Plans.distinct(union, columns), columns, names);
     }
     JoinType type = operation.operator() == SetOperator.INTERSECT ? JoinType.SEMI : JoinType.ANTI;
     List<Column> columns = plans.getFirst().outputs();
     PlanNode result =
-        operation.all() ? plans.getFirst() : LogicalPlans.distinct(plans.getFirst(), columns);
+        operation.all() ? plans.getFirst() : Plans.distinct(plans.getFirst(), columns);
     for (PlanNode right : plans.subList(1, plans.size())) {
-      result = LogicalPlans.select(result, columns);
+      result = Plans.select(result, columns);
       result =
           operation.all()
               ? joinEqualRows(type, numberDuplicates(result), numberDuplicates(right))
@@ -120,7 +115,7 @@ final class SetOperationBinder {
     }
   }
 
-  static List<DataType> findColumnTypes(SetOperation operation, List<Relation> operands) {
+  private static List<DataType> findColumnTypes(SetOperation operation, List<Relation> operands) {
     int columnCount = operands.getFirst().columns().size();
     String name = operation.operator().name();
     if (operands.stream().anyMatch(operand -> operand.columns().size() != columnCount)) {
@@ -135,7 +130,7 @@ final class SetOperationBinder {
         .toList();
   }
 
-  Relation castColumns(Relation operand, List<DataType> types) {
+  private Relation castColumns(Relation operand, List<DataType> types) {
     List<Expression> values = new ArrayList<>();
     for (DataType type : types) {
       values.add(context.getTyping().castImplicitly(operand.getValue(values.size()), type));
@@ -147,12 +142,11 @@ final class SetOperationBinder {
 
   /** With ALL, the n-th copy of a row on the left matches the n-th copy on the right. */
   private PlanNode numberDuplicates(PlanNode plan) {
-    return LogicalPlans.rank(
-        context.getPlans(), plan, WindowKind.ROW_NUMBER, plan.outputs(), List.of());
+    return Plans.rank(context.getPlans(), plan, "row_number", plan.outputs(), List.of());
   }
 
   private static PlanNode joinEqualRows(JoinType type, PlanNode left, PlanNode right) {
     List<Expression> equalities = Conditions.areNotDistinct(left.outputs(), right.outputs());
-    return LogicalPlans.join(type, left, right, Expressions.combineConjuncts(equalities));
+    return Plans.join(type, left, right, Expressions.combineConjuncts(equalities));
   }
 }

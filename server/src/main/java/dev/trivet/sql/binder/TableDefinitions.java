@@ -1,6 +1,8 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
+import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.Column;
@@ -9,9 +11,9 @@ import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
-import dev.trivet.storage.table.TableLayout;
-import dev.trivet.storage.table.TableLayout.ColumnLayout;
-import dev.trivet.storage.table.TableLayout.Distribution;
+import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.TableLayout.Distribution;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +24,21 @@ import java.util.stream.IntStream;
 /** Checks and resolves the definitions of tables and views. */
 public final class TableDefinitions {
   private TableDefinitions() {}
+
+  /** Returns the catalog's name for a relation that a statement creates or drops. */
+  public static String getName(QualifiedName name, CatalogSnapshot snapshot) {
+    return getUnqualifiedName(RelationBinder.resolveName(snapshot, name));
+  }
+
+  private static String getUnqualifiedName(QualifiedName name) {
+    if (!RelationBinder.isInUserSchema(name)) {
+      throw new SqlException(
+          SqlState.INVALID_SCHEMA_NAME,
+          "schema \"" + name.schema() + "\" does not exist or holds only system tables",
+          name.position());
+    }
+    return name.name();
+  }
 
   /** A table that is only LIKE another takes its placement too, unless the statement has one. */
   public static TableDefinition define(
@@ -62,6 +79,15 @@ public final class TableDefinitions {
     return createDefinition(create.table(), columns, create.placement());
   }
 
+  public static View define(
+      Statement.CreateView create, BoundQuery query, CatalogSnapshot snapshot) {
+    return new View(
+        getName(create.view(), snapshot),
+        create.queryText(),
+        applyColumnNames(create.view(), create.columnNames(), query),
+        query.relationNames().stream().sorted().toList());
+  }
+
   /** Returns the index of each column that INSERT or COPY lists, or all if it lists none. */
   public static List<Integer> findColumnIndexes(Table table, List<String> names) {
     List<String> available = table.getColumnNames();
@@ -80,7 +106,7 @@ public final class TableDefinitions {
     }
   }
 
-  public static List<String> applyColumnNames(
+  private static List<String> applyColumnNames(
       QualifiedName relation, List<String> aliases, BoundQuery query) {
     if (aliases.size() > query.names().size()) {
       throw new SqlException(
@@ -94,7 +120,7 @@ public final class TableDefinitions {
 
   private static TableDefinition createDefinition(
       QualifiedName table, List<ColumnLayout> columns, Statement.Placement placement) {
-    String name = Identifiers.truncateName(table.name());
+    String name = Identifiers.truncateName(getUnqualifiedName(table));
     if (columns.isEmpty()) {
       throw SqlException.unsupported("a table without columns", table.position());
     }

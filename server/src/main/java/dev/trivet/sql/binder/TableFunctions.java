@@ -3,8 +3,9 @@ package dev.trivet.sql.binder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.aggregation.Signature;
-import dev.trivet.expression.resolver.Casts;
-import dev.trivet.expression.resolver.ConstantFolder;
+import dev.trivet.expression.Casts;
+import dev.trivet.expression.ConstantFolder;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -15,18 +16,19 @@ import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.FunctionCall;
 import dev.trivet.sql.planner.Conditions;
 import dev.trivet.sql.planner.IndexSeries;
-import dev.trivet.sql.planner.LogicalPlans;
 import dev.trivet.sql.planner.PlanBuilder;
+import dev.trivet.sql.planner.Plans;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Binds a function in a FROM clause. */
 final class TableFunctions {
-  private static final List<String> COLUMN_NAMES = List.of("value", "ordinality");
+  /** The length of a series that is not of integers, whose values are listed in the plan. */
+  private static final int MAX_LISTED_ROW_COUNT = 100_000;
+
   private static final Constant ONE = Constant.ofLong(DataType.INTEGER, 1);
 
   private final BindContext context;
@@ -50,7 +52,7 @@ final class TableFunctions {
       rows = listValues(List.of());
     } else if (call.name().equals("generate_series")
         && (argumentCount == 2 || argumentCount == 3)) {
-      rows = bindSeries(expressions.bindAll(call.arguments()));
+      rows = bindSeries(expressions.bindAll(call.arguments()), call.position());
     } else if (call.name().equals("unnest") && argumentCount == 1) {
       rows = bindUnnest(call.arguments().getFirst());
     } else {
@@ -75,7 +77,11 @@ final class TableFunctions {
               typing.castImplicitly(value, type),
               Constant.ofLong(DataType.BIGINT, rows.size() + 1L)));
     }
-    return new ValuesBinder(context, scope).createRelation(allocateColumns(type), rows);
+    List<Column> columns =
+        List.of(
+            context.getPlans().allocate("value", type),
+            context.getPlans().allocate("ordinality", DataType.BIGINT));
+    return new ValuesBinder(context, scope).createRelation(columns, rows);
   }
 
   private Relation bindUnnest(SqlExpression array) {
@@ -100,35 +106,27 @@ final class TableFunctions {
     return Relation.of(new PlanNode.Filter(elements.plan(), exists));
   }
 
-  private Relation bindSeries(List<Expression> arguments) {
+  private Relation bindSeries(List<Expression> arguments, int position) {
     DataType type = findSeriesType(arguments);
     boolean isTime = type.equals(DataType.TIMESTAMP) || type.equals(DataType.TIMESTAMPTZ);
-    Expression start = typing.castImplicitly(arguments.get(0), type);
-    Expression stop = typing.castImplicitly(arguments.get(1), type);
-    Expression step =
-        typing.castImplicitly(
-            arguments.size() == 3 ? arguments.get(2) : ONE, isTime ? DataType.INTERVAL : type);
-    if (type.isInteger()
-        && Stream.of(start, stop, step)
-            .allMatch(value -> value instanceof Constant constant && !constant.isNull())
-        && !step.equals(Constant.ofLong(type, 0))) {
-      return createIntegerSeries((Constant) start, (Constant) stop, (Constant) step);
+    Constant start = expressions.evaluate(typing.castImplicitly(arguments.get(0), type), position);
+    Constant stop = expressions.evaluate(typing.castImplicitly(arguments.get(1), type), position);
+    Constant step =
+        expressions.evaluate(
+            typing.castImplicitly(
+                arguments.size() == 3 ? arguments.get(2) : ONE, isTime ? DataType.INTERVAL : type),
+            position);
+    if (start.isNull() || stop.isNull() || step.isNull()) {
+      return listValues(List.of(), type);
     }
-    PlanBuilder builder = new PlanBuilder(context.getPlans(), LogicalPlans.SINGLE_ROW);
-    List<Expression> joined = Stream.of(start, stop, step).map(builder::joinSubqueries).toList();
-    List<Column> columns = allocateColumns(type);
-    String zoneId = context.getSession().getTimeZone().getId();
-    return Relation.of(
-        new PlanNode.Series(
-            builder.getPlan(), joined, zoneId, columns.getFirst(), columns.getLast()),
-        columns,
-        COLUMN_NAMES);
-  }
-
-  private List<Column> allocateColumns(DataType type) {
-    return List.of(
-        context.getPlans().allocate(COLUMN_NAMES.getFirst(), type),
-        context.getPlans().allocate(COLUMN_NAMES.getLast(), DataType.BIGINT));
+    Expression zero = typing.resolveCall("-", step, step);
+    if (isTrue("=", step, zero)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "step size cannot equal zero", position);
+    }
+    return type.isInteger()
+        ? createIntegerSeries(start, stop, step)
+        : listSeries(start, isTrue(">", step, zero) ? "<=" : ">=", stop, step);
   }
 
   private static DataType findSeriesType(List<Expression> arguments) {
@@ -141,19 +139,31 @@ final class TableFunctions {
     return switch (bounds.kind()) {
       case DATE -> DataType.TIMESTAMPTZ;
       case TIMESTAMP, TIMESTAMPTZ -> bounds;
-      case BOOLEAN, TIME, INTERVAL, CHAR, VARCHAR, TEXT ->
+      case BOOLEAN, INTERVAL, CHAR, VARCHAR, TEXT ->
           throw Signature.createUndefinedError(
               "generate_series", arguments.stream().map(Expression::type).toList());
       default -> {
         DataType type =
-            Casts.findCommonType(
-                "generate_series", LogicalPlans.concatenate(arguments, List.of(ONE)));
+            Casts.findCommonType("generate_series", Plans.concatenate(arguments, List.of(ONE)));
         yield type.isInteger() ? type : DataType.NUMERIC;
       }
     };
   }
 
-  /** Unlike a {@link PlanNode.Series}, this plan has an exact row count and domain. */
+  private Relation listSeries(Constant start, String comparison, Constant stop, Constant step) {
+    List<Expression> values = new ArrayList<>();
+    for (Constant value = start;
+        isTrue(comparison, value, stop);
+        value = ConstantFolder.evaluate(typing.resolveCall("+", value, step))) {
+      TimeSlice.checkpoint();
+      values.add(value);
+      if (values.size() > MAX_LISTED_ROW_COUNT) {
+        throw createLengthError(start.type(), MAX_LISTED_ROW_COUNT);
+      }
+    }
+    return listValues(values, start.type());
+  }
+
   private Relation createIntegerSeries(Constant start, Constant stop, Constant step) {
     BigInteger span = toInteger(stop).subtract(toInteger(start)).add(toInteger(step));
     BigInteger rowCount = span.divide(toInteger(step)).max(BigInteger.ZERO);
@@ -164,12 +174,17 @@ final class TableFunctions {
     Column index = indexes.outputs().getFirst();
     Expression value = typing.resolveCall("+", start, typing.resolveCall("*", index, step));
     PlanBuilder builder = new PlanBuilder(context.getPlans(), indexes);
+    List<String> names = List.of("value", "ordinality");
     List<Column> columns =
         builder.addDistinctColumns(
             List.of(
                 typing.castExplicitly(value, start.type()), typing.resolveCall("+", index, ONE)),
-            COLUMN_NAMES);
-    return Relation.of(builder.getPlan(), columns, COLUMN_NAMES);
+            names);
+    return Relation.of(builder.getPlan(), columns, names);
+  }
+
+  private boolean isTrue(String operator, Expression left, Expression right) {
+    return ConstantFolder.evaluate(typing.resolveCall(operator, left, right)).equals(Constant.TRUE);
   }
 
   private static BigInteger toInteger(Constant constant) {

@@ -6,7 +6,6 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.TypeName;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
@@ -61,6 +60,7 @@ public final class TypeNames {
           "serial4",
           "serial8",
           "smallserial",
+          "time",
           "timetz",
           "tsquery",
           "tsrange",
@@ -85,11 +85,11 @@ public final class TypeNames {
           getModifier(type, 1, MAX_DOUBLE_BITS, MAX_DOUBLE_BITS) <= MAX_REAL_BITS
               ? DataType.REAL
               : DataType.DOUBLE;
-      case "time", "timestamp", "timestamptz" -> {
+      case "timestamp", "timestamptz" -> {
         if (getModifier(type, 0, MICROSECOND_DIGITS, MICROSECOND_DIGITS) < MICROSECOND_DIGITS) {
-          throw SqlException.unsupported("a time or timestamp precision below 6", type.position());
+          throw SqlException.unsupported("a timestamp precision below 6", type.position());
         }
-        yield DataType.of(Kind.valueOf(name.toUpperCase(Locale.ROOT)));
+        yield name.equals("timestamp") ? DataType.TIMESTAMP : DataType.TIMESTAMPTZ;
       }
       default -> resolvePlain(type);
     };

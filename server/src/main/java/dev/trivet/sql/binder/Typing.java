@@ -1,14 +1,12 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.expression.datetime.IntervalQualifier;
-import dev.trivet.expression.resolver.Casts;
-import dev.trivet.expression.resolver.ComparisonResolver;
-import dev.trivet.expression.resolver.ConstantFolder;
-import dev.trivet.expression.resolver.Functions;
+import dev.trivet.expression.Casts;
+import dev.trivet.expression.ComparisonResolver;
+import dev.trivet.expression.Functions;
+import dev.trivet.expression.IntervalQualifier;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.Expressions;
 import java.time.ZoneId;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -19,7 +17,6 @@ import java.util.Set;
 final class Typing {
   private final ZoneId zone;
   private final Parameters parameters;
-  private final InvalidConstantMarker constantMarker = new InvalidConstantMarker();
 
   /** By identity, because {@code 1.5::numeric(2,1)} is folded to a constant that equals 1.5. */
   private final Set<Expression> declaredConstants =
@@ -32,10 +29,6 @@ final class Typing {
     this.parameters = parameters;
   }
 
-  InvalidConstantMarker getConstantMarker() {
-    return constantMarker;
-  }
-
   static boolean isUntyped(Expression expression) {
     return expression.type().equals(DataType.UNKNOWN);
   }
@@ -45,13 +38,7 @@ final class Typing {
   }
 
   Expression resolveCall(String name, List<Expression> arguments) {
-    Expression unfolded = Functions.resolveUnfolded(name, arguments, zone);
-    if (Expressions.getChildren(unfolded).stream()
-        .anyMatch(argument -> argument.type().equals(DataType.TIMESTAMPTZ))) {
-      // An implicit cast of a DATE argument reads the session's zone, and has no syntax node.
-      constantMarker.recordStableCall();
-    }
-    Expression call = parameters.inferTypes(ConstantFolder.foldNode(unfolded));
+    Expression call = parameters.inferTypes(Functions.resolve(name, arguments, zone));
     if (name.equals("nullif") && call instanceof Expression.Case choice) {
       // Unlike the NULL of a CASE, this one keeps the modifiers of the other branch.
       declaredConstants.addAll(choice.results());

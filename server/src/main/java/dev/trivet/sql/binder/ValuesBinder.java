@@ -2,7 +2,7 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
-import dev.trivet.expression.resolver.Casts;
+import dev.trivet.expression.Casts;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.PlanNode;
@@ -10,8 +10,8 @@ import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.ast.QueryBody;
 import dev.trivet.sql.ast.SqlExpression;
-import dev.trivet.sql.planner.LogicalPlans;
 import dev.trivet.sql.planner.PlanBuilder;
+import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -54,7 +54,7 @@ final class ValuesBinder {
     if (rows.stream().flatMap(List::stream).noneMatch(context.getPlans()::containsSubquery)) {
       return Relation.of(new PlanNode.Values(columns, rows));
     }
-    PlanBuilder builder = new PlanBuilder(context.getPlans(), LogicalPlans.SINGLE_ROW);
+    PlanBuilder builder = new PlanBuilder(context.getPlans(), Plans.SINGLE_ROW);
     List<List<Expression>> joined =
         rows.stream().map(row -> row.stream().map(builder::joinSubqueries).toList()).toList();
     return Relation.of(new PlanNode.Expand(builder.getPlan(), columns, joined));

@@ -1,43 +1,46 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.plan.Column;
+import dev.trivet.sql.parser.TableReferences;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds how a change of the relation {@code key} affects {@code view}, which is stored as text and
- * reads it.
+ * Finds how a change of {@code table} affects {@code view}, which is stored as text and reads it.
  */
 public record ViewAnalyzer(
-    CatalogSnapshot snapshot, SessionContext session, View view, String key) {
+    CatalogSnapshot snapshot, SessionContext session, View view, Table table) {
+  /** Returns the view's text for the table's new name. */
+  public String renameTable(String newName) {
+    BindContext context = createContext();
+    Relation _ = new RelationBinder(context).bindView(view);
+    return TableReferences.renameTable(
+        view.sql(), context.getRelationPositions(view, table.name()), newName);
+  }
 
   /**
    * Returns whether the view has the same plan if the column gets {@code newName}, or is dropped
    * for null.
    */
   public boolean isUnaffected(int columnIndex, @Nullable String newName) {
-    BindContext original = createContext();
-    Relation before = new RelationBinder(original).bindView(view);
+    Relation before = new RelationBinder(createContext()).bindView(view);
     BindContext context = createContext();
     context.setTableEditor(
         (read, rows) ->
-            read.name().equals(key)
+            read.id() == table.id()
                     && context.findCurrentView().equals(Optional.of(view))
                     && columnIndex < rows.columns().size()
                 ? editColumn(rows, columnIndex, newName)
                 : rows);
     try {
-      return before.equals(new RelationBinder(context).bindView(view))
-          && original
-              .getPlans()
-              .getRecursiveTables()
-              .equals(context.getPlans().getRecursiveTables());
+      return before.equals(new RelationBinder(context).bindView(view));
     } catch (TrivetException _) {
       Futures.checkInterrupted();
       return false;
@@ -57,8 +60,6 @@ public record ViewAnalyzer(
   }
 
   private BindContext createContext() {
-    BindContext context = new BindContext(snapshot, session, Parameters.ofValues(List.of()), false);
-    context.omitSystemRows();
-    return context;
+    return new BindContext(snapshot, session, Parameters.ofValues(List.of()), false);
   }
 }

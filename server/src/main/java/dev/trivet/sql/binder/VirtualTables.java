@@ -8,9 +8,7 @@ import java.util.function.Supplier;
 
 /** The system tables, whose rows the coordinator computes, and the functions that read them. */
 public interface VirtualTables {
-  String CATALOG_SCHEMA = "pg_catalog";
-  List<String> SCHEMAS = List.of(CATALOG_SCHEMA, "information_schema", "system");
-
+  /** Returns a table outside schema {@code public}. Unqualified names try {@code pg_catalog}. */
   Optional<VirtualTable> findTable(String schema, String name);
 
   /**

@@ -4,9 +4,9 @@ import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Interval;
 import dev.trivet.columnar.SqlState;
-import dev.trivet.expression.resolver.Casts;
-import dev.trivet.expression.resolver.ConstantFolder;
-import dev.trivet.expression.value.Constants;
+import dev.trivet.expression.Casts;
+import dev.trivet.expression.ConstantFolder;
+import dev.trivet.expression.Constants;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.WindowCall.Bound;
@@ -22,7 +22,7 @@ import dev.trivet.sql.binder.BlockCalls.BoundCall;
 import dev.trivet.sql.binder.BlockCalls.BoundWindowCall;
 import dev.trivet.sql.binder.BlockCalls.OrderKey;
 import dev.trivet.sql.binder.BlockCalls.WindowKeys;
-import dev.trivet.sql.planner.LogicalPlans;
+import dev.trivet.sql.planner.Plans;
 import java.time.ZoneOffset;
 import java.util.List;
 
@@ -47,7 +47,7 @@ final class WindowBinder {
     List<OrderKey> order = new CallBinder(context, expressions).bindOrder(window.order());
     Frame frame =
         window.frame() == null
-            ? LogicalPlans.DEFAULT_FRAME
+            ? Plans.DEFAULT_FRAME
             : bindFrame(window.frame(), order, window.position());
     return new BoundWindowCall(call, new WindowKeys(partitionKeys, order), frame);
   }
@@ -97,21 +97,13 @@ final class WindowBinder {
     if (frame.unit() == FrameUnit.GROUPS && order.isEmpty()) {
       throw createError("GROUPS mode requires an ORDER BY clause", position);
     }
-    // A NULL offset is reported before a negative one.
-    List<Bound> bounds =
-        List.of(
-            bindBound(frame.unit(), frame.start(), "starting", order),
-            bindBound(frame.unit(), frame.end(), "ending", order));
-    for (Bound bound : bounds) {
-      if (bound.offset() != null && context.getParameters().hasValues()) {
-        checkOffset(frame.unit(), bound.offset(), order, position);
-      }
-    }
-    return new Frame(frame.unit(), bounds.getFirst(), bounds.getLast());
+    return new Frame(
+        frame.unit(),
+        bindBound(frame.unit(), frame.start(), order),
+        bindBound(frame.unit(), frame.end(), order));
   }
 
-  private Bound bindBound(
-      FrameUnit unit, FrameBound bound, String boundName, List<OrderKey> order) {
+  private Bound bindBound(FrameUnit unit, FrameBound bound, List<OrderKey> order) {
     SqlExpression syntax = bound.offset();
     if (syntax == null) {
       return new Bound(bound.kind(), null);
@@ -130,15 +122,8 @@ final class WindowBinder {
             position);
     if (offset.isNull() && context.getParameters().hasValues()) {
       throw new SqlException(
-          SqlState.NULL_VALUE_NOT_ALLOWED,
-          "frame " + boundName + " offset must not be null",
-          position);
+          SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null", position);
     }
-    return new Bound(bound.kind(), offset);
-  }
-
-  private void checkOffset(FrameUnit unit, Constant offset, List<OrderKey> order, int position) {
-    Typing typing = context.getTyping();
     Expression isNegative =
         typing.resolveCall("<", offset, typing.resolveCall("-", offset, offset));
     if (isFloatValue(offset, "Infinity")) {
@@ -150,9 +135,10 @@ final class WindowBinder {
           "invalid preceding or following size in window function",
           position);
     }
-    if (unit == FrameUnit.RANGE) {
+    if (unit == FrameUnit.RANGE && !offset.isNull()) {
       checkIndependentOfTimeZone(order.getFirst().expression().type(), offset, position);
     }
+    return new Bound(bound.kind(), offset);
   }
 
   private boolean isFloatValue(Constant offset, String value) {

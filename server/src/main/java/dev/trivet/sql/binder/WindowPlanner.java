@@ -1,18 +1,15 @@
 package dev.trivet.sql.binder;
 
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.SetFunction;
 import dev.trivet.plan.SortKey;
 import dev.trivet.plan.WindowCall;
-import dev.trivet.plan.WindowKind;
 import dev.trivet.sql.binder.BlockCalls.BoundCall;
 import dev.trivet.sql.binder.BlockCalls.BoundWindowCall;
 import dev.trivet.sql.binder.BlockCalls.OrderKey;
-import dev.trivet.sql.planner.LogicalPlans;
 import dev.trivet.sql.planner.PlanBuilder;
+import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,20 +20,21 @@ import java.util.function.UnaryOperator;
 
 /** Adds a block's window calls to its plan, with one node for each partitioning and order. */
 final class WindowPlanner {
-  private static final Set<SetFunction> POSITIONAL_FUNCTIONS =
-      Set.of(WindowKind.ROW_NUMBER, WindowKind.NTILE, WindowKind.LAG, WindowKind.LEAD);
-  private static final Set<SetFunction> PEER_FUNCTIONS =
-      Set.of(WindowKind.RANK, WindowKind.DENSE_RANK, WindowKind.PERCENT_RANK, WindowKind.CUME_DIST);
-  private static final Set<SetFunction> FRAME_ORDER_FUNCTIONS =
-      Set.of(
-          WindowKind.FIRST_VALUE,
-          WindowKind.LAST_VALUE,
-          WindowKind.NTH_VALUE,
-          AggregateKind.STRING_AGG);
+  private static final Set<String> POSITIONAL_FUNCTIONS =
+      Set.of("row_number", "ntile", "lag", "lead");
+  private static final Set<String> PEER_FUNCTIONS =
+      Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
+  private static final Set<String> FRAME_ORDER_FUNCTIONS =
+      Set.of("first_value", "last_value", "nth_value", "string_agg");
+  private static final WindowCall.Frame WHOLE_PARTITION =
+      new WindowCall.Frame(
+          WindowCall.FrameUnit.ROWS,
+          new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, null),
+          new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_FOLLOWING, null));
 
   private WindowPlanner() {}
 
-  private record Ordering(List<Column> partitionKeys, List<SortKey> order, int tieKeyCount) {}
+  private record Ordering(List<Column> partitionKeys, List<SortKey> order) {}
 
   /** A call whose result depends on the order among peers sees them in {@code inputOrder}. */
   static void addWindows(
@@ -50,26 +48,14 @@ final class WindowPlanner {
     Map<Ordering, List<WindowCall>> windows = new LinkedHashMap<>();
     calls.forEach(
         (call, output) -> {
-          SetFunction function = call.call().function();
-          WindowCall.Frame frame = call.frame();
+          WindowCall.Frame frame =
+              !inputOrder.isEmpty() && canUseWholePartition(call) ? WHOLE_PARTITION : call.frame();
+          WindowCall planned = createCall(call.call(), frame, output, columns);
           List<SortKey> order = OrderKey.toSortKeys(call.keys().order(), columns);
-          boolean ignoresPeers = ignoresPeers(function, frame);
-          List<SortKey> refined =
-              ignoresPeers || FRAME_ORDER_FUNCTIONS.contains(function)
-                  ? LogicalPlans.refineOrder(order, inputOrder)
-                  : order;
           Ordering ordering =
               new Ordering(
                   call.keys().partitionKeys().stream().map(columns).distinct().toList(),
-                  refined,
-                  ignoresPeers ? 0 : refined.size() - order.size());
-          WindowCall planned =
-              createCall(
-                  call.call(),
-                  new WindowCall.Frame(
-                      frame.unit(), frame.start(), frame.end(), ordering.tieKeyCount()),
-                  output,
-                  columns);
+                  dependsOnPosition(planned) ? Plans.refineOrder(order, inputOrder) : order);
           windows.computeIfAbsent(ordering, _ -> new ArrayList<>()).add(planned);
         });
     windows.forEach(
@@ -79,10 +65,27 @@ final class WindowPlanner {
                     builder.getPlan(), ordering.partitionKeys(), ordering.order(), windowCalls)));
   }
 
-  /** Returns whether a call reads the positions of rows, and not their groups of peers. */
-  private static boolean ignoresPeers(SetFunction function, WindowCall.Frame frame) {
-    return POSITIONAL_FUNCTIONS.contains(function)
-        || (frame.unit() == WindowCall.FrameUnit.ROWS && !PEER_FUNCTIONS.contains(function));
+  /**
+   * Returns whether an order-sensitive call has the same result with a frame that ignores peers.
+   */
+  private static boolean canUseWholePartition(BoundWindowCall call) {
+    String function = call.call().function();
+    WindowCall.Frame frame = call.frame();
+    return FRAME_ORDER_FUNCTIONS.contains(function)
+        && frame.unit() != WindowCall.FrameUnit.ROWS
+        && (call.keys().order().isEmpty()
+            || (frame.start().equals(WHOLE_PARTITION.start())
+                && frame.end().equals(WHOLE_PARTITION.end()))
+            || (function.equals("first_value") && frame.equals(Plans.DEFAULT_FRAME)));
+  }
+
+  /**
+   * More sort keys split groups of peers, so only a call that ignores those groups can take them.
+   */
+  private static boolean dependsOnPosition(WindowCall call) {
+    return POSITIONAL_FUNCTIONS.contains(call.function())
+        || (call.frame().unit() == WindowCall.FrameUnit.ROWS
+            && !PEER_FUNCTIONS.contains(call.function()));
   }
 
   private static WindowCall createCall(

@@ -9,8 +9,8 @@ import dev.trivet.sql.ast.Alteration;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.PostgresParser.AlterTableContext;
-import dev.trivet.sql.parser.PostgresParser.AlterationContext;
 import dev.trivet.sql.parser.PostgresParser.AssignmentContext;
+import dev.trivet.sql.parser.PostgresParser.ColumnChangeContext;
 import dev.trivet.sql.parser.PostgresParser.QueryContext;
 import dev.trivet.sql.parser.PostgresParser.RenamingContext;
 import dev.trivet.sql.parser.PostgresParser.RowChangeContext;
@@ -38,20 +38,12 @@ final class ChangeStatementBuilder {
   }
 
   static Statement buildAlterTable(AlterTableContext alter) {
-    List<Alteration> alterations;
-    if (alter.renaming() != null) {
-      alterations = List.of(buildRenaming(alter.renaming()));
-    } else if (alter.identifier() != null) {
-      alterations = List.of(new Alteration.SetSchema(Tokens.getTruncatedName(alter.identifier())));
-    } else {
-      alterations =
-          alter.alteration().stream().map(ChangeStatementBuilder::buildAlteration).toList();
-    }
     return new Statement.AlterTable(
         getQualifiedName(alter.qualifiedName()),
-        alter.view != null,
         alter.ifExists() != null,
-        alterations);
+        alter.renaming() == null
+            ? alter.columnChange().stream().map(ChangeStatementBuilder::buildColumnChange).toList()
+            : List.of(buildRenaming(alter.renaming())));
   }
 
   private static Stream<Statement.Assignment> buildAssignments(
@@ -75,10 +67,7 @@ final class ChangeStatementBuilder {
         .mapToObj(index -> new Statement.Assignment(names.get(index), row.fields().get(index)));
   }
 
-  private static Alteration buildAlteration(AlterationContext change) {
-    if (change.roleName() != null) {
-      return new Alteration.SetOwner(AccessStatementBuilder.buildRole(change.roleName()));
-    }
+  private static Alteration buildColumnChange(ColumnChangeContext change) {
     return change.columnDefinition() == null
         ? new Alteration.DropColumn(
             getName(change.identifier()), change.ifExists() != null, change.cascade != null)

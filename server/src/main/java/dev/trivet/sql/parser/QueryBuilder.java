@@ -69,17 +69,9 @@ final class QueryBuilder {
   }
 
   List<Query.CommonTable> buildCommonTables(QueryContext query) {
-    PostgresParser.WithClauseContext clause = query.withClause();
-    if (clause == null) {
-      return List.of();
-    }
-    if (clause.recursive == null) {
-      return clause.commonTable().stream().map(table -> buildCommonTable(table, false)).toList();
-    }
-    RecursiveClause references = new RecursiveClause(clause);
-    return references.sortTables().stream()
-        .map(table -> buildCommonTable(table, references.checkRecursion(table)))
-        .toList();
+    return query.withClause() == null
+        ? List.of()
+        : query.withClause().commonTable().stream().map(this::buildCommonTable).toList();
   }
 
   Query buildQuery(QueryContext query) {
@@ -149,12 +141,11 @@ final class QueryBuilder {
         outer.withTies() || inner.withTies());
   }
 
-  private Query.CommonTable buildCommonTable(CommonTableContext table, boolean recursive) {
+  private Query.CommonTable buildCommonTable(CommonTableContext table) {
     return new Query.CommonTable(
         Tokens.getTruncatedName(table.identifier()),
         getNames(table.nameList()),
         buildQuery(table.query()),
-        recursive,
         getPosition(table));
   }
 
@@ -213,7 +204,7 @@ final class QueryBuilder {
         && hasAll(first) == hasAll(second);
   }
 
-  static boolean hasAll(ParserRuleContext operator) {
+  private static boolean hasAll(ParserRuleContext operator) {
     QuantifierContext quantifier = operator.getRuleContext(QuantifierContext.class, 0);
     return quantifier != null && quantifier.all != null;
   }

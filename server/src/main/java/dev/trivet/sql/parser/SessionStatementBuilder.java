@@ -128,7 +128,6 @@ final class SessionStatementBuilder {
     String value =
         set.optionValue().stream()
             .map(StatementBuilder::getOptionValue)
-            .map(item -> name.equals("search_path") ? Identifiers.quoteName(item) : item)
             .collect(Collectors.joining(", "));
     boolean isDefault =
         set.optionValue().isEmpty() || (name.equals("timezone") && value.equals("local"));

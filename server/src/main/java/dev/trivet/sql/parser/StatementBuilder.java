@@ -13,7 +13,6 @@ import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.LiteralKind;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.ast.Statement.DistributionKind;
-import dev.trivet.sql.parser.PostgresParser.AccessContext;
 import dev.trivet.sql.parser.PostgresParser.AlterTableContext;
 import dev.trivet.sql.parser.PostgresParser.AnalyzeContext;
 import dev.trivet.sql.parser.PostgresParser.ColumnDefinitionContext;
@@ -28,12 +27,10 @@ import dev.trivet.sql.parser.PostgresParser.DropRelationContext;
 import dev.trivet.sql.parser.PostgresParser.ExplainContext;
 import dev.trivet.sql.parser.PostgresParser.InsertContext;
 import dev.trivet.sql.parser.PostgresParser.LegacyCopyOptionContext;
-import dev.trivet.sql.parser.PostgresParser.OnCommitContext;
 import dev.trivet.sql.parser.PostgresParser.OptionContext;
 import dev.trivet.sql.parser.PostgresParser.OptionListContext;
 import dev.trivet.sql.parser.PostgresParser.OptionValueContext;
 import dev.trivet.sql.parser.PostgresParser.PlacementContext;
-import dev.trivet.sql.parser.PostgresParser.QualifiedNameContext;
 import dev.trivet.sql.parser.PostgresParser.QualifiedNamesContext;
 import dev.trivet.sql.parser.PostgresParser.QueryContext;
 import dev.trivet.sql.parser.PostgresParser.SelectStatementContext;
@@ -62,8 +59,6 @@ final class StatementBuilder {
     return switch (context) {
       case SelectStatementContext change when change.query().rowChange() != null ->
           ChangeStatementBuilder.buildRowChange(change.query());
-      case AccessContext access ->
-          new Statement.Access(AccessStatementBuilder.buildCommand(access.accessStatement()));
       case AlterTableContext alter -> ChangeStatementBuilder.buildAlterTable(alter);
       case SelectStatementContext select -> new Statement.Select(buildQuery(select.query()));
       case InsertContext insert ->
@@ -73,15 +68,14 @@ final class StatementBuilder {
               buildQuery(insert.query()));
       case CreateTableContext create ->
           new Statement.CreateTable(
-              getNewName(create.qualifiedName(), create.temporary() != null),
+              getQualifiedName(create.qualifiedName()),
               create.ifNotExists() != null,
               create.tableElement().stream().map(StatementBuilder::buildElement).toList(),
-              buildPlacement(create.placement()),
-              dropsOnCommit(create.onCommit()));
+              buildPlacement(create.placement()));
       case CreateTableAsContext create -> buildCreateTableAs(create);
       case CreateViewContext create ->
           new Statement.CreateView(
-              getNewName(create.qualifiedName(), create.temporary() != null),
+              getQualifiedName(create.qualifiedName()),
               create.replace != null,
               getNames(create.nameList()),
               buildQuery(create.query()),
@@ -132,21 +126,11 @@ final class StatementBuilder {
       throw Tokens.createSyntaxError(create.after.getStart());
     }
     return new Statement.CreateTableAs(
-        getNewName(create.qualifiedName(), create.temporary() != null),
+        getQualifiedName(create.qualifiedName()),
         create.ifNotExists() != null,
         getNames(create.nameList()),
         query,
-        buildPlacement(create.before.getChildCount() > 0 ? create.before : create.after),
-        dropsOnCommit(create.onCommit()));
-  }
-
-  private static QualifiedName getNewName(QualifiedNameContext identifier, boolean isTemporary) {
-    QualifiedName name = getQualifiedName(identifier);
-    return isTemporary ? name.toTemporary() : name;
-  }
-
-  private static boolean dropsOnCommit(@Nullable OnCommitContext action) {
-    return action != null && action.drop != null;
+        buildPlacement(create.before.getChildCount() > 0 ? create.before : create.after));
   }
 
   private static Statement.TableElement buildElement(TableElementContext element) {
@@ -179,7 +163,7 @@ final class StatementBuilder {
         : new Statement.DropTable(names, drop.ifExists() != null, drop.cascade != null);
   }
 
-  static List<QualifiedName> getQualifiedNames(@Nullable QualifiedNamesContext names) {
+  private static List<QualifiedName> getQualifiedNames(@Nullable QualifiedNamesContext names) {
     return names == null
         ? List.of()
         : names.qualifiedName().stream().map(Tokens::getQualifiedName).toList();

@@ -54,8 +54,19 @@ final class Tokens {
         .collect(Collectors.joining(" "));
   }
 
+  /** Returns an identifier without its quotes, or with its ASCII letters in lower case. */
   static String getName(ParserRuleContext identifier) {
-    return Identifiers.decodeName(identifier.getStart().getText());
+    String text = identifier.getStart().getText();
+    if (identifier.getStart().getType() == PostgresLexer.QUOTED_IDENTIFIER) {
+      return text.substring(1, text.length() - 1).replace("\"\"", "\"");
+    }
+    char[] characters = text.toCharArray();
+    for (int index = 0; index < characters.length; index++) {
+      if (characters[index] >= 'A' && characters[index] <= 'Z') {
+        characters[index] = Character.toLowerCase(characters[index]);
+      }
+    }
+    return new String(characters);
   }
 
   /** For a name that the catalog does not store. The binder truncates the others. */
@@ -80,8 +91,15 @@ final class Tokens {
     return getNames(name.getRuleContexts(ParserRuleContext.class));
   }
 
+  /** A cluster has one database, so a three-part name's first part says nothing. */
   static QualifiedName getQualifiedName(QualifiedNameContext name) {
-    return QualifiedName.of(getNameParts(name), getPosition(name));
+    List<String> parts = getNameParts(name);
+    if (parts.size() > 3 || (parts.size() == 3 && !parts.getFirst().equals("trivet"))) {
+      throw SqlException.unsupported(
+          "cross-database reference " + String.join(".", parts), getPosition(name));
+    }
+    String schema = parts.size() == 1 ? null : parts.get(parts.size() - 2);
+    return new QualifiedName(schema, parts.getLast(), getPosition(name));
   }
 
   static int getInteger(TerminalNode number) {

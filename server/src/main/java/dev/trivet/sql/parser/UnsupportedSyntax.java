@@ -22,12 +22,12 @@ final class UnsupportedSyntax {
           + "|EVENT TRIGGER|EXTENSION|FOREIGN \\w+|FUNCTION|GROUP|LANGUAGE|MATERIALIZED VIEW"
           + "|OPERATOR|OWNED|POLICY|PROCEDURE|PUBLICATION|RECURSIVE VIEW|ROUTINE|RULE|SCHEMA"
           + "|SEQUENCE|SERVER|STATISTICS|SUBSCRIPTION|SYSTEM|TABLESPACE|TEXT SEARCH|TRIGGER|TYPE"
-          + "|(?:UNIQUE )?INDEX|UNLOGGED \\w+|TEMP(?:ORARY)? (?:SEQUENCE|RECURSIVE VIEW)";
+          + "|(?:UNIQUE )?INDEX|(?:GLOBAL |LOCAL )?(?:TEMP|TEMPORARY|UNLOGGED) \\w+";
 
   /** Matches from the first token of a statement. Group 1 is the feature's name. */
   private static final Pattern STATEMENT =
       Pattern.compile(
-          "(?:EXPLAIN (?:ANALYZE )?)?(MERGE|COMMENT|DO|LISTEN|NOTIFY|LOCK"
+          "(?:EXPLAIN (?:ANALYZE )?)?(MERGE|GRANT|REVOKE|COMMENT|DO|LISTEN|NOTIFY|LOCK"
               + "|LOAD|CHECKPOINT|CLUSTER|REINDEX|REFRESH|REASSIGN|IMPORT|SECURITY LABEL"
               + "|SET CONSTRAINTS|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) (?:PREPARED|AND CHAIN)"
               + "|FETCH (?:PRIOR|FIRST|LAST|ABSOLUTE|RELATIVE|BACKWARD)"
@@ -38,14 +38,13 @@ final class UnsupportedSyntax {
   /** Matches from the rejected token or one shortly before it. Group 1 is the feature's name. */
   private static final Pattern CLAUSE =
       Pattern.compile(
-          "(TABLESAMPLE|RETURNING|ON CONFLICT|OVERLAPS|VARIADIC|DEFAULT VALUES"
-              + "|CURRENT OF|SEARCH (?:DEPTH|BREADTH) FIRST|CYCLE"
+          "(WITH RECURSIVE|TABLESAMPLE|RETURNING|ON CONFLICT|OVERLAPS|VARIADIC|DEFAULT VALUES"
+              + "|CURRENT OF"
               + "|FOR (?:UPDATE|SHARE|NO KEY UPDATE|KEY SHARE)|PRIMARY KEY|FOREIGN KEY|REFERENCES"
-              + "|UNIQUE|CHECK|CONSTRAINT|GENERATED|INHERITS|ON COMMIT DELETE ROWS|TABLESPACE|OVERRIDING"
+              + "|UNIQUE|CHECK|CONSTRAINT|GENERATED|INHERITS|ON COMMIT|TABLESPACE|OVERRIDING"
               + "|PARTITION (?:OF|BY (?:RANGE|LIST|HASH))|EXCLUDE (?:CURRENT ROW|GROUP|TIES|NO OTHERS)"
               + "|ROWS FROM|(?:FROM|TO) PROGRAM|SCROLL|WITH (?:CASCADED |LOCAL )?CHECK OPTION"
-              + "|IS (?:NOT )?(?:NORMALIZED|DOCUMENT)|BIT VARYING|VALID UNTIL|CONNECTION LIMIT"
-              + "|(?:GRANT|ADMIN) OPTION|GRANTED BY|ON (?:ALL )?(?:SEQUENCE|FUNCTION|ROUTINE|TYPE)S?)\\b.*",
+              + "|IS (?:NOT )?(?:NORMALIZED|DOCUMENT)|BIT VARYING|VALID UNTIL|CONNECTION LIMIT)\\b.*",
           Pattern.DOTALL);
 
   private UnsupportedSyntax() {}
@@ -74,7 +73,7 @@ final class UnsupportedSyntax {
       return Optional.of("a B'', X'' or U&'' constant");
     }
     boolean altersTable = opening.startsWith("ALTER TABLE");
-    boolean definesTable = altersTable || opening.matches("CREATE (\\w+ )*TABLE .*");
+    boolean definesTable = altersTable || opening.startsWith("CREATE TABLE");
     boolean hasWith = opening.startsWith("WITH");
     return Optional.ofNullable(
         switch (Tokens.getKeyword(offending)) {
@@ -86,6 +85,7 @@ final class UnsupportedSyntax {
               "disable",
               "enable",
               "inherit",
+              "owner",
               "replica",
               "reset",
               "set",
@@ -98,7 +98,6 @@ final class UnsupportedSyntax {
           case "insert" -> hasWith ? "WITH in a data-modifying statement" : null;
           case "using" -> opening.startsWith("SELECT") ? "ORDER BY USING" : null;
           case "where" -> opening.startsWith("COPY") ? "COPY with WHERE" : null;
-          case "(" -> opening.matches("(GRANT|REVOKE) .*") ? "a privilege on columns" : null;
           case ":" -> opening.startsWith("SELECT") ? "an array slice" : null;
           default -> null;
         });

@@ -68,13 +68,6 @@ public final class ColumnRenamer {
           new PlanNode.Filter(input, renameExpression(filter.predicate()));
       case PlanNode.Project project ->
           new PlanNode.Project(input, outputs, renameExpressions(project.expressions()));
-      case PlanNode.Series series ->
-          new PlanNode.Series(
-              input,
-              renameExpressions(series.arguments()),
-              series.zoneId(),
-              mapping.apply(series.value()),
-              mapping.apply(series.ordinal()));
       case PlanNode.Expand expand ->
           new PlanNode.Expand(input, outputs, renameRows(expand.projections()));
       case PlanNode.Aggregate aggregate ->

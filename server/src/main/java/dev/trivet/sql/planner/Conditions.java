@@ -1,14 +1,10 @@
 package dev.trivet.sql.planner;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.expression.resolver.Functions;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.Intrinsic;
-import dev.trivet.plan.ScalarFunction;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -16,16 +12,12 @@ import java.util.stream.IntStream;
 public final class Conditions {
   private Conditions() {}
 
-  public static Expression compare(ScalarFunction operator, Expression left, Expression right) {
+  public static Expression compare(String operator, Expression left, Expression right) {
     return new Call(operator, List.of(left, right), DataType.BOOLEAN);
   }
 
-  public static Expression isEqual(Expression left, Expression right) {
-    return compare(Intrinsic.EQUAL, left, right);
-  }
-
   public static Expression isNotDistinct(Expression left, Expression right) {
-    return compare(Intrinsic.IS_NOT_DISTINCT_FROM, left, right);
+    return compare("is_not_distinct_from", left, right);
   }
 
   /** Returns whether two lists are equal by position, with NULL equal to NULL. */
@@ -37,33 +29,11 @@ public final class Conditions {
   }
 
   public static Expression isNull(Expression operand) {
-    return new Call(Intrinsic.IS_NULL, List.of(operand), DataType.BOOLEAN);
-  }
-
-  public static Expression isNotNull(Expression operand) {
-    return negate(isNull(operand));
-  }
-
-  static Expression isPositive(Expression count) {
-    return compare(Intrinsic.GREATER, count, Constant.ofLong(DataType.BIGINT, 0));
-  }
-
-  /** Returns {@code value}, but first raises any error of {@code operands}. */
-  public static Expression evaluateAfter(List<Expression> operands, Expression value) {
-    List<Expression> fallible = operands.stream().filter(ErrorDeferral::isDeferrable).toList();
-    return fallible.isEmpty() ? value : retainOperands(fallible, value);
-  }
-
-  /** Returns {@code value} in a form that evaluates all of {@code operands}. */
-  public static Expression retainOperands(List<Expression> operands, Expression value) {
-    Expression nullCount = Functions.resolve("num_nulls", operands);
-    return nullUnless(
-        compare(Intrinsic.GREATER_OR_EQUAL, nullCount, Constant.ofLong(DataType.INTEGER, 0)),
-        value);
+    return new Call("is_null", List.of(operand), DataType.BOOLEAN);
   }
 
   public static Expression negate(Expression operand) {
-    return new Call(Intrinsic.NOT, List.of(operand), DataType.BOOLEAN);
+    return new Call("not", List.of(operand), DataType.BOOLEAN);
   }
 
   public static Expression combineDisjuncts(List<Expression> disjuncts) {
@@ -81,7 +51,7 @@ public final class Conditions {
 
   /** Returns an aggregate's value after an outer join, where no match stands for no input rows. */
   static Expression fillEmptyGroup(AggregateCall call, Expression value) {
-    return call.function() == AggregateKind.COUNT || call.function() == AggregateKind.REGR_COUNT
+    return call.function().equals("count") || call.function().equals("regr_count")
         ? new Expression.Coalesce(List.of(value, Constant.ofLong(DataType.BIGINT, 0)))
         : value;
   }

@@ -31,7 +31,7 @@ record Decorrelated(
    */
   Expression getConditionWith(Expression condition) {
     return Expressions.combineConjuncts(
-        LogicalPlans.concatenate(predicates, Expressions.splitConjuncts(condition)));
+        Plans.concatenate(predicates, Expressions.splitConjuncts(condition)));
   }
 
   Decorrelated withPlan(PlanNode newPlan) {

@@ -1,13 +1,12 @@
 package dev.trivet.sql.planner;
 
-import dev.trivet.expression.resolver.Functions;
+import dev.trivet.expression.Functions;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.WindowKind;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -66,9 +65,8 @@ final class Decorrelator {
   private List<Column> addRowIdentity(Set<Column> correlated) {
     List<Column> columns = addGuardColumns(correlated);
     List<Column> keys = createExactKey(columns).stream().map(outer::addColumn).toList();
-    outer.setPlan(
-        LogicalPlans.rank(context, outer.getPlan(), WindowKind.ROW_NUMBER, keys, List.of()));
-    return LogicalPlans.concatenate(columns, List.of(outer.getPlan().outputs().getLast()));
+    outer.setPlan(Plans.rank(context, outer.getPlan(), "row_number", keys, List.of()));
+    return Plans.concatenate(columns, List.of(outer.getPlan().outputs().getLast()));
   }
 
   private List<Column> addGuardColumns(Collection<Column> columns) {
@@ -84,7 +82,7 @@ final class Decorrelator {
    * distinguish: 1.0 and 1.00, 0 and -0, or 1 month and 30 days.
    */
   private static List<Expression> createExactKey(List<Column> columns) {
-    return LogicalPlans.concatenate(
+    return Plans.concatenate(
         columns,
         columns.stream()
             .filter(column -> !column.type().isCanonical())
@@ -107,7 +105,7 @@ final class Decorrelator {
         correlated.isEmpty()
             ? List.of(builder.addColumn(Constant.TRUE))
             : outerKey.stream().map(builder::addColumn).toList();
-    PlanNode domain = LogicalPlans.distinct(builder.getPlan(), keys);
+    PlanNode domain = Plans.distinct(builder.getPlan(), keys);
     return new DomainPushDown(context, correlated, () -> context.copy(domain).plan(), guardsErrors)
         .decorrelate(plan, outerKey);
   }
@@ -131,8 +129,7 @@ final class Decorrelator {
         Stream.concat(needed.stream(), Expressions.findColumns(join.residual()).stream())
             .filter(input.outputs()::contains)
             .toList();
-    return LogicalPlans.rejoin(
-        join, findDomainSource(input, leftColumns), join.right(), join.residual());
+    return Plans.rejoin(join, findDomainSource(input, leftColumns), join.right(), join.residual());
   }
 
   private static boolean keepsInputRows(PlanNode plan) {

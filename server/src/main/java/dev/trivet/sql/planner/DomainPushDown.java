@@ -1,8 +1,8 @@
 package dev.trivet.sql.planner;
 
-import static dev.trivet.sql.planner.LogicalPlans.concatenate;
+import static dev.trivet.sql.planner.Plans.concatenate;
 
-import dev.trivet.expression.evaluator.ExpressionProperties;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -10,7 +10,6 @@ import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.WindowKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -63,14 +62,14 @@ final class DomainPushDown {
     if (!isDependent(plan)) {
       PlanNode domain = domains.get();
       return new Pushed(
-          plan.equals(LogicalPlans.SINGLE_ROW)
+          plan.equals(Plans.SINGLE_ROW)
               ? domain
-              : LogicalPlans.join(JoinType.INNER, plan, domain, Constant.TRUE),
+              : Plans.join(JoinType.INNER, plan, domain, Constant.TRUE),
           domain.outputs());
     }
     return switch (plan) {
       case PlanNode.Values values ->
-          expand(push(LogicalPlans.SINGLE_ROW), values.outputs(), values.rows());
+          expand(push(Plans.SINGLE_ROW), values.outputs(), values.rows());
       case PlanNode.Union union -> pushIntoUnion(union);
       case PlanNode.Join join -> pushIntoJoin(join);
       case PlanNode.Unary unary -> pushIntoUnary(unary, push(unary.input()));
@@ -99,9 +98,6 @@ final class DomainPushDown {
                   concatenate(project.outputs(), keys),
                   rewriteRow(project.expressions(), keys)),
               keys);
-      case PlanNode.Series series ->
-          new Pushed(
-              series.withInput(plan).mapArguments(argument -> rewrite(argument, keys)), keys);
       case PlanNode.Expand expand -> expand(input, expand.outputs(), expand.projections());
       case PlanNode.Aggregate aggregate when aggregate.keys().isEmpty() ->
           aggregateEachDomainRow(input, aggregate.calls());
@@ -116,9 +112,8 @@ final class DomainPushDown {
                   plan, concatenate(keys, window.partitionKeys()), window.order(), window.calls()),
               keys);
       case PlanNode.Sort sort -> {
-        PlanNode ranked =
-            LogicalPlans.rank(context, plan, WindowKind.ROW_NUMBER, keys, sort.keys());
-        yield new Pushed(LogicalPlans.limitRank(ranked, sort.offset(), sort.limit()), keys);
+        PlanNode ranked = Plans.rank(context, plan, "row_number", keys, sort.keys());
+        yield new Pushed(Plans.limitRank(ranked, sort.offset(), sort.limit()), keys);
       }
       // Each use of a correlated CTE has its own domain, so the uses share no rows.
       case PlanNode.Shared _ -> input;
@@ -174,14 +169,14 @@ final class DomainPushDown {
     }
     PlanNode domain = domains.get();
     PlanNode joined =
-        LogicalPlans.join(
+        Plans.join(
             JoinType.LEFT,
             domain,
             new PlanNode.Aggregate(input.plan(), input.keys(), groupedCalls, false),
             Expressions.combineConjuncts(
                 Conditions.areNotDistinct(domain.outputs(), input.keys())));
     List<Column> outputs = calls.stream().map(AggregateCall::output).toList();
-    return new Pushed(LogicalPlans.extend(joined, outputs, values), domain.outputs());
+    return new Pushed(Plans.extend(joined, outputs, values), domain.outputs());
   }
 
   private Pushed pushIntoUnion(PlanNode.Union union) {
@@ -190,7 +185,7 @@ final class DomainPushDown {
     for (PlanNode child : union.children()) {
       Pushed pushed = push(child);
       childKeys = pushed.keys();
-      children.add(LogicalPlans.select(pushed.plan(), concatenate(child.outputs(), childKeys)));
+      children.add(Plans.select(pushed.plan(), concatenate(child.outputs(), childKeys)));
     }
     List<Column> keys = context.allocateLike(childKeys);
     return new Pushed(new PlanNode.Union(children, concatenate(union.outputs(), keys)), keys);
@@ -203,14 +198,12 @@ final class DomainPushDown {
     if (!needsRight) {
       Pushed left = push(join.left());
       Expression condition = rewrite(join.residual(), left.keys());
-      return new Pushed(
-          LogicalPlans.rejoin(join, left.plan(), join.right(), condition), left.keys());
+      return new Pushed(Plans.rejoin(join, left.plan(), join.right(), condition), left.keys());
     }
     Pushed right = push(join.right());
     Expression condition = rewrite(join.residual(), right.keys());
     if ((type == JoinType.INNER || type == JoinType.RIGHT) && !isDependent(join.left())) {
-      return new Pushed(
-          LogicalPlans.rejoin(join, join.left(), right.plan(), condition), right.keys());
+      return new Pushed(Plans.rejoin(join, join.left(), right.plan(), condition), right.keys());
     }
     Pushed left = push(join.left());
     List<Expression> conjuncts =
@@ -218,8 +211,7 @@ final class DomainPushDown {
             Conditions.areNotDistinct(left.keys(), right.keys()),
             Expressions.splitConjuncts(condition));
     PlanNode joined =
-        LogicalPlans.rejoin(
-            join, left.plan(), right.plan(), Expressions.combineConjuncts(conjuncts));
+        Plans.rejoin(join, left.plan(), right.plan(), Expressions.combineConjuncts(conjuncts));
     return type == JoinType.FULL
         ? mergeKeys(joined, left.keys(), right.keys())
         : new Pushed(joined, type == JoinType.RIGHT ? right.keys() : left.keys());
@@ -233,7 +225,7 @@ final class DomainPushDown {
                 index ->
                     new Expression.Coalesce(List.of(leftKeys.get(index), rightKeys.get(index))))
             .toList();
-    return new Pushed(LogicalPlans.extend(joined, keys, values), keys);
+    return new Pushed(Plans.extend(joined, keys, values), keys);
   }
 
   /** Returns {@code row} in terms of {@code keys}, followed by them. */

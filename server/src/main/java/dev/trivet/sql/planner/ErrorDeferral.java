@@ -1,11 +1,9 @@
 package dev.trivet.sql.planner;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.expression.evaluator.ErrorCalls;
-import dev.trivet.expression.evaluator.ExpressionProperties;
-import dev.trivet.expression.resolver.ConstantFolder;
-import dev.trivet.expression.resolver.Functions;
-import dev.trivet.io.scheduling.TimeSlice;
+import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.expression.Functions;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -38,23 +36,17 @@ public final class ErrorDeferral {
 
   private ErrorDeferral(PlanContext context, PlanNode root) {
     this.context = context;
-    for (PlanNode node : LogicalPlans.listNodes(root)) {
+    for (PlanNode node : Plans.listNodes(root)) {
       if (node instanceof PlanNode.Shared shared) {
         sharedUseCounts.merge(shared.id(), 1, Integer::sum);
       }
-    }
-    for (RecursiveTable table : context.getRecursiveTables()) {
-      table
-          .findUnrepeatableInputs()
-          .forEach(shared -> sharedUseCounts.merge(shared.id(), 1, Integer::sum));
     }
   }
 
   /** Returns whether {@code root} can fail before it computes the columns of its result rows. */
   public static boolean isApplicable(PlanNode root) {
     PlanNode rows = root instanceof PlanNode.Project project ? project.input() : root;
-    return !(rows instanceof PlanNode.Leaf)
-        && (PlanProperties.canFail(rows) || PlanProperties.findInvalidConstant(root).isPresent());
+    return !(rows instanceof PlanNode.Leaf) && PlanProperties.canFail(rows);
   }
 
   public static PlanNode deferErrors(PlanContext context, PlanNode root) {
@@ -75,9 +67,6 @@ public final class ErrorDeferral {
       case PlanNode.Filter filter -> deferPredicate(deferNode(filter.input()), filter.predicate());
       case PlanNode.Join join -> deferJoin(join);
       case PlanNode.Sort sort -> deferSort(sort);
-      case PlanNode.Window window ->
-          new WindowDeferral(context, window, applyPredicates(deferNode(window.input())))
-              .deferArguments();
       case PlanNode.Shared shared when sharedUseCounts.getOrDefault(shared.id(), 0) == 1 ->
           deferNode(shared.input());
       default -> Decorrelated.of(rewriteInputs(node));
@@ -90,12 +79,14 @@ public final class ErrorDeferral {
           new PlanNode.Union(
               union.children().stream().map(this::rewritePlan).toList(), union.outputs());
       case PlanNode.Shared shared -> new PlanNode.Shared(shared.id(), rewritePlan(shared.input()));
-      case PlanNode.Series series -> series.withInput(rewritePlan(series.input()));
       case PlanNode.Expand expand ->
           new PlanNode.Expand(rewritePlan(expand.input()), expand.outputs(), expand.projections());
       case PlanNode.Aggregate aggregate ->
           new PlanNode.Aggregate(
               rewritePlan(aggregate.input()), aggregate.keys(), aggregate.calls(), false);
+      case PlanNode.Window window ->
+          new PlanNode.Window(
+              rewritePlan(window.input()), window.partitionKeys(), window.order(), window.calls());
       default -> node;
     };
   }
@@ -108,12 +99,9 @@ public final class ErrorDeferral {
                 ? applyPredicates(input)
                 : input,
             project);
-    // A constant moves up too, because folding it may remove an operand that fails.
-    return computeUndeferrable(
+    return computeColumns(
         rows,
-        project.outputs().stream()
-            .filter(column -> !(ConstantFolder.fold(rows.rewrite(column)) instanceof Constant))
-            .toList());
+        project.outputs().stream().filter(column -> !isDeferrable(rows.rewrite(column))).toList());
   }
 
   private Decorrelated deferSort(PlanNode.Sort sort) {
@@ -132,18 +120,7 @@ public final class ErrorDeferral {
     if (type == JoinType.INNER) {
       return deferPredicate(PredicatePullUp.multiply(left, right), join.residual());
     }
-    if (type == JoinType.FULL) {
-      // PostgreSQL folds no constant of an input into the condition of a full join.
-      List<Column> operands = List.copyOf(Expressions.findColumns(join.residual()));
-      left = computeUndeferrable(left, operands);
-      right = computeUndeferrable(right, operands);
-    }
-    Expression condition =
-        preventDerivedKeys(
-            join,
-            ConstantFolder.fold(right.rewrite(left.rewrite(join.residual()))),
-            left.plan(),
-            right.plan());
+    Expression condition = right.rewrite(left.rewrite(join.residual()));
     if (type.keepsUnmatchedRight()) {
       left = prepareNullableInput(left);
     } else if (type == JoinType.SINGLE || ExpressionProperties.canFail(condition)) {
@@ -151,26 +128,7 @@ public final class ErrorDeferral {
     }
     right = prepareNullableInput(right);
     return PredicatePullUp.multiply(left, right)
-        .withPlan(new JoinKeyGuards(context).rejoin(join, left.plan(), right.plan(), condition));
-  }
-
-  /**
-   * Wraps each conjunct that can fail and reads both inputs in a CASE, unless it is a key. A key
-   * that the optimizer derives from OR or BETWEEN would evaluate its operands without their guards.
-   */
-  private static Expression preventDerivedKeys(
-      PlanNode.Join join, Expression condition, PlanNode left, PlanNode right) {
-    return Expressions.combineConjuncts(
-        Expressions.splitConjuncts(condition).stream()
-            .map(
-                term ->
-                    isDeferrable(term)
-                            && PlanProperties.readsAny(term, left.outputs())
-                            && PlanProperties.readsAny(term, right.outputs())
-                            && !JoinKeyGuards.isFallibleKey(term, join)
-                        ? Conditions.nullUnless(term, Constant.TRUE)
-                        : term)
-            .toList());
+        .withPlan(Plans.rejoin(join, left.plan(), right.plan(), condition));
   }
 
   /** Makes each definition NULL on the rows that an outer join extends with NULLs. */
@@ -179,83 +137,75 @@ public final class ErrorDeferral {
     Map<Column, Expression> definitions = new HashMap<>(input.definitions());
     definitions.replaceAll((_, value) -> Conditions.nullUnless(matched, value));
     PlanNode plan =
-        LogicalPlans.extend(
-            applyPredicates(input).plan(), List.of(matched), List.of(Constant.TRUE));
+        Plans.extend(applyPredicates(input).plan(), List.of(matched), List.of(Constant.TRUE));
     return new Decorrelated(plan, List.of(), definitions);
   }
 
   private static Decorrelated deferPredicate(Decorrelated input, Expression predicate) {
-    List<Expression> conjuncts =
-        Expressions.splitConjuncts(ConstantFolder.fold(input.rewrite(predicate)));
+    List<Expression> conjuncts = Expressions.splitConjuncts(input.rewrite(predicate));
     // As in PostgreSQL, the conjunct with the fewest operators is evaluated first.
     List<Expression> fallible =
         conjuncts.stream()
             .filter(ExpressionProperties::canFail)
             .sorted(Comparator.comparingInt(ErrorDeferral::countOperators))
             .toList();
+    if (fallible.stream().anyMatch(term -> isJoinKey(term, input.plan()))) {
+      // Deferring a key would make its join a nested loop, and the other predicates may guard it.
+      return new Decorrelated(
+          Plans.filter(input.plan(), Plans.concatenate(input.predicates(), conjuncts)),
+          List.of(),
+          input.definitions());
+    }
     return new Decorrelated(
-        LogicalPlans.filter(
+        Plans.filter(
             input.plan(),
             conjuncts.stream().filter(term -> !ExpressionProperties.canFail(term)).toList()),
-        LogicalPlans.concatenate(input.predicates(), fallible),
+        Plans.concatenate(input.predicates(), fallible),
         input.definitions());
   }
 
-  private Decorrelated applyPredicates(Decorrelated rows) {
-    List<Expression> keys =
-        rows.predicates().stream()
-            .filter(term -> JoinKeyGuards.isFallibleKey(term, rows.plan()))
-            .toList();
-    List<Expression> others =
-        rows.predicates().stream().filter(term -> !keys.contains(term)).toList();
-    PlanNode plan = rows.plan();
-    if (!keys.isEmpty()) {
-      // The other predicates may guard a key, so they also run first, but without their errors.
-      List<Expression> guards =
-          others.stream()
-              .filter(ErrorDeferral::isDeferrable)
-              .map(term -> ErrorCalls.replaceErrors(term, Constant.TRUE))
-              .toList();
-      plan = new JoinKeyGuards(context).applyKeys(LogicalPlans.filter(plan, guards), keys);
-    }
-    return new Decorrelated(filterInOrder(plan, others), List.of(), rows.definitions());
-  }
-
-  /** Returns a filter that stays above {@code plan}. */
-  static PlanNode filterInOrder(PlanNode plan, List<Expression> predicates) {
-    if (predicates.isEmpty()) {
-      return plan;
+  private static Decorrelated applyPredicates(Decorrelated rows) {
+    if (rows.predicates().isEmpty()) {
+      return rows;
     }
     // A CASE fixes the order of evaluation: the first predicate that is not true rejects the row.
     List<Expression> rejections =
-        predicates.stream()
+        rows.predicates().stream()
             .map(predicate -> Conditions.negate(Conditions.isNotDistinct(predicate, Constant.TRUE)))
             .toList();
-    return new PlanNode.Filter(
-        plan,
+    Expression predicate =
         new Expression.Case(
-            rejections, Collections.nCopies(rejections.size(), Constant.FALSE), PUSHDOWN_BARRIER));
+            rejections, Collections.nCopies(rejections.size(), Constant.FALSE), PUSHDOWN_BARRIER);
+    return new Decorrelated(
+        new PlanNode.Filter(rows.plan(), predicate), List.of(), rows.definitions());
   }
 
   /** Adds those of {@code columns} that are deferred to the plan. */
-  static Decorrelated computeColumns(Decorrelated rows, List<Column> columns) {
+  private static Decorrelated computeColumns(Decorrelated rows, List<Column> columns) {
     List<Column> deferred =
         columns.stream().filter(rows.definitions()::containsKey).distinct().toList();
     Map<Column, Expression> remaining = new HashMap<>(rows.definitions());
     deferred.forEach(remaining::remove);
     return new Decorrelated(
-        LogicalPlans.extend(rows.plan(), deferred, deferred.stream().map(rows::rewrite).toList()),
+        Plans.extend(rows.plan(), deferred, deferred.stream().map(rows::rewrite).toList()),
         rows.predicates(),
         remaining);
   }
 
-  private static Decorrelated computeUndeferrable(Decorrelated rows, List<Column> columns) {
-    return computeColumns(
-        rows, columns.stream().filter(column -> !isDeferrable(rows.rewrite(column))).toList());
+  private static boolean isDeferrable(Expression value) {
+    return ExpressionProperties.canFail(value) && !ExpressionProperties.isVolatile(value);
   }
 
-  static boolean isDeferrable(Expression value) {
-    return ExpressionProperties.canFail(value) && !ExpressionProperties.isVolatile(value);
+  private static boolean isJoinKey(Expression conjunct, PlanNode plan) {
+    return conjunct instanceof Expression.Call call
+        && (call.function().equals("=") || call.function().equals("is_not_distinct_from"))
+        && call.arguments().stream()
+            .noneMatch(operand -> Expressions.findColumns(operand).isEmpty())
+        && Plans.listNodes(plan).stream()
+            .noneMatch(
+                node ->
+                    node instanceof PlanNode.Leaf
+                        && node.outputs().containsAll(Expressions.findColumns(call)));
   }
 
   private static int countOperators(Expression expression) {

@@ -6,15 +6,12 @@ import static dev.trivet.sql.planner.Conditions.negate;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
-import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.SetFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -48,7 +45,7 @@ final class ExistenceJoiner {
     PlanNode plan = isExists ? removeIrrelevantTop(subquery.plan()) : subquery.plan();
     inner = new Decorrelator(outer, guard).decorrelate(plan);
     if (isExists && inner.predicates().isEmpty()) {
-      inner = inner.withPlan(LogicalPlans.distinct(inner.plan(), List.of()));
+      inner = inner.withPlan(Plans.distinct(inner.plan(), List.of()));
     }
     comparison = inner.rewrite(expression);
     terms = matchTerms();
@@ -76,7 +73,7 @@ final class ExistenceJoiner {
     Expression unknown = negated ? joinUnknownTest() : Constant.FALSE;
     JoinType type = negated ? JoinType.ANTI : JoinType.SEMI;
     outer.setPlan(
-        LogicalPlans.join(type, outer.getPlan(), inner.plan(), inner.getConditionWith(comparison)));
+        Plans.join(type, outer.getPlan(), inner.plan(), inner.getConditionWith(comparison)));
     return unknown.equals(Constant.FALSE) ? Constant.TRUE : negate(unknown);
   }
 
@@ -110,8 +107,7 @@ final class ExistenceJoiner {
 
   /** An inequality holds for some value exactly if it holds for the minimum or the maximum. */
   private Expression compareWithExtremes(Comparison term) {
-    List<Column> summary =
-        joinSummary(inner.plan(), term.inner(), List.of(AggregateKind.MIN, AggregateKind.MAX));
+    List<Column> summary = joinSummary(inner.plan(), term.inner(), List.of("min", "max"));
     Expression found =
         combineDisjuncts(
             List.of(term.compareWith(summary.get(2)), term.compareWith(summary.get(3))));
@@ -169,7 +165,7 @@ final class ExistenceJoiner {
     List<Expression> outerRow = terms.stream().map(Comparison::outer).toList();
     Column matchesOuterNull =
         joinMark(
-            LogicalPlans.distinct(new PlanNode.Expand(second.plan(), masked, maskedRows), masked),
+            Plans.distinct(new PlanNode.Expand(second.plan(), masked, maskedRows), masked),
             Expressions.combineConjuncts(Conditions.areNotDistinct(outerRow, masked)));
     return combineDisjuncts(List.of(matchesInnerNull, matchesOuterNull));
   }
@@ -184,39 +180,37 @@ final class ExistenceJoiner {
   }
 
   /** Joins and returns {@code count(*)}, {@code count(value)}, and each of {@code functions}. */
-  private List<Column> joinSummary(PlanNode plan, Expression value, List<SetFunction> functions) {
+  private List<Column> joinSummary(PlanNode plan, Expression value, List<String> functions) {
     PlanBuilder builder = new PlanBuilder(context, plan);
     List<Column> argument = List.of(builder.addColumn(value));
     List<AggregateCall> calls = new ArrayList<>();
     calls.add(
-        LogicalPlans.createAggregateCall(
-            context.allocate("row_count", DataType.BIGINT), AggregateKind.COUNT, List.of()));
+        Plans.createAggregateCall(
+            context.allocate("row_count", DataType.BIGINT), "count", List.of()));
     calls.add(
-        LogicalPlans.createAggregateCall(
-            context.allocate("value_count", DataType.BIGINT), AggregateKind.COUNT, argument));
-    for (SetFunction function : functions) {
+        Plans.createAggregateCall(
+            context.allocate("value_count", DataType.BIGINT), "count", argument));
+    for (String function : functions) {
       calls.add(
-          LogicalPlans.createAggregateCall(
-              context.allocate(function.toString(), value.type()), function, argument));
+          Plans.createAggregateCall(context.allocate(function, value.type()), function, argument));
     }
     PlanNode summary = new PlanNode.Aggregate(builder.getPlan(), List.of(), calls, false);
-    outer.setPlan(LogicalPlans.join(JoinType.INNER, outer.getPlan(), summary, Constant.TRUE));
+    outer.setPlan(Plans.join(JoinType.INNER, outer.getPlan(), summary, Constant.TRUE));
     return summary.outputs();
   }
 
   private static Expression createUnknownTest(Expression outerValue, List<Column> summary) {
     Column rowCount = summary.get(0);
-    Expression hasRows =
-        Conditions.compare(Intrinsic.GREATER, rowCount, Constant.ofLong(DataType.BIGINT, 0));
+    Expression hasRows = Conditions.compare(">", rowCount, Constant.ofLong(DataType.BIGINT, 0));
     return combineDisjuncts(
         List.of(
-            Conditions.compare(Intrinsic.LESS, summary.get(1), rowCount),
+            Conditions.compare("<", summary.get(1), rowCount),
             Expressions.combineConjuncts(List.of(hasRows, isNull(outerValue)))));
   }
 
   private Column joinMark(PlanNode right, Expression condition) {
     Column mark = context.allocate("exists", DataType.BOOLEAN);
-    outer.setPlan(LogicalPlans.markJoin(outer.getPlan(), right, condition, mark));
+    outer.setPlan(Plans.markJoin(outer.getPlan(), right, condition, mark));
     return mark;
   }
 

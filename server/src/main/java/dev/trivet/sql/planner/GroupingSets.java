@@ -7,7 +7,6 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
-import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.SortKey;
 import java.util.ArrayList;
@@ -58,7 +57,7 @@ public final class GroupingSets {
     PlanNode merged =
         aggregateEachSet(
             new PlanNode.Aggregate(input, keys, split.partialCalls(), false), split.finalCalls());
-    List<Column> outputs = new ArrayList<>(LogicalPlans.concatenate(List.of(setIndex), outputKeys));
+    List<Column> outputs = new ArrayList<>(Plans.concatenate(List.of(setIndex), outputKeys));
     calls.forEach(call -> outputs.add(call.output()));
     return new PlanNode.Project(
         merged,
@@ -68,11 +67,11 @@ public final class GroupingSets {
 
   private PlanNode aggregateEachSet(PlanNode input, List<AggregateCall> calls) {
     List<AggregateCall> expandedCalls = calls.stream().map(this::redirectCall).toList();
-    List<Column> groupKeys = LogicalPlans.concatenate(List.of(setIndex), outputKeys);
-    List<Column> outputs = LogicalPlans.concatenate(groupKeys, operands.keySet());
+    List<Column> groupKeys = Plans.concatenate(List.of(setIndex), outputKeys);
+    List<Column> outputs = Plans.concatenate(groupKeys, operands.keySet());
     List<List<Expression>> projections =
         IntStream.range(0, sets.size())
-            .mapToObj(index -> LogicalPlans.concatenate(createKeyValues(index), operands.values()))
+            .mapToObj(index -> Plans.concatenate(createKeyValues(index), operands.values()))
             .toList();
     PlanNode expanded;
     if (sets.contains(List.<Column>of())) {
@@ -94,7 +93,7 @@ public final class GroupingSets {
         mask = (mask << 1) | (sets.get(index).contains(argument) ? 0 : 1);
       }
       if (mask != 0) {
-        conditions.add(Conditions.compare(Intrinsic.EQUAL, setIndex, createInteger(index)));
+        conditions.add(Conditions.compare("=", setIndex, createInteger(index)));
         masks.add(createInteger(mask));
       }
     }
@@ -113,7 +112,7 @@ public final class GroupingSets {
     List<List<Expression>> rows =
         IntStream.range(0, sets.size())
             .filter(index -> sets.get(index).isEmpty())
-            .mapToObj(index -> LogicalPlans.concatenate(createKeyValues(index), nulls))
+            .mapToObj(index -> Plans.concatenate(createKeyValues(index), nulls))
             .toList();
     return new PlanNode.Values(context.allocateLike(outputs), rows);
   }

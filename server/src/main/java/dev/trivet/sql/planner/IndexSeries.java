@@ -4,7 +4,6 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.PlanNode;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -34,8 +33,7 @@ public final class IndexSeries {
     return rowCount <= BASE
         ? plan
         : new PlanNode.Filter(
-            plan,
-            Conditions.compare(Intrinsic.LESS, plan.outputs().getFirst(), createIndex(rowCount)));
+            plan, Conditions.compare("<", plan.outputs().getFirst(), createIndex(rowCount)));
   }
 
   private static PlanNode addDigit(
@@ -48,7 +46,7 @@ public final class IndexSeries {
             digitCount,
             digit ->
                 new Expression.Call(
-                    Intrinsic.ADD, List.of(index, createIndex(digit * weight)), DataType.BIGINT)));
+                    "+", List.of(index, createIndex(digit * weight)), DataType.BIGINT)));
   }
 
   private static List<List<Expression>> listRows(long rowCount, LongFunction<Expression> value) {

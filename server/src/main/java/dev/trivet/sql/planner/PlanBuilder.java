@@ -1,12 +1,10 @@
 package dev.trivet.sql.planner;
 
-import dev.trivet.expression.evaluator.ExpressionProperties;
-import dev.trivet.expression.resolver.ConstantFolder;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
-import dev.trivet.plan.Intrinsic;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import java.util.ArrayList;
@@ -47,7 +45,7 @@ public final class PlanBuilder {
   public void addFilter(Expression predicate) {
     List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
     plan =
-        LogicalPlans.filter(
+        Plans.filter(
             plan, conjuncts.stream().filter(term -> !context.containsSubquery(term)).toList());
     Map<Column, Expression> values = new HashMap<>();
     conjuncts.stream()
@@ -58,11 +56,7 @@ public final class PlanBuilder {
   /** Joins {@code right}, which may read the current plan's columns if {@code type} allows it. */
   public void addJoin(JoinType type, PlanNode right, Expression condition) {
     if (PlanProperties.findReadColumns(right, plan.outputs()).isEmpty()) {
-      plan = LogicalPlans.join(type, plan, right, condition);
-    } else if (type == JoinType.INNER
-        && right instanceof PlanNode.Series series
-        && series.input().equals(LogicalPlans.SINGLE_ROW)) {
-      plan = LogicalPlans.filter(series.withInput(plan), Expressions.splitConjuncts(condition));
+      plan = Plans.join(type, plan, right, condition);
     } else {
       new SubqueryJoiner(this, Constant.TRUE).joinLateral(type, right, condition);
     }
@@ -105,7 +99,7 @@ public final class PlanBuilder {
         definitions.add(expression);
       }
     }
-    plan = LogicalPlans.extend(plan, added, definitions);
+    plan = Plans.extend(plan, added, definitions);
     return List.copyOf(columns);
   }
 
@@ -117,7 +111,7 @@ public final class PlanBuilder {
   private void addSubqueryFilter(Expression conjunct, Map<Column, Expression> values) {
     Expression test = conjunct;
     boolean negated = false;
-    while (test instanceof Expression.Call call && call.function() == Intrinsic.NOT) {
+    while (test instanceof Expression.Call call && call.function().equals("not")) {
       test = call.arguments().getFirst();
       negated = !negated;
     }
@@ -130,7 +124,7 @@ public final class PlanBuilder {
       Expression comparison = replacePlaceholders(taken.expression(), Constant.TRUE, values);
       remainder = new ExistenceJoiner(this, Constant.TRUE, taken, comparison).joinAsFilter(negated);
     }
-    plan = LogicalPlans.filter(plan, Expressions.splitConjuncts(remainder));
+    plan = Plans.filter(plan, Expressions.splitConjuncts(remainder));
   }
 
   /**
@@ -143,10 +137,7 @@ public final class PlanBuilder {
     if (!context.containsSubquery(expression)) {
       return expression;
     }
-    // The guarded plan joins no subquery of a branch that a constant excludes.
-    Expression folded = context.isGuarded() ? ConstantFolder.fold(expression) : expression;
-    return switch (folded) {
-      case Column column when context.findSubquery(column) == null -> column;
+    return switch (expression) {
       case Column placeholder -> {
         Expression value = values.get(placeholder);
         if (value == null) {
@@ -181,7 +172,7 @@ public final class PlanBuilder {
         yield new Expression.Coalesce(arguments);
       }
       default ->
-          Expressions.mapChildren(folded, child -> replacePlaceholders(child, guard, values));
+          Expressions.mapChildren(expression, child -> replacePlaceholders(child, guard, values));
     };
   }
 

@@ -8,9 +8,7 @@ import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,8 +23,6 @@ public final class PlanContext {
   private final Map<Column, Subquery> subqueries = new HashMap<>();
   private final Set<Column> joinedPlaceholders = new HashSet<>();
   private final Set<Integer> usedSharedIds = new HashSet<>();
-  private final List<RecursiveTable> recursiveTables = new ArrayList<>();
-  private final Set<Long> unfinishedTableIds = new HashSet<>();
   private final boolean guardsSubqueries;
   private boolean hasUnguardedSubquery;
   private int sharedCount;
@@ -84,26 +80,6 @@ public final class PlanContext {
     return PlanProperties.isVolatile(plan, Set.of()) ? share(plan) : plan;
   }
 
-  /** Returns the identifier of a new recursive table, which no stored table has. */
-  public long beginRecursiveTable() {
-    long tableId = Long.MIN_VALUE + recursiveTables.size() + unfinishedTableIds.size();
-    unfinishedTableIds.add(tableId);
-    return tableId;
-  }
-
-  public void finishRecursiveTable(RecursiveTable table, int position) {
-    unfinishedTableIds.remove(table.tableId());
-    if (table.isCorrelated(unfinishedTableIds)) {
-      throw SqlException.unsupported(
-          "a recursive query that refers to an enclosing query", position);
-    }
-    recursiveTables.add(table);
-  }
-
-  public List<RecursiveTable> getRecursiveTables() {
-    return List.copyOf(recursiveTables);
-  }
-
   public void countTable() {
     SqlLimits.checkTableCount(++tableCount, 0);
   }
@@ -116,7 +92,7 @@ public final class PlanContext {
   /** Returns a copy of {@code plan} that defines new columns and reads the same outer ones. */
   public Copy copy(PlanNode plan) {
     Map<Column, Column> columns = new HashMap<>();
-    for (PlanNode node : LogicalPlans.listNodes(plan)) {
+    for (PlanNode node : Plans.listNodes(plan)) {
       if (++copiedNodeCount > SqlLimits.MAX_COPIED_NODE_COUNT) {
         throw new TrivetException(
             SqlState.STATEMENT_TOO_COMPLEX,
@@ -142,7 +118,7 @@ public final class PlanContext {
    * is never merged with an equal expression.
    */
   public Column isolateValue(Expression value) {
-    return addSubquery(new Subquery(Subquery.Kind.SCALAR, LogicalPlans.SINGLE_ROW, value));
+    return addSubquery(new Subquery(Subquery.Kind.SCALAR, Plans.SINGLE_ROW, value));
   }
 
   public @Nullable Subquery findSubquery(Expression placeholder) {

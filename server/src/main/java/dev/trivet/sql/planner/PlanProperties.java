@@ -2,12 +2,9 @@ package dev.trivet.sql.planner;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.expression.evaluator.ErrorCalls;
-import dev.trivet.expression.evaluator.ExpressionProperties;
-import dev.trivet.expression.resolver.ConstantFolder;
-import dev.trivet.io.scheduling.TimeSlice;
+import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.AggregateCall;
-import dev.trivet.plan.AggregateKind;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
@@ -16,10 +13,8 @@ import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.SqlLimits;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -49,17 +44,6 @@ public final class PlanProperties {
     }
   }
 
-  /**
-   * Returns whether {@code plan} reads a column that it does not define, other than a parameter.
-   */
-  static boolean readsOuterColumn(PlanNode plan) {
-    Set<Column> defined = new HashSet<>();
-    LogicalPlans.listNodes(plan).forEach(node -> defined.addAll(node.outputs()));
-    return streamExpressions(plan)
-        .flatMap(expression -> Expressions.findColumns(expression).stream())
-        .anyMatch(column -> column.id() >= 0 && !defined.contains(column));
-  }
-
   static boolean readsAny(PlanNode plan, Set<Column> columns) {
     TimeSlice.checkpoint();
     return streamExpressions(plan).anyMatch(expression -> readsAny(expression, columns));
@@ -87,22 +71,10 @@ public final class PlanProperties {
     };
   }
 
-  /** Returns an invalid constant (see {@link ErrorCalls}) of {@code plan} that folding retains. */
-  public static Optional<Expression> findInvalidConstant(PlanNode plan) {
-    return streamExpressions(plan)
-        .filter(ErrorCalls::hasInvalidConstant)
-        .flatMap(
-            expression -> ErrorCalls.findInvalidConstant(ConstantFolder.fold(expression)).stream())
-        .findFirst();
-  }
-
   static boolean canFail(PlanNode plan) {
     return streamExpressions(plan).anyMatch(ExpressionProperties::canFail)
-        || LogicalPlans.listNodes(plan).stream()
-            .anyMatch(
-                node ->
-                    node instanceof PlanNode.Series
-                        || (node instanceof PlanNode.Join join && join.type() == JoinType.SINGLE));
+        || Plans.listNodes(plan).stream()
+            .anyMatch(node -> node instanceof PlanNode.Join join && join.type() == JoinType.SINGLE);
   }
 
   /**
@@ -161,22 +133,20 @@ public final class PlanProperties {
 
   private static boolean dependsOnRowOrder(AggregateCall call) {
     return call.output().type().isFloatingPoint()
-        || call.function() == AggregateKind.ANY_VALUE
-        || call.function() == AggregateKind.STRING_AGG;
+        || call.function().equals("any_value")
+        || call.function().equals("string_agg");
   }
 
   private static Stream<Expression> streamExpressions(PlanNode plan) {
-    return LogicalPlans.listNodes(plan).stream().flatMap(PlanProperties::streamOwnExpressions);
+    return Plans.listNodes(plan).stream().flatMap(PlanProperties::streamOwnExpressions);
   }
 
   /** Other nodes read only their input's columns, so only these can read an outer column. */
   private static Stream<Expression> streamOwnExpressions(PlanNode node) {
     return switch (node) {
-      case PlanNode.Scan scan -> Stream.of(scan.filter());
       case PlanNode.Filter filter -> Stream.of(filter.predicate());
       case PlanNode.Join join -> Stream.of(join.residual());
       case PlanNode.Project project -> project.expressions().stream();
-      case PlanNode.Series series -> series.arguments().stream();
       case PlanNode.Expand expand -> expand.projections().stream().flatMap(List::stream);
       case PlanNode.Values values -> values.rows().stream().flatMap(List::stream);
       default -> Stream.empty();

@@ -1,6 +1,6 @@
 package dev.trivet.sql.planner;
 
-import dev.trivet.expression.evaluator.ExpressionProperties;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -76,8 +76,7 @@ final class PredicatePullUp {
     for (Expression conjunct : Expressions.splitConjuncts(input.rewrite(predicate))) {
       (PlanProperties.readsAny(conjunct, outerColumns) ? correlated : local).add(conjunct);
     }
-    return new Decorrelated(
-        LogicalPlans.filter(input.plan(), local), correlated, input.definitions());
+    return new Decorrelated(Plans.filter(input.plan(), local), correlated, input.definitions());
   }
 
   private Optional<Decorrelated> pullThroughJoin(PlanNode.Join join, Decorrelated left) {
@@ -93,16 +92,15 @@ final class PredicatePullUp {
         || PlanProperties.readsAny(condition, outerColumns)) {
       return Optional.empty();
     }
-    return Optional.of(
-        left.withPlan(LogicalPlans.rejoin(join, left.plan(), join.right(), condition)));
+    return Optional.of(left.withPlan(Plans.rejoin(join, left.plan(), join.right(), condition)));
   }
 
   static Decorrelated multiply(Decorrelated left, Decorrelated right) {
     Map<Column, Expression> definitions = new HashMap<>(left.definitions());
     definitions.putAll(right.definitions());
     return new Decorrelated(
-        LogicalPlans.join(JoinType.INNER, left.plan(), right.plan(), Constant.TRUE),
-        LogicalPlans.concatenate(left.predicates(), right.predicates()),
+        Plans.join(JoinType.INNER, left.plan(), right.plan(), Constant.TRUE),
+        Plans.concatenate(left.predicates(), right.predicates()),
         definitions);
   }
 
@@ -112,7 +110,7 @@ final class PredicatePullUp {
     List<Expression> expressions = deferred.stream().map(input::rewrite).toList();
     return expressions.stream().anyMatch(value -> PlanProperties.readsAny(value, outerColumns))
         ? Optional.empty()
-        : Optional.of(input.withPlan(LogicalPlans.extend(input.plan(), deferred, expressions)));
+        : Optional.of(input.withPlan(Plans.extend(input.plan(), deferred, expressions)));
   }
 
   private Optional<Decorrelated> groupByEqualities(

@@ -31,7 +31,7 @@ final class SubqueryJoiner {
           PredicatePullUp.addDefinitions(Decorrelated.of(project.input()), project);
       return joinScalar(input.plan(), input.rewrite(value));
     }
-    if (plan.equals(LogicalPlans.SINGLE_ROW)) {
+    if (plan.equals(Plans.SINGLE_ROW)) {
       // Here the value is an operand that the binder repeats, and must be computed only once.
       return outer.evaluateOnce(value, decorrelator.getGuard());
     }
@@ -54,7 +54,7 @@ final class SubqueryJoiner {
     } else {
       values = joinOuter(type, inner, inner.rewrite(condition), values);
     }
-    outer.setPlan(LogicalPlans.extend(outer.getPlan(), deferred, values));
+    outer.setPlan(Plans.extend(outer.getPlan(), deferred, values));
   }
 
   private Map<Column, Expression> joinKeylessAggregate(PlanNode.Aggregate aggregate) {
@@ -81,13 +81,13 @@ final class SubqueryJoiner {
       return values;
     }
     Column matched = outer.getContext().allocate("matched", DataType.BOOLEAN);
-    PlanNode marked = LogicalPlans.extend(inner.plan(), List.of(matched), List.of(Constant.TRUE));
+    PlanNode marked = Plans.extend(inner.plan(), List.of(matched), List.of(Constant.TRUE));
     join(type, inner.withPlan(marked), condition);
     return values.stream().map(value -> Conditions.nullUnless(matched, value)).toList();
   }
 
   private void join(JoinType type, Decorrelated inner, Expression condition) {
     outer.setPlan(
-        LogicalPlans.join(type, outer.getPlan(), inner.plan(), inner.getConditionWith(condition)));
+        Plans.join(type, outer.getPlan(), inner.plan(), inner.getConditionWith(condition)));
   }
 }

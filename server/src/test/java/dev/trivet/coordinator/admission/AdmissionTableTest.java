@@ -41,19 +41,6 @@ class AdmissionTableTest {
   }
 
   @Test
-  void aRepartitioningQueryStartsNearTheEndOfAnotherButBesideADiskBoundOne() {
-    Demand repartitioning = new Demand(0.1, 10, new Work(0, 3, 3, 10), false);
-    sendReport("a", new Claim(1, new Demand(0.1, 5, new Work(5, 0, 0, 1), false), 0, null));
-    sendReport("b", new Claim(2, repartitioning, 1, null), new Claim(3, repartitioning, 0, null));
-    sendReport("a");
-    assertThat(listRunningIds("b")).containsExactly(2L);
-
-    table.advanceTime(8);
-    table.scheduleQueries();
-    assertThat(listRunningIds("b")).containsExactly(2L, 3L);
-  }
-
-  @Test
   void ranksByRemainingWork() {
     sendReport("a", createClaim(1, 0.1, 10));
     table.advanceTime(8);

@@ -2,15 +2,11 @@ package dev.trivet.coordinator.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.catalog.Placement;
-import dev.trivet.storage.table.BucketSet;
-import dev.trivet.storage.table.CatalogHistory;
-import dev.trivet.storage.table.StorageMessages.Inventory;
-import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.BucketSet;
+import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,10 +28,8 @@ class CompactorTest {
   @Test
   void quietTableMergesItsTinyLoadsWhateverTheirRatio() {
     List<StoredLoad> loads = List.of(createLoad(1, 9000), createLoad(2, 8000), createLoad(3, 1));
-    assertThat(CompactionTier.SMALL.chooseSources(loads, true, Long.MAX_VALUE))
-        .isEqualTo(loads.subList(1, 3));
-    assertThat(CompactionTier.SMALL.chooseSources(loads.subList(0, 2), true, Long.MAX_VALUE))
-        .isEmpty();
+    assertThat(CompactionTier.SMALL.chooseSources(loads, true)).isEqualTo(loads.subList(1, 3));
+    assertThat(CompactionTier.SMALL.chooseSources(loads.subList(0, 2), true)).isEmpty();
   }
 
   @Test
@@ -46,7 +40,7 @@ class CompactorTest {
     long rewrittenRowCount = 0;
     for (int id = 0; id < loadCount; id++) {
       loads.add(createLoad(id, rowsPerLoad));
-      assertThat(CompactionTier.SMALL.chooseSources(loads, true, Long.MAX_VALUE)).isEmpty();
+      assertThat(CompactionTier.SMALL.chooseSources(loads, true)).isEmpty();
       rewrittenRowCount += mergeOnce(CompactionTier.LARGE, loads, loadCount + id);
       assertThat(loads).hasSizeLessThan(25);
     }
@@ -58,39 +52,20 @@ class CompactorTest {
   void loadsWithLongColumnsAreLeftAlone() {
     List<StoredLoad> loads = Collections.nCopies(20, createLoad(1, 40_000_000));
 
-    assertThat(CompactionTier.LARGE.chooseSources(loads, true, Long.MAX_VALUE)).isEmpty();
+    assertThat(CompactionTier.LARGE.chooseSources(loads, true)).isEmpty();
   }
 
   @Test
   void mergeOfMediumLoadsIsLimitedInSize() {
     assertThat(
             CompactionTier.SMALL.chooseSources(
-                Collections.nCopies(20, createLoad(1, 200_000)), false, Long.MAX_VALUE))
-        .hasSize(10);
-  }
-
-  @Test
-  void largeMergeLeavesHalfOfTheFullestWorkersFreeSpace() {
-    Placement placement =
-        Placement.create(List.of(new Placement.Node("a", "a", 1), new Placement.Node("b", "b", 1)));
-    StoredLoad load = createLoad(1, 1_000_000);
-    long loadBytes = load.getRowsetBytes() * placement.getBucketCount();
-    ClusterInventory inventory =
-        new ClusterInventory(
-            Map.of(),
-            Map.of(
-                "a", new Inventory(List.of(), List.of(), CatalogHistory.EMPTY, 20 * loadBytes),
-                "b", new Inventory(List.of(), List.of(), CatalogHistory.EMPTY, 90 * loadBytes)));
-
-    assertThat(
-            CompactionTier.LARGE.chooseSources(
-                Collections.nCopies(30, load), false, inventory.computeFreeRowsetBytes(placement)))
+                Collections.nCopies(20, createLoad(1, 200_000)), false))
         .hasSize(10);
   }
 
   /** Replaces the chosen loads, if any, with their merge, and returns its row count. */
   private static long mergeOnce(CompactionTier tier, List<StoredLoad> loads, int mergedId) {
-    List<StoredLoad> sources = tier.chooseSources(loads, false, Long.MAX_VALUE);
+    List<StoredLoad> sources = tier.chooseSources(loads, false);
     long rowCount = sources.stream().mapToLong(StoredLoad::rowCount).sum();
     if (loads.removeAll(sources)) {
       loads.add(createLoad(mergedId, rowCount));

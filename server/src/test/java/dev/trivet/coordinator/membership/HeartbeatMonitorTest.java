@@ -2,9 +2,9 @@ package dev.trivet.coordinator.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.io.calibration.NodeRates;
-import dev.trivet.io.network.TransportConfig;
-import dev.trivet.io.rpc.Transport;
+import dev.trivet.io.NodeRates;
+import dev.trivet.io.Transport;
+import dev.trivet.io.TransportConfig;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.Heartbeat;
@@ -93,15 +93,6 @@ class HeartbeatMonitorTest {
     assertThat(monitor.getUpWorkers())
         .extracting(worker -> worker.rates().coreCount())
         .containsExactly(0.2, 0.2, 0.2);
-  }
-
-  @Test
-  void workerFarBelowItsHostsMedianKeepsItsOwnCpuShare() {
-    admitWorker(describeWorker("x", 1), 0.25);
-    admitWorker(describeWorker("y", 1), 1);
-    assertThat(monitor.getUpWorkers())
-        .extracting(worker -> worker.rates().coreCount())
-        .containsExactly(1.0, 0.25, 1.0);
   }
 
   private int countExcludedTicks() {

@@ -8,9 +8,8 @@ import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
 import dev.trivet.sql.TestCatalogs;
-import dev.trivet.sql.TestSession;
 import dev.trivet.sql.ast.QualifiedName;
-import dev.trivet.storage.table.TableLayout;
+import dev.trivet.storage.TableLayout;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -50,10 +49,7 @@ final class StoredLongNamesTest {
           TestCatalogs.bindQuery(snapshot, "SELECT %s.%s, * FROM %1$s".formatted(relation, SECOND));
       assertThat(query.relationNames()).containsExactly(relation);
       assertThat(query.names()).containsExactly(SECOND, FIRST, SECOND);
-      assertThat(
-              new NameResolver(snapshot.getState(), TestSession.INSTANCE)
-                  .resolveRelation(new QualifiedName(null, relation, 0))
-                  .name())
+      assertThat(TableDefinitions.getName(new QualifiedName(null, relation, 0), snapshot))
           .isEqualTo(relation);
     }
     assertThat(TableDefinitions.findColumnIndexes(second, List.of(SECOND))).containsExactly(1);

@@ -1,2 +1,0 @@
-/** The commands {@code trivet benchmark} and {@code trivet demo}. */
-package dev.trivet.benchmark.cli;

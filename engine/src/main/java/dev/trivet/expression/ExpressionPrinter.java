@@ -1,0 +1,96 @@
+package dev.trivet.expression;
+
+import dev.trivet.columnar.DataType.Kind;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.And;
+import dev.trivet.plan.Expression.Call;
+import dev.trivet.plan.Expression.Case;
+import dev.trivet.plan.Expression.Cast;
+import dev.trivet.plan.Expression.Coalesce;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expression.InList;
+import dev.trivet.plan.Expression.Or;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Locale;
+
+/** Prints expressions in SQL-like syntax, for plans and messages. */
+public final class ExpressionPrinter {
+  private ExpressionPrinter() {}
+
+  public static String print(Expression expression) {
+    return switch (expression) {
+      case Column column -> column.name();
+      case Constant constant -> printConstant(constant);
+      case Call call -> printCall(call);
+      case Cast cast -> printOperand(cast.argument()) + "::" + cast.type();
+      case And and -> printOperands(and.arguments(), " AND ");
+      case Or or -> printOperands(or.arguments(), " OR ");
+      case Coalesce coalesce -> "COALESCE(" + printList(coalesce.arguments()) + ")";
+      case InList in -> printOperand(in.argument()) + " IN (" + printList(in.values()) + ")";
+      case Case choice -> printCase(choice);
+    };
+  }
+
+  private static String printConstant(Constant constant) {
+    if (constant.isNull()) {
+      return "NULL";
+    }
+    if (constant.type().kind() == Kind.BOOLEAN) {
+      return String.valueOf(constant.equals(Constant.TRUE));
+    }
+    String text =
+        new TextFormat(constant.type(), ZoneOffset.UTC).format(Constants.toVector(constant), 0);
+    return CommonTypes.isNumber(constant.type()) ? text : "'" + text.replace("'", "''") + "'";
+  }
+
+  private static String printCall(Call call) {
+    List<Expression> arguments = call.arguments();
+    String name = call.function();
+    if (!isInfix(call)) {
+      return name + "(" + printList(arguments) + ")";
+    }
+    if (name.equals("is_null")) {
+      return printOperand(arguments.getFirst()) + " IS NULL";
+    }
+    String keyword = name.toUpperCase(Locale.ROOT).replace('_', ' ');
+    return arguments.size() == 1
+        ? keyword + " " + printOperand(arguments.getFirst())
+        : printOperands(arguments.subList(0, 2), " " + keyword + " ");
+  }
+
+  private static String printCase(Case choice) {
+    StringBuilder text = new StringBuilder("CASE");
+    for (int branch = 0; branch < choice.conditions().size(); branch++) {
+      text.append(" WHEN ").append(print(choice.conditions().get(branch)));
+      text.append(" THEN ").append(print(choice.results().get(branch)));
+    }
+    return text.append(" ELSE ").append(print(choice.otherwise())).append(" END").toString();
+  }
+
+  private static boolean isInfix(Call call) {
+    return switch (call.function()) {
+      case "not", "is_null", "is_not_distinct_from" -> true;
+      case "like", "ilike" -> call.arguments().size() == 2;
+      default -> OverloadResolver.isOperator(call.function());
+    };
+  }
+
+  private static String printOperand(Expression operand) {
+    boolean needsParentheses =
+        operand instanceof And
+            || operand instanceof Or
+            || operand instanceof InList
+            || (operand instanceof Call call && isInfix(call));
+    return needsParentheses ? "(" + print(operand) + ")" : print(operand);
+  }
+
+  private static String printOperands(List<Expression> operands, String separator) {
+    return String.join(separator, operands.stream().map(ExpressionPrinter::printOperand).toList());
+  }
+
+  private static String printList(List<? extends Expression> expressions) {
+    return String.join(", ", expressions.stream().map(ExpressionPrinter::print).toList());
+  }
+}

@@ -1,2 +1,0 @@
-/** Evaluates typed expressions on batches, and predicates on column ranges. */
-package dev.trivet.expression.evaluator;

@@ -1,2 +1,0 @@
-/** The patterns of LIKE and SIMILAR TO. */
-package dev.trivet.expression.pattern;

@@ -1,2 +1,0 @@
-/** Turns names and arguments into typed expressions, folds them and prints them. */
-package dev.trivet.expression.resolver;

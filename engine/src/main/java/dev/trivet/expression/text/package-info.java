@@ -1,2 +1,0 @@
-/** The text input and output of every type. */
-package dev.trivet.expression.text;

@@ -1,2 +1,0 @@
-/** Operations on single numbers and strings, their limits and their errors. */
-package dev.trivet.expression.value;

@@ -1,0 +1,83 @@
+package dev.trivet.io;
+
+import dev.trivet.columnar.TrivetException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/** Drives the {@link DeliveryTracker} of every session, and fails the sessions that lose frames. */
+final class DeliveryProber {
+  /** A full collection on a saturated host silences a healthy node for a few seconds. */
+  private static final int PROBE_TIMEOUT_TICKS = 8;
+
+  private final class Watch implements MessageWatch {
+    private final long startNanos = System.nanoTime();
+    private final BiConsumer<String, TrivetException> listener;
+
+    Watch(BiConsumer<String, TrivetException> listener) {
+      this.listener = listener;
+    }
+
+    @Override
+    public void close() {
+      watches.remove(this);
+    }
+  }
+
+  private final Network network;
+  private final Collection<Peer> peers;
+  private final ScheduledExecutorService eventLoop;
+  private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
+  private final CongestionTimeout timeout = new CongestionTimeout(PROBE_TIMEOUT_TICKS);
+  private volatile Duration interval = Duration.ofSeconds(1);
+
+  DeliveryProber(Network network, Collection<Peer> peers, ScheduledExecutorService eventLoop) {
+    this.network = network;
+    this.peers = peers;
+    this.eventLoop = eventLoop;
+  }
+
+  void setInterval(Duration newInterval) {
+    interval = newInterval;
+  }
+
+  MessageWatch openWatch(BiConsumer<String, TrivetException> listener) {
+    Watch watch = new Watch(listener);
+    watches.add(watch);
+    return watch;
+  }
+
+  void acceptProbeReply(Peer peer, Frame reply) {
+    peer.getDeliveries().onProbeReply(reply.context(), timeout);
+  }
+
+  void reportLoss(String nodeId, TrivetException error) {
+    watches.forEach(watch -> watch.listener.accept(nodeId, error));
+  }
+
+  /** Ticks continue until the event loop shuts down. */
+  void scheduleTick() {
+    var _ = eventLoop.schedule(this::probePeers, interval.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private void probePeers() {
+    scheduleTick();
+    timeout.advanceTick();
+    long watchedSinceNanos =
+        watches.stream().mapToLong(watch -> watch.startNanos).min().orElse(Long.MAX_VALUE);
+    for (Peer peer : peers) {
+      DeliveryTracker deliveries = peer.getDeliveries();
+      // A handshake has its own, longer timeout: a cold mesh needs much CPU.
+      if (peer.isConnected() && deliveries.advanceTick(peer.hasPendingCalls(), watchedSinceNanos)) {
+        network.writeFrame(peer, new Frame(Frame.Type.PROBE, 0));
+      }
+      if (deliveries.hasFailed(timeout.getTicks())) {
+        network.failPeer(peer, "it does not receive what this node sends");
+      }
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.trivet.io;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateEncodingException;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
+
+/**
+ * A node's certificate and key.
+ *
+ * <p>Between nodes, no authority vouches for the certificate. Both proofs of the cluster secret
+ * cover the certificate that their side saw (channel binding, as in RFC 5929), so an intermediary
+ * that substitutes its own, or removes TLS, fails the handshake.
+ */
+public final class Tls {
+  private final SslContext serverContext;
+
+  private Tls(SslContext serverContext) {
+    this.serverContext = serverContext;
+  }
+
+  /** Loads a PEM certificate chain and its unencrypted PKCS #8 key. */
+  public static Tls load(Path certificateFile, Path keyFile) {
+    try {
+      return new Tls(
+          SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()).build());
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new TrivetException(
+          SqlState.CONFIG_FILE_ERROR,
+          "cannot load the TLS certificate %s with the key %s (expected PEM, and an unencrypted PKCS #8 key): %s"
+              .formatted(certificateFile, keyFile, e.getMessage()),
+          e);
+    }
+  }
+
+  /** Returns the context for any of the node's listening ports. */
+  public SslContext getServerContext() {
+    return serverContext;
+  }
+
+  static SslHandler createDialerHandler(ByteBufAllocator allocator) {
+    return DialerContext.INSTANCE.newHandler(allocator);
+  }
+
+  /** Returns the acceptor's certificate, as this side of the connection saw it. */
+  static byte[] getChannelBinding(SslHandler handler) {
+    SSLSession session = handler.engine().getSession();
+    try {
+      Certificate[] chain =
+          handler.engine().getUseClientMode()
+              ? session.getPeerCertificates()
+              : session.getLocalCertificates();
+      return chain[0].getEncoded();
+    } catch (SSLException | CertificateEncodingException e) {
+      throw new IllegalStateException("the TLS session has no certificate", e);
+    }
+  }
+
+  /** Loaded on first use, so that a node without TLS never initializes it. */
+  private static final class DialerContext {
+    static final SslContext INSTANCE = createContext();
+
+    private static SslContext createContext() {
+      try {
+        return SslContextBuilder.forClient()
+            .protocols("TLSv1.3")
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .endpointIdentificationAlgorithm(null)
+            .build();
+      } catch (SSLException e) {
+        throw new IllegalStateException("TLS 1.3 is unavailable", e);
+      }
+    }
+  }
+}

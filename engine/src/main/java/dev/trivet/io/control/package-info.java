@@ -1,2 +1,0 @@
-/** The requests with which a launcher reads the counters of a node and injects faults. */
-package dev.trivet.io.control;

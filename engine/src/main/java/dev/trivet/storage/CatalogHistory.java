@@ -1,0 +1,43 @@
+package dev.trivet.storage;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Identifies the entries that have produced a catalog, as a version vector.
+ *
+ * <p>Versions repeat after a restore, and in every cluster. Each coordinator process therefore
+ * draws a random <em>id offset</em>, and the id of an entry that it submits is that offset plus the
+ * entry's version. A process serves one history only, so a catalog that was restored or rolled back
+ * never comes to contain the ids that it has lost, however far its version advances. A load's id is
+ * that of the entry that began it.
+ *
+ * @param clusterId the first id offset, or {@link #NO_ID}
+ * @param lastVersions by id offset, the version of that process's last entry
+ */
+public record CatalogHistory(long clusterId, Map<Long, Long> lastVersions) {
+  /** Also the id offset of the entries that catalog formats 1 and 2 store. */
+  public static final long NO_ID = 0;
+
+  public static final CatalogHistory EMPTY = new CatalogHistory(NO_ID, Map.of());
+
+  public CatalogHistory withEntry(long idOffset, long version) {
+    return merge(new CatalogHistory(idOffset, Map.of(idOffset, version)));
+  }
+
+  public CatalogHistory merge(CatalogHistory other) {
+    Map<Long, Long> merged = new HashMap<>(lastVersions);
+    other.lastVersions.forEach((idOffset, version) -> merged.merge(idOffset, version, Math::max));
+    return new CatalogHistory(clusterId == NO_ID ? other.clusterId : clusterId, Map.copyOf(merged));
+  }
+
+  public boolean containsEntry(long entryId) {
+    return lastVersions.entrySet().stream()
+        .anyMatch(last -> entryId > last.getKey() && entryId - last.getKey() <= last.getValue());
+  }
+
+  public boolean containsAll(CatalogHistory other) {
+    return other.lastVersions.entrySet().stream()
+        .allMatch(last -> last.getValue() <= lastVersions.getOrDefault(last.getKey(), 0L));
+  }
+}

@@ -1,0 +1,53 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.encoding.ByteInput;
+import java.util.Arrays;
+
+/**
+ * Verified blocks of one chunk in memory, followed by a decoder's padding.
+ *
+ * @param starts the offset of each block in {@code data}, or {@link #ABSENT}
+ */
+record ChunkBlocks(byte[] data, int[] starts) {
+  static final int ABSENT = -1;
+
+  ByteInput openBlock(int block) {
+    return new ByteInput(data, starts[block]);
+  }
+
+  boolean containsAll(int[] blocks) {
+    for (int block : blocks) {
+      if (starts[block] == ABSENT) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the length of the blocks that this or {@code other} has. */
+  int getUnionLength(ChunkBlocks other, ChunkIndex index) {
+    int length = 0;
+    for (int block = 0; block < starts.length; block++) {
+      boolean isAbsent = starts[block] == ABSENT && other.starts[block] == ABSENT;
+      length += isAbsent ? 0 : index.getBlockLength(block);
+    }
+    return length;
+  }
+
+  /** Returns the blocks that this or {@code other} has, in an array of their own. */
+  ChunkBlocks copyUnion(ChunkBlocks other, ChunkIndex index) {
+    byte[] union = new byte[getUnionLength(other, index) + ByteInput.PADDING_BYTES];
+    int[] unionStarts = new int[starts.length];
+    Arrays.fill(unionStarts, ABSENT);
+    for (int block = 0, offset = 0; block < starts.length; block++) {
+      ChunkBlocks source = starts[block] == ABSENT ? other : this;
+      if (source.starts[block] != ABSENT) {
+        int length = index.getBlockLength(block);
+        System.arraycopy(source.data, source.starts[block], union, offset, length);
+        unionStarts[block] = offset;
+        offset += length;
+      }
+    }
+    return new ChunkBlocks(union, unionStarts);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Disk;
+import dev.trivet.io.Sizing;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's disks. New files avoid a disk for a while after a write to it has failed. */
+final class DiskSet {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskSet.class);
+
+  private final List<Disk> disks;
+  private final Sizing sizing;
+  private final RecentFailures<Disk> failedDisks = new RecentFailures<>();
+  private final AtomicInteger rotation = new AtomicInteger();
+
+  DiskSet(List<Disk> disks, Sizing sizing) {
+    if (disks.isEmpty()) {
+      throw new IllegalArgumentException("a worker needs at least one disk");
+    }
+    this.disks = disks;
+    this.sizing = sizing;
+  }
+
+  static boolean isDiskFailure(TrivetException error) {
+    return switch (error.getSqlState()) {
+      case IO_ERROR, DISK_FULL, UNDEFINED_FILE, DATA_CORRUPTED -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns the size of a sequential request of a load, a copy or a scrub. */
+  int getRequestBytes() {
+    return sizing.getBackgroundRequestBytes(
+        disks.stream().mapToLong(disk -> disk.getRates().getRequestBytes()).max().orElseThrow());
+  }
+
+  List<Disk> getDisks() {
+    return disks;
+  }
+
+  /**
+   * Runs {@code writer} on the usable disks, starting with a different one each time, and again
+   * without any disk on which its {@link #runWrite} failed.
+   */
+  <T> T writeWithFailover(Function<List<Disk>, T> writer) {
+    List<Disk> targets = new ArrayList<>(disks);
+    if (!targets.stream().allMatch(failedDisks::contains)) {
+      targets.removeIf(failedDisks::contains);
+    }
+    Collections.rotate(targets, rotation.getAndIncrement());
+    while (true) {
+      long startNanos = RecentFailures.getNanoTime();
+      try {
+        return writer.apply(List.copyOf(targets));
+      } catch (TrivetException e) {
+        boolean hasFailedDisk =
+            targets.removeIf(disk -> failedDisks.hasFailedAfter(disk, startNanos));
+        if (!hasFailedDisk || targets.isEmpty() || e.getSqlState() == SqlState.QUERY_CANCELED) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Runs a write to {@code disk}, and records its failure. */
+  void runWrite(Disk disk, Runnable write) {
+    try {
+      write.run();
+    } catch (TrivetException e) {
+      if (isDiskFailure(e)) {
+        LOG.warn("a write to disk {} failed: {}", disk.getRoot(), e.getMessage());
+        failedDisks.add(disk);
+      }
+      throw e;
+    }
+  }
+
+  /** Runs a cleanup whose failure costs only disk space. */
+  static void runCleanup(Runnable cleanup) {
+    try {
+      cleanup.run();
+    } catch (TrivetException e) {
+      LOG.warn("a file could not be cleaned up: {}", e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Disk;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Serialization;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The cluster and the committed catalog entries that a node's data directories know of. Each
+ * directory has a copy. A disk failure is only logged: the next update writes all of it again.
+ */
+public final class HistoryFile {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryFile.class);
+  private static final String FILE_NAME = "history";
+
+  private final List<Disk> disks;
+  private final AtomicReference<CatalogHistory> history;
+  private CatalogHistory writtenHistory = CatalogHistory.EMPTY;
+  private volatile boolean isClusterConfirmed;
+
+  /** Reads the copies on {@code disks}, and throws if they name different clusters. */
+  public HistoryFile(List<Disk> disks) {
+    this.disks = disks;
+    CatalogHistory merged = CatalogHistory.EMPTY;
+    for (Disk disk : disks) {
+      CatalogHistory copy = readCopy(disk);
+      merged = merged.merge(copy);
+      if (copy.clusterId() != CatalogHistory.NO_ID && copy.clusterId() != merged.clusterId()) {
+        throw new TrivetException(
+            SqlState.CONFIG_FILE_ERROR,
+            "data directory %s belongs to cluster %d, but an earlier one to cluster %d"
+                .formatted(disk.getRoot(), copy.clusterId(), merged.clusterId()));
+      }
+    }
+    history = new AtomicReference<>(merged);
+    isClusterConfirmed = merged.clusterId() == CatalogHistory.NO_ID;
+  }
+
+  public CatalogHistory getHistory() {
+    return Objects.requireNonNull(history.get());
+  }
+
+  /** Durably adds entries. It keeps those of any other history, as evidence. */
+  void addEntries(CatalogHistory entries) {
+    history.accumulateAndGet(entries, CatalogHistory::merge);
+    writeCopies();
+  }
+
+  public void replaceHistory(CatalogHistory replacement) {
+    history.set(replacement);
+    writeCopies();
+  }
+
+  /** Records that a coordinator has accepted the cluster id. */
+  public void confirmCluster() {
+    isClusterConfirmed = true;
+  }
+
+  void checkClusterConfirmed() {
+    if (!isClusterConfirmed) {
+      throw new TrivetException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "no coordinator of cluster " + getHistory().clusterId() + " has admitted the node");
+    }
+  }
+
+  /** Concurrent updates share one write. */
+  private synchronized void writeCopies() {
+    CatalogHistory current = getHistory();
+    if (!current.equals(writtenHistory)) {
+      byte[] body = Serialization.toBytes(current);
+      byte[] bytes =
+          ByteBuffer.allocate(body.length + Integer.BYTES)
+              .put(body)
+              .putInt(Checksums.compute(body, 0, body.length))
+              .array();
+      List<Boolean> results =
+          Futures.awaitAll(
+              disks.stream()
+                  .map(disk -> Futures.supplyAsync(() -> writeCopy(disk, bytes)))
+                  .toList());
+      if (results.contains(true)) {
+        writtenHistory = current;
+      }
+    }
+  }
+
+  private static boolean writeCopy(Disk disk, byte[] bytes) {
+    try {
+      disk.replaceFile(FILE_NAME, bytes, new IoAccount());
+      return true;
+    } catch (TrivetException e) {
+      LOG.warn("could not record the catalog's history in {}: {}", disk.getRoot(), e.getMessage());
+      return false;
+    }
+  }
+
+  private static CatalogHistory readCopy(Disk disk) {
+    try {
+      if (disk.exists(FILE_NAME)) {
+        byte[] bytes = disk.readFile(FILE_NAME, new IoAccount());
+        int length = bytes.length - Integer.BYTES;
+        if (length < 0
+            || ByteBuffer.wrap(bytes).getInt(length) != Checksums.compute(bytes, 0, length)) {
+          throw new TrivetException(SqlState.DATA_CORRUPTED, "its checksum is wrong");
+        }
+        return Serialization.fromBytes(Arrays.copyOf(bytes, length), CatalogHistory.class);
+      }
+    } catch (TrivetException e) {
+      LOG.error("ignoring {}: {}", disk.getRoot().resolve(FILE_NAME), e.getMessage());
+    }
+    return CatalogHistory.EMPTY;
+  }
+}

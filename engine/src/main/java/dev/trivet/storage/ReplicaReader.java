@@ -1,0 +1,261 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.encoding.ByteOutput;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Reply;
+import dev.trivet.io.Request;
+import dev.trivet.io.Sizing;
+import dev.trivet.io.Transport;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Reads sections from other workers, and serves their reads. Replicas hold the same bytes, so any
+ * slice can come from any of them, also in the middle of a scan.
+ */
+final class ReplicaReader {
+  /** An index can exceed the limit of a message, so it is sent in pieces of this size. */
+  private static final int INDEX_PIECE_BYTES = 1 << 20;
+
+  /** Asks for the piece of a section's index that starts at {@code offset}, as the payload. */
+  record ReadIndex(long loadId, int bucket, int offset) implements Request<IndexHeader> {}
+
+  /** The length of a whole index and, with its last piece, its checksum. */
+  record IndexHeader(int length, int checksum) {}
+
+  /** Asks for a {@link ChunkRun}, as the payload. */
+  record ReadChunks(long loadId, int bucket, int startChunk, int endChunk)
+      implements Request<Void> {}
+
+  /** Names a {@link Slice} of a section. */
+  record SliceAddress(int rowGroup, int column, int[] blocks) {}
+
+  /** Asks for the bytes of slices, one after another, as the payload. */
+  record ReadSlices(long loadId, int bucket, List<SliceAddress> slices) implements Request<Void> {}
+
+  /** Tests that a worker is not frozen. */
+  record Probe() implements Request<Boolean> {}
+
+  /** Asks for a worker's {@link Sizing#getReadAheadBytes}. */
+  record GetReadAheadBytes() implements Request<Long> {}
+
+  /** An index, and a location whose first node is known to have the section. */
+  record RemoteSection(SectionLocation location, SectionIndex index) {}
+
+  private final Transport transport;
+  private final SectionStore store;
+  private final HistoryFile historyFile;
+  private final RecentFailures<String> unreachableNodes = new RecentFailures<>();
+  private final PeerReadWindows windows;
+
+  ReplicaReader(Transport transport, SectionStore store, HistoryFile historyFile, Sizing sizing) {
+    this.transport = transport;
+    this.store = store;
+    this.historyFile = historyFile;
+    windows =
+        new PeerReadWindows(
+            sizing.getReadAheadBytes(),
+            nodeId -> call(nodeId, new GetReadAheadBytes(), new IoAccount()).response());
+    transport.addDisconnectListener((nodeId, _) -> windows.removeWindow(nodeId));
+    transport.registerOnEventLoop(GetReadAheadBytes.class, _ -> sizing.getReadAheadBytes());
+    transport.registerOnEventLoop(Probe.class, _ -> true);
+    transport.registerWithPayload(ReadIndex.class, call -> serveIndex(call.request()));
+    transport.registerWithPayload(
+        ReadChunks.class, call -> Reply.ofPayload(serveChunks(call.request(), call.account())));
+    transport.registerWithPayload(
+        ReadSlices.class, call -> Reply.ofPayload(serveSlices(call.request(), call.account())));
+  }
+
+  RemoteSection readIndex(SectionLocation location, IoAccount account) {
+    return readFromAnyNode(
+        location,
+        nodeId -> {
+          SectionIndex index = readIndexFrom(nodeId, location, account);
+          List<String> nodeIds =
+              location.nodeIds().stream()
+                  .sorted(Comparator.comparing(id -> !id.equals(nodeId)))
+                  .toList();
+          return new RemoteSection(location.withNodeIds(nodeIds), index);
+        });
+  }
+
+  /**
+   * Returns the verified bytes of slices of one section, followed by a decoder's padding. It uses
+   * this worker's own copy only if no other can supply them.
+   *
+   * @param isCanceled is tested before each request, which may have waited for its node's window
+   */
+  byte[] readSlices(
+      SectionLocation location, List<Slice> slices, IoAccount account, BooleanSupplier isCanceled) {
+    int length = slices.stream().mapToInt(Slice::getLength).sum();
+    List<SliceAddress> addresses =
+        slices.stream()
+            .map(
+                slice ->
+                    new SliceAddress(slice.rowGroup().getNumber(), slice.column(), slice.blocks()))
+            .toList();
+    ReadSlices request = new ReadSlices(location.loadId(), location.bucket(), addresses);
+    List<String> nodeIds =
+        location.nodeIds().stream()
+            .sorted(Comparator.comparing(transport.getNodeId()::equals))
+            .toList();
+    return readFromAnyNode(
+        location.withNodeIds(nodeIds),
+        nodeId -> {
+          byte[] data =
+              windows.runInWindow(
+                  nodeId,
+                  length,
+                  () -> {
+                    if (isCanceled.getAsBoolean()) {
+                      throw new TrivetException(
+                          SqlState.QUERY_CANCELED, "the scan has canceled the read");
+                    }
+                    return call(nodeId, request, account).payload();
+                  });
+          Slice.verifyAll(slices, data);
+          return data;
+        });
+  }
+
+  /** Returns an array that starts with the verified bytes of {@code run}. */
+  byte[] readChunks(SectionLocation location, ChunkRun run, IoAccount account) {
+    ReadChunks request =
+        new ReadChunks(location.loadId(), location.bucket(), run.startChunk(), run.endChunk());
+    return readFromAnyNode(
+        location,
+        nodeId -> {
+          byte[] data =
+              windows.runInWindow(
+                  nodeId, run.getLength(), () -> call(nodeId, request, account).payload());
+          run.verify(data);
+          return data;
+        });
+  }
+
+  private SectionIndex readIndexFrom(String nodeId, SectionLocation location, IoAccount account) {
+    ByteOutput bytes = new ByteOutput();
+    Reply<IndexHeader> reply;
+    do {
+      reply =
+          call(
+              nodeId,
+              new ReadIndex(location.loadId(), location.bucket(), bytes.getSize()),
+              account);
+      bytes.writeBytes(reply.payload(), 0, reply.payload().length);
+    } while (bytes.getSize() < reply.response().length);
+    SectionIndex index = new SectionIndex(bytes.toByteArray());
+    if (index.computeChecksum() != reply.response().checksum) {
+      throw new TrivetException(SqlState.DATA_CORRUPTED, "the index has a wrong checksum");
+    }
+    return index;
+  }
+
+  private <T> T readFromAnyNode(SectionLocation location, Function<String, T> reader) {
+    Map<String, String> failures = new LinkedHashMap<>();
+    SqlState state = SqlState.DATA_CORRUPTED;
+    for (String nodeId : sortByReachability(location.nodeIds())) {
+      try {
+        return reader.apply(nodeId);
+      } catch (TrivetException e) {
+        PeerCalls.checkNotCanceled(e);
+        failures.put(nodeId, e.getMessage());
+        if (!DiskSet.isDiskFailure(e)) {
+          unreachableNodes.add(nodeId);
+          state = SqlState.CONNECTION_FAILURE;
+        }
+      }
+    }
+    throw new TrivetException(
+        state,
+        "no replica of %s can supply bucket %d of load %d: %s"
+            .formatted(location.owner(), location.bucket(), location.loadId(), failures));
+  }
+
+  /** Puts a node that failed recently last, so that a frozen one costs one timeout, not many. */
+  private List<String> sortByReachability(List<String> nodeIds) {
+    Map<Boolean, List<String>> groups =
+        nodeIds.stream()
+            .collect(
+                Collectors.groupingBy(
+                    unreachableNodes::contains, TreeMap::new, Collectors.toList()));
+    return groups.values().stream().flatMap(List::stream).toList();
+  }
+
+  private <R> Reply<R> call(String nodeId, Request<R> request, IoAccount account) {
+    CompletableFuture<Reply<R>> reply = transport.call(nodeId, request, Reply.NO_PAYLOAD, account);
+    return PeerCalls.await(reply, () -> transport.call(nodeId, new Probe()));
+  }
+
+  private Reply<IndexHeader> serveIndex(ReadIndex request) {
+    SectionIndex index = getSection(request.loadId, request.bucket).index();
+    int length = index.bytes().length;
+    int end = request.offset + Math.min(length - request.offset, INDEX_PIECE_BYTES);
+    return new Reply<>(
+        new IndexHeader(length, end == length ? index.computeChecksum() : 0),
+        Arrays.copyOfRange(index.bytes(), request.offset, end));
+  }
+
+  private byte[] serveSlices(ReadSlices request, IoAccount account) {
+    // The reader waits for these bytes, so they take turns with this worker's own read-ahead.
+    IoAccount ownQueue = new IoAccount();
+    ownQueue.setPriority(account.getPriority());
+    ownQueue.mergeInto(account);
+    return readSection(
+        request.loadId,
+        request.bucket,
+        section -> {
+          List<RowGroupIndex> rowGroups = section.index().readRowGroups();
+          List<Slice> slices =
+              request.slices.stream()
+                  .map(
+                      slice -> new Slice(rowGroups.get(slice.rowGroup), slice.column, slice.blocks))
+                  .toList();
+          return store.readSlices(section, slices, ownQueue);
+        });
+  }
+
+  private byte[] serveChunks(ReadChunks request, IoAccount account) {
+    return readSection(
+        request.loadId,
+        request.bucket,
+        section -> {
+          ChunkRun run =
+              new ChunkRun(section.index().readRowGroups(), request.startChunk, request.endChunk);
+          return store.readChunks(section, run, account);
+        });
+  }
+
+  /** Runs {@code reader}, and again if the section has moved to a new file meanwhile. */
+  private byte[] readSection(long loadId, int bucket, Function<Section, byte[]> reader) {
+    Section section = getSection(loadId, bucket);
+    try {
+      return reader.apply(section);
+    } catch (TrivetException e) {
+      if (getSection(loadId, bucket).equals(section)) {
+        throw e;
+      }
+      return readSection(loadId, bucket, reader);
+    }
+  }
+
+  private Section getSection(long loadId, int bucket) {
+    // Peers ask every recorded replica, and the ids of loads from old catalog formats can repeat.
+    historyFile.checkClusterConfirmed();
+    Section section = store.findSection(loadId, bucket);
+    if (section == null) {
+      throw new TrivetException(SqlState.UNDEFINED_FILE, "the node does not store the section");
+    }
+    return section;
+  }
+}

@@ -1,0 +1,74 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.encoding.ByteOutput;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Reply;
+import dev.trivet.io.Transport;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One writer's messages to one worker. At most one is in flight, and a failure is final. */
+final class ReplicaSender {
+  /** Many writers may each have a message of this size waiting on a small worker. */
+  private static final int MESSAGE_BYTES = 128 << 10;
+
+  private final Transport transport;
+  private final String nodeId;
+  private final IoAccount account;
+  private AppendRows nextRequest;
+  private ByteOutput message = new ByteOutput();
+  private CompletableFuture<?> inFlight = CompletableFuture.completedFuture(null);
+  private @Nullable TrivetException failure;
+
+  ReplicaSender(Transport transport, String nodeId, long loadId, long writerId, IoAccount account) {
+    this.transport = transport;
+    this.nodeId = nodeId;
+    this.account = account;
+    nextRequest = new AppendRows(loadId, writerId, 0);
+  }
+
+  @Nullable TrivetException getFailure() {
+    return failure;
+  }
+
+  void addBatch(int bucket, BatchSummary summary, byte[] bytes) {
+    if (failure != null) {
+      return;
+    }
+    message.writeVarLong(bucket);
+    summary.write(message);
+    message.writeVarLong(bytes.length);
+    message.writeBytes(bytes, 0, bytes.length);
+    if (message.getSize() >= MESSAGE_BYTES) {
+      flush();
+    }
+  }
+
+  /** Sends what was added, after the previous message's reply. */
+  void flush() {
+    if (message.getSize() == 0) {
+      return;
+    }
+    awaitReply();
+    if (failure == null) {
+      inFlight = transport.call(nodeId, nextRequest, message.toByteArray(), account);
+      nextRequest =
+          new AppendRows(nextRequest.loadId(), nextRequest.writerId(), nextRequest.sequence() + 1);
+    }
+    message = new ByteOutput();
+  }
+
+  void awaitReply() {
+    if (failure != null) {
+      return;
+    }
+    try {
+      PeerCalls.await(
+          inFlight, () -> transport.call(nodeId, nextRequest, Reply.NO_PAYLOAD, account));
+    } catch (TrivetException e) {
+      PeerCalls.checkNotCanceled(e);
+      failure = e;
+    }
+  }
+}

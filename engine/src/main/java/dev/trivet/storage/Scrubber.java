@@ -1,0 +1,126 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
+import dev.trivet.io.Disk;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Finds damage in sections that no scan reads, so that repair happens before the other replica is
+ * needed. It verifies all checksums, in a quarter of the time of idle disks. Once a pass is
+ * overdue, it also takes a hundredth of the time of busy ones. As soon as any read finds damage, it
+ * also probes every file, idle or not, because a whole disk may have failed.
+ */
+final class Scrubber {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration MIN_IDLE_TIME = Duration.ofSeconds(20);
+  private static final Duration PASS_INTERVAL = Duration.ofMinutes(15);
+
+  private static final Duration MIN_PAUSE = Duration.ofMillis(50);
+  private static final int IDLE_PAUSE_TO_READ_RATIO = 3;
+  private static final int BUSY_PAUSE_TO_READ_RATIO = 99;
+
+  private final SectionStore store;
+  private final List<Disk> disks;
+  private final Clock clock;
+  private final IoAccount account = BackgroundAccounts.createForMaintenance();
+  private long foreignDiskBytes;
+  private long lastActivityNanos;
+  private long passStartNanos;
+  private long unpausedReadNanos;
+
+  Scrubber(SectionStore store, List<Disk> disks, Clock clock) {
+    this.store = store;
+    this.disks = disks;
+    this.clock = clock;
+    lastActivityNanos = clock.getNanoTime();
+  }
+
+  /** Scrubs until the thread is interrupted. */
+  void runUntilInterrupted() {
+    try {
+      while (true) {
+        verifyAllSections();
+        pause(PASS_INTERVAL);
+      }
+    } catch (TrivetException e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        throw e;
+      }
+    }
+  }
+
+  void verifyAllSections() {
+    passStartNanos = clock.getNanoTime();
+    awaitTurn(0);
+    for (Section section : store.listIntactSections()) {
+      try {
+        ChunkRun.cutSection(section.index(), store.getRequestBytes())
+            .forEach(run -> verifyChunks(section, run));
+      } catch (TrivetException _) {
+        // The store has marked the section, unless it was deleted meanwhile.
+        Futures.checkInterrupted();
+      }
+    }
+  }
+
+  /** Marks all sections of each file that has a part which cannot be read. */
+  void probeFiles() {
+    store.listIntactSections().stream()
+        .collect(Collectors.groupingBy(Section::file))
+        .forEach(
+            (file, sections) -> {
+              try {
+                file.probeParts(account);
+              } catch (TrivetException e) {
+                PeerCalls.checkNotCanceled(e);
+                sections.forEach(section -> store.markCorrupt(section, e.getMessage()));
+              }
+            });
+  }
+
+  /** Pauses in proportion to the read's time, which includes its wait behind queries. */
+  private void verifyChunks(Section section, ChunkRun run) {
+    long startNanos = clock.getNanoTime();
+    store.readChunks(section, run, account);
+    unpausedReadNanos += clock.getNanoTime() - startNanos;
+    Duration idlePause = Duration.ofNanos(unpausedReadNanos * IDLE_PAUSE_TO_READ_RATIO);
+    if (idlePause.compareTo(MIN_PAUSE) >= 0) {
+      pause(idlePause);
+      awaitTurn(unpausedReadNanos * BUSY_PAUSE_TO_READ_RATIO);
+      unpausedReadNanos = 0;
+    }
+  }
+
+  /** Waits until the disks are idle, or the pass is overdue and {@code busyNanos} have passed. */
+  private void awaitTurn(long busyNanos) {
+    long startNanos = clock.getNanoTime();
+    long waitNanos = Math.max(busyNanos, passStartNanos + PASS_INTERVAL.toNanos() - startNanos);
+    while (!areDisksIdle() && clock.getNanoTime() - startNanos < waitNanos) {
+      pause(POLL_INTERVAL);
+    }
+  }
+
+  private boolean areDisksIdle() {
+    long bytes =
+        disks.stream().mapToLong(disk -> disk.getUsage().bytes()).sum() - account.getDiskBytes();
+    if (bytes != foreignDiskBytes) {
+      foreignDiskBytes = bytes;
+      lastActivityNanos = clock.getNanoTime();
+    }
+    return clock.getSecondsSince(lastActivityNanos) >= MIN_IDLE_TIME.toSeconds();
+  }
+
+  private void pause(Duration duration) {
+    for (Duration left = duration; left.isPositive(); left = left.minus(POLL_INTERVAL)) {
+      clock.sleep(left.compareTo(POLL_INTERVAL) < 0 ? left : POLL_INTERVAL);
+      if (store.takeNewCorruption()) {
+        probeFiles();
+      }
+    }
+  }
+}

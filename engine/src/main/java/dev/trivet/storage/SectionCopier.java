@@ -1,0 +1,133 @@
+package dev.trivet.storage;
+
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Sizing;
+import dev.trivet.storage.ReplicaReader.RemoteSection;
+import dev.trivet.storage.StorageMessages.CopySections;
+import dev.trivet.storage.StorageMessages.SealedSections;
+import dev.trivet.storage.StorageMessages.SectionSource;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Copies sections chunk for chunk from other workers, for substitution, catch-up and repair. */
+final class SectionCopier {
+  /** Each read of a small section mostly waits behind queries, so many are in flight. */
+  private static final int MAX_FETCH_COUNT = 32;
+
+  /** One request is transferred while the source's disk serves the next. */
+  private static final int FETCHED_REQUEST_COUNT = 4;
+
+  private record CopiedSection(RemoteSection remote, long bytes) {}
+
+  private record Transfer(RemoteSection section, ChunkRun run, boolean endsSection) {}
+
+  private record Fetch(Transfer transfer, CompletableFuture<byte[]> data) {}
+
+  private final SectionStore store;
+  private final ReplicaReader replicas;
+  private final WriteMemory writeMemory;
+  private final Sizing sizing;
+  private final IoAccount account;
+
+  SectionCopier(
+      SectionStore store,
+      ReplicaReader replicas,
+      WriteMemory writeMemory,
+      Sizing sizing,
+      IoAccount account) {
+    this.store = store;
+    this.replicas = replicas;
+    this.writeMemory = writeMemory;
+    this.sizing = sizing;
+    this.account = account;
+  }
+
+  SealedSections copySections(CopySections request) {
+    long loadId = request.loadId();
+    writeFiles(
+        loadId,
+        request.sections().stream()
+            .filter(source -> !store.isIntact(loadId, source.bucket()))
+            .toList());
+    IntStream buckets = request.sections().stream().mapToInt(SectionSource::bucket);
+    return new SealedSections(store.summarizeSections(loadId, buckets), List.of());
+  }
+
+  /** Copies sections into new files, in place of any that this worker has. */
+  void writeFiles(long loadId, List<SectionSource> sources) {
+    for (List<CopiedSection> sections :
+        Groups.cutByWeight(
+            readIndexes(loadId, sources), CopiedSection::bytes, sizing.getDataFileBytes())) {
+      long bytes = sections.stream().mapToLong(CopiedSection::bytes).sum();
+      long fetchedBytes = (long) FETCHED_REQUEST_COUNT * store.getRequestBytes();
+      writeMemory.runWithMemory(
+          Math.min(bytes, sizing.getColumnBufferBytes() + fetchedBytes),
+          () ->
+              store.writeFile(
+                  loadId, account, file -> writeSections(sections, fetchedBytes, file)));
+    }
+  }
+
+  private List<CopiedSection> readIndexes(long loadId, List<SectionSource> sources) {
+    List<CopiedSection> sections = new ArrayList<>();
+    for (List<SectionSource> group : Groups.cutByWeight(sources, _ -> 1, MAX_FETCH_COUNT)) {
+      sections.addAll(
+          Futures.awaitAll(
+              group.stream()
+                  .map(source -> Futures.supplyAsync(() -> readIndex(loadId, source)))
+                  .toList()));
+    }
+    return sections;
+  }
+
+  private CopiedSection readIndex(long loadId, SectionSource source) {
+    RemoteSection remote =
+        replicas.readIndex(
+            new SectionLocation("the data", loadId, source.bucket(), source.nodeIds()), account);
+    return new CopiedSection(remote, remote.index().getFileBytes());
+  }
+
+  private void writeSections(
+      List<CopiedSection> sections, long maxFetchedBytes, SectionFileWriter file) {
+    Deque<Transfer> unfetched = planTransfers(sections);
+    Deque<Fetch> fetches = new ArrayDeque<>();
+    long fetchedBytes = 0;
+    while (!unfetched.isEmpty() || !fetches.isEmpty()) {
+      while (!unfetched.isEmpty()
+          && fetches.size() < MAX_FETCH_COUNT
+          && fetchedBytes < maxFetchedBytes) {
+        fetchedBytes += unfetched.element().run.getLength();
+        fetches.add(startFetch(unfetched.remove()));
+      }
+      Transfer transfer = fetches.element().transfer;
+      transfer.run.writeChunks(Futures.await(fetches.remove().data), file);
+      fetchedBytes -= transfer.run.getLength();
+      if (transfer.endsSection) {
+        file.endSection(transfer.section.location().bucket(), transfer.section.index());
+      }
+    }
+  }
+
+  private Deque<Transfer> planTransfers(List<CopiedSection> sections) {
+    Deque<Transfer> transfers = new ArrayDeque<>();
+    for (CopiedSection section : sections) {
+      List<ChunkRun> runs = ChunkRun.cutSection(section.remote.index(), store.getRequestBytes());
+      for (int i = 0; i < runs.size(); i++) {
+        transfers.add(new Transfer(section.remote, runs.get(i), i == runs.size() - 1));
+      }
+    }
+    return transfers;
+  }
+
+  private Fetch startFetch(Transfer transfer) {
+    return new Fetch(
+        transfer,
+        Futures.supplyAsync(
+            () -> replicas.readChunks(transfer.section.location(), transfer.run, account)));
+  }
+}

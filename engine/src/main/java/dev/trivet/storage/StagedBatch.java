@@ -1,0 +1,56 @@
+package dev.trivet.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.io.DiskFile;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Unsealed rows in BatchCodec's form. They may move to a spill file while other threads read. */
+final class StagedBatch {
+  /** An order that does not depend on arrival, and is therefore the same on every replica. */
+  static final Comparator<StagedBatch> WRITER_ORDER =
+      Comparator.<StagedBatch>comparingLong(batch -> batch.writerId)
+          .thenComparingInt(batch -> batch.sequence);
+
+  /** Where a spilled batch is, and the checksum of its bytes. */
+  record Location(DiskFile file, long offset, int checksum) {}
+
+  final BatchSummary summary;
+  final int length;
+  private final long writerId;
+  private final int sequence;
+  private volatile byte @Nullable [] bytes;
+  private volatile @Nullable Location location;
+
+  StagedBatch(long writerId, int sequence, BatchSummary summary, byte[] bytes) {
+    this.writerId = writerId;
+    this.sequence = sequence;
+    this.summary = summary;
+    this.bytes = bytes;
+    length = bytes.length;
+  }
+
+  static long countRows(List<StagedBatch> batches) {
+    return batches.stream().mapToLong(batch -> batch.summary.rowCount()).sum();
+  }
+
+  static long countBytes(List<StagedBatch> batches) {
+    return batches.stream().mapToLong(batch -> batch.length).sum();
+  }
+
+  /** Returns null once the batch has a {@link #getLocation location}. */
+  byte @Nullable [] getBytes() {
+    return bytes;
+  }
+
+  Location getLocation() {
+    return requireNonNull(location);
+  }
+
+  void moveTo(DiskFile file, long offset) {
+    location = new Location(file, offset, Checksums.compute(requireNonNull(bytes), 0, length));
+    bytes = null;
+  }
+}

@@ -1,0 +1,103 @@
+package dev.trivet.storage;
+
+import dev.trivet.io.Request;
+import java.util.List;
+
+/** The requests by which coordinators manage a worker's sections, and their replies. */
+public final class StorageMessages {
+  private StorageMessages() {}
+
+  /**
+   * Sorts, encodes and syncs the staged rows of a load. Fails unless the worker staged exactly
+   * {@code rowCounts[i]} rows for {@code buckets[i]}, and each row's key belongs in its bucket.
+   * Idempotent.
+   */
+  public record SealLoad(
+      long loadId, TableLayout layout, int bucketCount, int[] buckets, long[] rowCounts)
+      implements Request<SealedSections> {}
+
+  /**
+   * Writes the rows that the loads of {@code source} have in {@code buckets} as the new load {@code
+   * loadId}, and syncs it. The source loads stay. The reply leaves out buckets without rows.
+   *
+   * @param layout the columns of {@code source}, and possibly {@link HiddenColumn#LABEL_ID}
+   * @param bucketCount that of the new load; a multiple of each source's
+   * @param bytesPerSecond the highest rate at which the worker reads the sources
+   */
+  public record CompactLoads(
+      long loadId,
+      TableLayout layout,
+      TableVersion source,
+      int[] buckets,
+      int bucketCount,
+      double bytesPerSecond)
+      implements Request<SealedSections> {}
+
+  /**
+   * Copies, verifies and syncs those of {@code sections} that the worker lacks or knows to be
+   * corrupt. Idempotent. The reply covers all of {@code sections}.
+   */
+  public record CopySections(long loadId, List<SectionSource> sections)
+      implements Request<SealedSections> {}
+
+  /** The nodes from which a bucket's section may be read, in order of preference. */
+  public record SectionSource(int bucket, List<String> nodeIds) {}
+
+  /**
+   * Sections that are durable on the replying worker.
+   *
+   * @param domains for each column, over all {@code sections}; empty in the reply to a copy
+   */
+  public record SealedSections(List<SectionSummary> sections, List<ObservedDomain> domains) {}
+
+  /**
+   * One stored section.
+   *
+   * @param checksum covers all its bytes; equal on all replicas
+   * @param columnBytes the stored size of each column
+   * @param referenceIndexes the column to which each one refers in the first row group, or -1
+   */
+  public record SectionSummary(
+      int bucket, long rowCount, int checksum, long[] columnBytes, int[] referenceIndexes) {}
+
+  /**
+   * Discards the staged rows and all sections of loads that were aborted, dropped or compacted, and
+   * refuses later rows for them. Idempotent.
+   */
+  public record DeleteLoads(List<Long> loadIds) implements Request<Void> {}
+
+  /** Discards the unsealed rows of loads that committed without this worker. Sections stay. */
+  public record DiscardStagedRows(List<Long> loadIds) implements Request<Void> {}
+
+  /** Deletes a live load's sections in buckets that moved away. */
+  public record DeleteSections(long loadId, BucketSet buckets) implements Request<Void> {}
+
+  /** Durably adds committed entries to the worker's {@link HistoryFile}. */
+  public record RecordHistory(CatalogHistory history) implements Request<Void> {}
+
+  /**
+   * Deletes loads of other histories, and has the worker forget all entries but {@code history}.
+   */
+  public record ReleaseForeignFiles(List<Long> loadIds, CatalogHistory history)
+      implements Request<Void> {}
+
+  /** Lists what the worker stores, without disk I/O. */
+  public record ListInventory() implements Request<Inventory> {}
+
+  /**
+   * A worker's sections. One that a read found corrupt or unreadable is left out, so the repair of
+   * missing sections also replaces it.
+   *
+   * @param stagedLoadIds the loads with rows that are not sealed yet
+   * @param history the catalog entries that the worker knows of
+   */
+  public record Inventory(
+      List<LoadInventory> loads, List<Long> stagedLoadIds, CatalogHistory history) {}
+
+  /**
+   * The buckets in which a worker has an intact section of one load; possibly none.
+   *
+   * @param isFromFormat1 whether the load must be rewritten to be sorted as a whole
+   */
+  public record LoadInventory(long loadId, BucketSet buckets, boolean isFromFormat1) {}
+}

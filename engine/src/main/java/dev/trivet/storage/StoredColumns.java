@@ -1,0 +1,53 @@
+package dev.trivet.storage;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a load's sections store the columns that its table has now.
+ *
+ * @param indexes the stored index of each table column, or {@link #ABSENT} if it is NULL in every
+ *     row; null if each column is stored at its own index
+ * @param labelIndex the stored index of {@link HiddenColumn#LABEL_ID}, or {@link #ABSENT} if it is
+ *     {@code labelId} in every row
+ */
+public record StoredColumns(@Nullable List<Integer> indexes, int labelIndex, long labelId) {
+  public static final int ABSENT = -1;
+  public static final StoredColumns IDENTITY = new StoredColumns(null, ABSENT, 0);
+
+  /** Those of an uncommitted load with a label. Its commit fills in {@code labelId}. */
+  public static final StoredColumns LABELED = new StoredColumns(null, ABSENT, -1);
+
+  /**
+   * Returns the columns of a load that stores each row's label after the columns of {@code table}.
+   */
+  public static StoredColumns ofStoredLabels(TableLayout table) {
+    return new StoredColumns(null, table.columns().size(), 0);
+  }
+
+  public boolean hasLabels() {
+    return labelIndex != ABSENT || labelId != 0;
+  }
+
+  public StoredColumns withLabelId(long newLabelId) {
+    return new StoredColumns(indexes, ABSENT, newLabelId);
+  }
+
+  /** Returns the mapping for a table whose columns had {@code oldIndexes}, or are new if ABSENT. */
+  public StoredColumns selectColumns(List<Integer> oldIndexes) {
+    return new StoredColumns(
+        oldIndexes.stream()
+            .map(old -> old == ABSENT || indexes == null ? old : indexes.get(old))
+            .toList(),
+        labelIndex,
+        labelId);
+  }
+
+  /** Returns the stored index of a table column or a hidden column, or {@link #ABSENT}. */
+  int findIndex(int column, int tableColumnCount) {
+    if (column >= tableColumnCount) {
+      return column == tableColumnCount ? labelIndex : ABSENT;
+    }
+    return indexes == null ? column : indexes.get(column);
+  }
+}

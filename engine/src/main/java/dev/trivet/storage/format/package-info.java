@@ -1,2 +1,0 @@
-/** The format of a data file: rowsets, row groups, column chunks and their indexes. */
-package dev.trivet.storage.format;

@@ -1,2 +1,0 @@
-/** The mergeable statistics that loads collect for the optimizer. */
-package dev.trivet.storage.statistics;

@@ -1,0 +1,173 @@
+package dev.trivet.catalog;
+
+import dev.trivet.catalog.Placement.Node;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the two homes of each bucket, greedily.
+ *
+ * <p>Slow workers (those with fewer disks than the best) are paired first, each time with the least
+ * loaded fast worker. Every fast worker thus gets the same number of slow partners, and can take an
+ * equal part of their scan work.
+ */
+final class HomeAssigner {
+  private static final int BUCKETS_PER_WORKER = 8;
+  private static final int MIN_BUCKET_COUNT = 32;
+
+  private record Move(int bucket, int source, int partner) {}
+
+  private final List<Node> nodes;
+  private final int bucketCount;
+  private final int maxDiskCount;
+  private final int[][] homes;
+  private final int[] replicaCounts;
+  private final int[][] sharedCounts;
+  // Random's sequence is fixed by its specification, so the placement is reproducible.
+  private final Random random = new Random(1);
+
+  private HomeAssigner(List<Node> nodes, int bucketCount) {
+    this.nodes = nodes;
+    this.bucketCount = bucketCount;
+    homes = new int[bucketCount][0];
+    maxDiskCount = getMaxDiskCount(nodes);
+    replicaCounts = new int[nodes.size()];
+    sharedCounts = new int[nodes.size()][nodes.size()];
+  }
+
+  static int getMaxDiskCount(List<Node> nodes) {
+    return nodes.stream().mapToInt(Node::diskCount).max().orElseThrow();
+  }
+
+  /** Returns 0 for a good pair, more for two slow workers, and most for workers of one host. */
+  static int getPairPenalty(Node first, Node second, int maxDiskCount) {
+    boolean bothSlow = first.diskCount() < maxDiskCount && second.diskCount() < maxDiskCount;
+    return (first.host().equals(second.host()) ? 2 : 0) + (bothSlow ? 1 : 0);
+  }
+
+  static List<List<String>> assignHomes(List<Node> nodes) {
+    int bucketCount = Math.max(BUCKETS_PER_WORKER * nodes.size(), MIN_BUCKET_COUNT);
+    HomeAssigner assigner = new HomeAssigner(nodes, bucketCount);
+    return assigner.fillHomes(Collections.nCopies(bucketCount, List.of()), false);
+  }
+
+  /**
+   * Keeps those of {@code oldHomes} that are among {@code nodes}, as far as an even spread does.
+   */
+  static List<List<String>> reassignHomes(List<Node> nodes, List<List<String>> oldHomes) {
+    return new HomeAssigner(nodes, oldHomes.size()).fillHomes(oldHomes, true);
+  }
+
+  private List<List<String>> fillHomes(List<List<String>> oldHomes, boolean evensOut) {
+    List<String> nodeIds = nodes.stream().map(Node::nodeId).toList();
+    if (nodes.size() == 1) {
+      return Collections.nCopies(bucketCount, nodeIds);
+    }
+    for (int bucket = 0; bucket < bucketCount; bucket++) {
+      setHomes(
+          bucket,
+          oldHomes.get(bucket).stream()
+              .mapToInt(nodeIds::indexOf)
+              .filter(node -> node >= 0)
+              .toArray());
+    }
+    BitSet changedBuckets = new BitSet();
+    for (int bucket = 0; bucket < bucketCount; bucket++) {
+      if (homes[bucket].length < 2) {
+        int first = homes[bucket].length == 0 ? chooseFirst() : homes[bucket][0];
+        setHomes(bucket, first, choosePartner(first));
+        changedBuckets.set(bucket);
+      }
+    }
+    while (evensOut && getCountSpread() > 1) {
+      moveReplica(changedBuckets);
+    }
+    return Stream.of(homes)
+        .map(pair -> List.of(nodeIds.get(pair[0]), nodeIds.get(pair[1])))
+        .toList();
+  }
+
+  /**
+   * Moves one replica to the worker with the fewest, from one with more than its share. It prefers
+   * a bucket whose other home stays, so that the bucket remains local to one worker during the
+   * move.
+   */
+  private void moveReplica(BitSet changedBuckets) {
+    int target = chooseBest(Comparator.comparingInt(node -> replicaCounts[node]));
+    int keptCount = Math.max(2 * bucketCount / nodes.size(), replicaCounts[target] + 1);
+    Move move =
+        IntStream.range(0, 2 * bucketCount)
+            .mapToObj(
+                slot ->
+                    new Move(slot / 2, homes[slot / 2][slot % 2], homes[slot / 2][1 - slot % 2]))
+            .filter(
+                candidate ->
+                    replicaCounts[candidate.source] > keptCount && candidate.partner != target)
+            .min(
+                Comparator.<Move>comparingInt(
+                        candidate ->
+                            getPairPenalty(
+                                nodes.get(target), nodes.get(candidate.partner), maxDiskCount))
+                    .thenComparing(candidate -> changedBuckets.get(candidate.bucket))
+                    .thenComparingInt(candidate -> -replicaCounts[candidate.source])
+                    .thenComparingInt(candidate -> sharedCounts[target][candidate.partner]))
+            .orElseThrow();
+    setHomes(move.bucket, move.partner, target);
+    changedBuckets.set(move.bucket);
+  }
+
+  private int getCountSpread() {
+    IntSummaryStatistics counts = Arrays.stream(replicaCounts).summaryStatistics();
+    return counts.getMax() - counts.getMin();
+  }
+
+  private void setHomes(int bucket, int... pair) {
+    countHomes(homes[bucket], -1);
+    homes[bucket] = pair;
+    countHomes(pair, 1);
+  }
+
+  private void countHomes(int[] pair, int delta) {
+    Arrays.stream(pair).forEach(node -> replicaCounts[node] += delta);
+    if (pair.length == 2) {
+      sharedCounts[pair[0]][pair[1]] += delta;
+      sharedCounts[pair[1]][pair[0]] += delta;
+    }
+  }
+
+  private int chooseFirst() {
+    int evenCount = 2 * bucketCount / nodes.size();
+    return chooseBest(
+        Comparator.<Integer, Boolean>comparing(
+                node ->
+                    nodes.get(node).diskCount() == maxDiskCount || replicaCounts[node] >= evenCount)
+            .thenComparingInt(node -> replicaCounts[node]));
+  }
+
+  private int choosePartner(int first) {
+    int capacity = Math.ceilDiv(2 * bucketCount, nodes.size());
+    return chooseBest(
+        Comparator.<Integer, Boolean>comparing(node -> node == first)
+            .thenComparing(node -> replicaCounts[node] >= capacity)
+            .thenComparingInt(
+                node -> getPairPenalty(nodes.get(first), nodes.get(node), maxDiskCount))
+            .thenComparingInt(node -> replicaCounts[node])
+            .thenComparingInt(node -> sharedCounts[first][node]));
+  }
+
+  /** Returns the minimum node index. Ties are random, which keeps partner groups from closing. */
+  private int chooseBest(Comparator<Integer> order) {
+    int offset = random.nextInt(nodes.size());
+    return IntStream.range(0, nodes.size())
+        .mapToObj(index -> (index + offset) % nodes.size())
+        .min(order)
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,295 @@
+package dev.trivet.optimizer;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.optimizer.cost.Work;
+import dev.trivet.optimizer.estimate.RowCountFactor;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The {@code trivet.*} session settings that restrict the plan search.
+ *
+ * @param forcedOptimizations those that apply even where they are predicted to lose, so that tests
+ *     reach them on small tables
+ * @param diskRateFactor the search assumes this many times the measured disk rates, which shows the
+ *     plan for other hardware. Node shares still follow the measured rates.
+ * @param linkRateFactor the same for links
+ * @param loadAwarePlanning whether both factors also follow what other queries leave of each
+ *     resource. Off, because it has shortened no measured wait (journal/query-scheduling.md). Turn
+ *     it on where plans can trade between resources and one of them is saturated for long periods.
+ * @param rowCountFactors corrects the estimates of joins, or misleads the search on purpose
+ */
+public record PlannerSettings(
+    Strategy strategy,
+    JoinDistribution joinDistribution,
+    NodeShares nodeShares,
+    Switch runtimeFilters,
+    MirrorOutputs mirrorOutputs,
+    Set<Optimization> disabledOptimizations,
+    Set<Optimization> forcedOptimizations,
+    double diskRateFactor,
+    double linkRateFactor,
+    Switch loadAwarePlanning,
+    List<RowCountFactor> rowCountFactors) {
+  private static final String STRATEGY = "trivet.strategy";
+  private static final String JOIN_DISTRIBUTION = "trivet.join_distribution";
+  private static final String NODE_SHARES = "trivet.node_shares";
+  private static final String RUNTIME_FILTERS = "trivet.runtime_filters";
+  private static final String MIRROR_OUTPUTS = "trivet.mirror_outputs";
+  private static final String DISABLED_OPTIMIZATIONS = "trivet.disabled_optimizations";
+  private static final String FORCED_OPTIMIZATIONS = "trivet.forced_optimizations";
+  private static final String DISK_RATE_FACTOR = "trivet.disk_rate_factor";
+  private static final String LINK_RATE_FACTOR = "trivet.link_rate_factor";
+  private static final String LOAD_AWARE_PLANNING = "trivet.load_aware_planning";
+  private static final String ROW_COUNT_FACTORS = "trivet.row_count_factors";
+  private static final double MAX_RATE_FACTOR = 1000;
+
+  /** The names that {@link #withValue} and {@link #getValue} accept. */
+  public static final List<String> NAMES =
+      List.of(
+          STRATEGY,
+          JOIN_DISTRIBUTION,
+          NODE_SHARES,
+          RUNTIME_FILTERS,
+          MIRROR_OUTPUTS,
+          DISABLED_OPTIMIZATIONS,
+          FORCED_OPTIMIZATIONS,
+          DISK_RATE_FACTOR,
+          LINK_RATE_FACTOR,
+          LOAD_AWARE_PLANNING,
+          ROW_COUNT_FACTORS);
+
+  public static final PlannerSettings DEFAULT =
+      new PlannerSettings(
+          Strategy.BALANCED,
+          JoinDistribution.AUTO,
+          NodeShares.MEASURED,
+          Switch.ON,
+          MirrorOutputs.AUTO,
+          Set.of(),
+          Set.of(),
+          1,
+          1,
+          Switch.OFF,
+          List.of());
+
+  /** Which shapes the search may choose. */
+  public enum Strategy {
+    /** Any shape and any boundary. */
+    BALANCED,
+    /** Each join builds on the previous join's output and probes with a base input. */
+    LEFT_DEEP,
+    /** Each join builds on a base input, and one probe input streams through all of them. */
+    RIGHT_DEEP,
+    /** Right-deep, cut by a disk boundary wherever the hash tables would exceed memory. */
+    SEGMENTED_BY_MEMORY,
+    /** Each join's output is written to disk. */
+    MATERIALIZE_ALL
+  }
+
+  /** How a join's inputs may meet. */
+  public enum JoinDistribution {
+    AUTO,
+    /** The textbook plan: both inputs of every equijoin are repartitioned. */
+    REPARTITION
+  }
+
+  /** How buckets are divided among the workers. */
+  public enum NodeShares {
+    /** In proportion to each worker's measured rates. */
+    MEASURED,
+    UNIFORM
+  }
+
+  /** The values of a setting that is on or off. */
+  public enum Switch {
+    ON,
+    OFF
+  }
+
+  /** Whether fragment outputs get a second copy on another worker's disk. */
+  public enum MirrorOutputs {
+    AUTO,
+    ON,
+    OFF
+  }
+
+  /** The choices that the search can be denied one at a time, to measure what each gains. */
+  public enum Optimization {
+    /** Sending an equijoin's whole build side to every worker. */
+    REPLICATION,
+    /** Joining an input where it is, because it is already partitioned by the key. */
+    PARTITION_REUSE,
+    /** Building a hash table on the output of another join. */
+    BUSHY_JOINS,
+    /** Ending a fragment between two joins, to free the memory of its hash tables. */
+    STORED_BOUNDARIES,
+    /** Repartitioning by disk rate in a plan that spills, or that stores outputs on disk. */
+    DISK_WEIGHTED_PARTITIONS,
+    /** Replacing a running plan whose row counts differ from their estimates. */
+    REPLANNING,
+    /** Keeping the probe rows of a frequent key where they are, and replicating its build rows. */
+    HOT_KEYS,
+    /** Reading the rest of a scan from the other replicas when a worker's disks fall behind. */
+    REPLICA_READS,
+    /** Probing in ranges whose results are mirrored, so that a failure repeats only the others. */
+    CHECKPOINTS,
+    /** Dropping the probe rows that cannot be among the first rows of a limited sort. */
+    TOP_THRESHOLDS,
+    /** Computing only those groups of a subquery that its join can match. */
+    SEMI_JOIN_REDUCTION,
+    /** Spreading a large window partition, or a large group of a percentile, over all lanes. */
+    PARTITION_SPLITTING,
+    /** Computing a large common table expression for each of its uses. */
+    CTE_INLINING,
+    EAGER_AGGREGATION,
+    LATE_LOOKUPS
+  }
+
+  public boolean forces(Optimization optimization) {
+    return forcedOptimizations.contains(optimization);
+  }
+
+  /** Returns whether the search may use {@code optimization}. */
+  public boolean allows(Optimization optimization) {
+    return !disabledOptimizations.contains(optimization);
+  }
+
+  /**
+   * Returns these settings after {@code SET name = value}. {@code name} is one of {@link #NAMES}.
+   */
+  public PlannerSettings withValue(String name, String value) {
+    getValue(name);
+    return new PlannerSettings(
+        name.equals(STRATEGY) ? parseValue(name, value, Strategy.values()) : strategy,
+        name.equals(JOIN_DISTRIBUTION)
+            ? parseValue(name, value, JoinDistribution.values())
+            : joinDistribution,
+        name.equals(NODE_SHARES) ? parseValue(name, value, NodeShares.values()) : nodeShares,
+        name.equals(RUNTIME_FILTERS) ? parseValue(name, value, Switch.values()) : runtimeFilters,
+        name.equals(MIRROR_OUTPUTS)
+            ? parseValue(name, value, MirrorOutputs.values())
+            : mirrorOutputs,
+        name.equals(DISABLED_OPTIMIZATIONS)
+            ? parseOptimizations(name, value, Optimization.values())
+            : disabledOptimizations,
+        name.equals(FORCED_OPTIMIZATIONS)
+            ? parseOptimizations(
+                name,
+                value,
+                Optimization.REPLANNING,
+                Optimization.CHECKPOINTS,
+                Optimization.SEMI_JOIN_REDUCTION,
+                Optimization.PARTITION_SPLITTING,
+                Optimization.CTE_INLINING,
+                Optimization.REPLICATION,
+                Optimization.EAGER_AGGREGATION,
+                Optimization.LATE_LOOKUPS)
+            : forcedOptimizations,
+        name.equals(DISK_RATE_FACTOR) ? parseRateFactor(name, value) : diskRateFactor,
+        name.equals(LINK_RATE_FACTOR) ? parseRateFactor(name, value) : linkRateFactor,
+        name.equals(LOAD_AWARE_PLANNING)
+            ? parseValue(name, value, Switch.values())
+            : loadAwarePlanning,
+        name.equals(ROW_COUNT_FACTORS) ? RowCountFactor.parseList(name, value) : rowCountFactors);
+  }
+
+  /**
+   * Returns these settings for a cluster that has {@code backlog} to do, if planning is load-aware.
+   * The query gets half of the busiest resource, and more of the others.
+   */
+  public PlannerSettings withBacklog(Work backlog) {
+    double longestSeconds =
+        Math.max(
+            backlog.cpuSeconds(), Math.max(backlog.diskSeconds(), backlog.getNetworkSeconds()));
+    if (loadAwarePlanning == Switch.OFF || longestSeconds == 0) {
+      return this;
+    }
+    double cpuShare = 2 * longestSeconds - backlog.cpuSeconds();
+    double diskShare = 2 * longestSeconds - backlog.diskSeconds();
+    double linkShare = 2 * longestSeconds - backlog.getNetworkSeconds();
+    return withRateFactor(DISK_RATE_FACTOR, diskRateFactor * diskShare / cpuShare)
+        .withRateFactor(LINK_RATE_FACTOR, linkRateFactor * linkShare / cpuShare);
+  }
+
+  private PlannerSettings withRateFactor(String name, double factor) {
+    return withValue(
+        name, Double.toString(Math.clamp(factor, 1 / MAX_RATE_FACTOR, MAX_RATE_FACTOR)));
+  }
+
+  public PlannerSettings withoutRuntimeFilters() {
+    return withValue(RUNTIME_FILTERS, Switch.OFF.name());
+  }
+
+  public PlannerSettings withStrategy(Strategy newStrategy) {
+    return withValue(STRATEGY, newStrategy.name());
+  }
+
+  /** Returns the text of {@code SHOW name}. */
+  public String getValue(String name) {
+    return switch (name) {
+      case STRATEGY -> formatValue(strategy);
+      case JOIN_DISTRIBUTION -> formatValue(joinDistribution);
+      case NODE_SHARES -> formatValue(nodeShares);
+      case RUNTIME_FILTERS -> formatValue(runtimeFilters);
+      case MIRROR_OUTPUTS -> formatValue(mirrorOutputs);
+      case DISABLED_OPTIMIZATIONS -> formatOptimizations(disabledOptimizations);
+      case FORCED_OPTIMIZATIONS -> formatOptimizations(forcedOptimizations);
+      case DISK_RATE_FACTOR -> Double.toString(diskRateFactor);
+      case LINK_RATE_FACTOR -> Double.toString(linkRateFactor);
+      case LOAD_AWARE_PLANNING -> formatValue(loadAwarePlanning);
+      case ROW_COUNT_FACTORS ->
+          rowCountFactors.stream().map(String::valueOf).collect(Collectors.joining(", "));
+      default ->
+          throw new TrivetException(
+              SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+    };
+  }
+
+  private static String formatOptimizations(Set<Optimization> optimizations) {
+    return optimizations.stream()
+        .sorted()
+        .map(PlannerSettings::formatValue)
+        .collect(Collectors.joining(", "));
+  }
+
+  private static Set<Optimization> parseOptimizations(
+      String name, String value, Optimization... choices) {
+    return Arrays.stream(value.split(","))
+        .filter(item -> !item.isBlank())
+        .map(item -> parseValue(name, item.strip(), choices))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private static double parseRateFactor(String name, String value) {
+    double factor = value.matches("\\d*\\.?\\d+") ? Double.parseDouble(value) : 0;
+    if (factor < 1 / MAX_RATE_FACTOR || factor > MAX_RATE_FACTOR) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value for parameter \"%s\": \"%s\" (expected a number from 0.001 to 1000)"
+              .formatted(name, value));
+    }
+    return factor;
+  }
+
+  private static <T extends Enum<T>> T parseValue(String name, String value, T[] choices) {
+    for (T choice : choices) {
+      if (choice.name().equalsIgnoreCase(value)) {
+        return choice;
+      }
+    }
+    List<String> available = Arrays.stream(choices).map(PlannerSettings::formatValue).toList();
+    throw new TrivetException(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "invalid value for parameter \"%s\": \"%s\" (available values: %s)"
+            .formatted(name, value, String.join(", ", available)));
+  }
+
+  private static String formatValue(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}

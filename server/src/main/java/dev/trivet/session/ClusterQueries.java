@@ -1,0 +1,94 @@
+package dev.trivet.session;
+
+import dev.trivet.catalog.User;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Request;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Lists and cancels the queries of all coordinators. Each keeps the records of its own. */
+public final class ClusterQueries {
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The user who asks. One who is not a superuser sees and cancels only their own queries. */
+  public record Requester(String userName, long userId, boolean superuser) {
+    public static Requester of(User user) {
+      return new Requester(user.name(), user.id(), user.superuser());
+    }
+  }
+
+  record ListQueries(Requester requester, int maxTextLength)
+      implements Request<List<QueryStatus>> {}
+
+  record CancelQuery(Requester requester, long queryId) implements Request<Boolean> {}
+
+  private final Services services;
+  private final QueryLog log;
+
+  ClusterQueries(Services services, QueryLog log) {
+    this.services = services;
+    this.log = log;
+    services.transport().register(ListQueries.class, this::listLocalQueries);
+    services.transport().register(CancelQuery.class, this::cancelLocalQuery);
+  }
+
+  /** Returns the queries of the coordinators that answer in time, in order of their start. */
+  public List<QueryStatus> listQueries(User user, int maxTextLength) {
+    ListQueries request = new ListQueries(Requester.of(user), maxTextLength);
+    List<CompletableFuture<List<QueryStatus>>> replies =
+        services.coordinators().stream()
+            .map(address -> requestList(address.nodeId(), request))
+            .toList();
+    return Futures.awaitAll(replies).stream()
+        .flatMap(List::stream)
+        .sorted(Comparator.comparingLong(QueryStatus::startMicros))
+        .toList();
+  }
+
+  /** Returns whether {@code user} can see the query. One that has ended stays as it is. */
+  public boolean cancelQuery(User user, long queryId) {
+    return Boolean.TRUE.equals(callOwner(queryId, new CancelQuery(Requester.of(user), queryId)));
+  }
+
+  /** Sends {@code request} to the coordinator that runs the query {@code queryId}. */
+  public <R> @Nullable R callOwner(long queryId, Request<R> request) {
+    return Futures.await(
+        services.transport().call(services.findOwnerId(queryId), request), REPLY_TIMEOUT);
+  }
+
+  /** Returns a query of this coordinator, if {@code requester} may see it. */
+  public Optional<QueryRecord> findLocalQuery(Requester requester, long queryId) {
+    return log.getRecords().stream()
+        .filter(query -> query.getId() == queryId && query.isVisibleTo(requester))
+        .findAny();
+  }
+
+  private CompletableFuture<List<QueryStatus>> requestList(String nodeId, ListQueries request) {
+    if (nodeId.equals(services.transport().getNodeId())) {
+      return CompletableFuture.completedFuture(listLocalQueries(request));
+    }
+    return services
+        .transport()
+        .call(nodeId, request)
+        .orTimeout(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> List.of());
+  }
+
+  private List<QueryStatus> listLocalQueries(ListQueries request) {
+    return log.getRecords().stream()
+        .filter(query -> query.isVisibleTo(request.requester()))
+        .map(query -> query.getStatus(request.maxTextLength()))
+        .toList();
+  }
+
+  private boolean cancelLocalQuery(CancelQuery request) {
+    Optional<QueryRecord> query = findLocalQuery(request.requester(), request.queryId());
+    query.ifPresent(QueryRecord::cancel);
+    return query.isPresent();
+  }
+}

@@ -1,0 +1,9 @@
+package dev.trivet.session;
+
+import dev.trivet.io.Credential;
+import dev.trivet.node.NodeAddress;
+import dev.trivet.storage.LoadTarget;
+import java.util.List;
+
+/** What a client needs to write one load straight to the workers. The token allows nothing else. */
+public record LoadTicket(LoadTarget target, List<NodeAddress> workers, Credential token) {}

@@ -1,0 +1,91 @@
+package dev.trivet.session;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.coordinator.query.ResultLoad;
+import dev.trivet.coordinator.transaction.Load;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.execution.MemoryReservation;
+import dev.trivet.node.QueryMessages.LoadedRows;
+import dev.trivet.storage.LoadTarget;
+import dev.trivet.storage.LoadWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A load that still takes rows. Drivers send a batch as one INSERT for each row, and a load for
+ * each would cost two catalog entries and a flush on two workers.
+ */
+final class OpenLoad implements ResultLoad, AutoCloseable {
+  /** A smaller buffer only sends smaller messages, so it shrinks as more loads are open. */
+  private static final int MAX_BUFFER_BYTES = 16 << 20;
+
+  private static final int MIN_BUFFER_BYTES = 64 << 10;
+  private static final int SPARE_BYTES_PER_BUFFER_BYTE = 24;
+
+  private final String label;
+  private final Transaction transaction;
+  private final LoadWriter writer;
+  private final MemoryReservation memory;
+  private Load load;
+  private boolean hasWorkerWrite;
+  private @Nullable LoadedRows workerRows;
+
+  OpenLoad(SessionState session, String label, Load load) {
+    this.label = label;
+    this.load = load;
+    long bufferBytes =
+        Math.clamp(
+            session.memory().getSpareBytes() / SPARE_BYTES_PER_BUFFER_BYTE,
+            MIN_BUFFER_BYTES,
+            MAX_BUFFER_BYTES);
+    transaction = session.transaction().getTransaction();
+    writer =
+        LoadWriter.createOnCoordinator(
+            session.getServices().transport(), load.getTarget(), bufferBytes);
+    memory = session.memory().reserveBytes(writer.getRetainedBytes(), "a load");
+  }
+
+  /** A statement that scans a table has a load of its own, so {@link #writer} has sent no rows. */
+  @Override
+  public LoadTarget beginWrite() {
+    if (hasWorkerWrite) {
+      load = transaction.restartLoad(load);
+    }
+    hasWorkerWrite = true;
+    return load.getTarget();
+  }
+
+  @Override
+  public boolean hasBegunWrite() {
+    return hasWorkerWrite;
+  }
+
+  @Override
+  public void completeWrite(LoadedRows rows) {
+    workerRows = rows;
+  }
+
+  /** Returns null unless the workers have sent the rows. */
+  @Nullable LoadedRows getWorkerRows() {
+    return workerRows;
+  }
+
+  boolean matchesTarget(long tableId, String otherLabel) {
+    return load.getTarget().tableId() == tableId && label.equals(otherLabel);
+  }
+
+  void writeRows(Batch batch) {
+    memory.resize(Math.max(memory.getBytes(), writer.getPeakBytes(batch)));
+    writer.accept(batch);
+  }
+
+  /** Makes the rows durable, and visible to the transaction. */
+  void finish() {
+    writer.finish();
+    load.finish(workerRows == null ? writer.getSummary() : workerRows.summary());
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+}

@@ -1,0 +1,102 @@
+package dev.trivet.session;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchBuilder;
+import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.BatchSizes;
+import dev.trivet.io.TimeSlice;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A position in the rows of a result. It holds one batch at a time. */
+final class RowCursor implements AutoCloseable {
+  private final List<ResultColumn> columns;
+  private final BatchReader reader;
+  private final long readerBytes;
+  private final BatchBuilder slice;
+  private @Nullable Batch current;
+  private int position;
+  private boolean closed;
+
+  RowCursor(List<ResultColumn> columns, BatchReader reader, long readerBytes) {
+    this.readerBytes = readerBytes;
+    this.columns = columns;
+    this.reader = reader;
+    slice = new BatchBuilder(columns.stream().map(ResultColumn::type).toList());
+  }
+
+  static RowCursor ofBatch(List<ResultColumn> columns, Batch batch) {
+    Queue<Batch> batches = new ArrayDeque<>(batch.rowCount() == 0 ? List.of() : List.of(batch));
+    return new RowCursor(columns, batches::poll, BatchSizes.getMaxStringBytes(batch));
+  }
+
+  List<ResultColumn> getColumns() {
+    return columns;
+  }
+
+  /** Returns the memory of the current batch, and of its copy on the way to the client. */
+  long getBufferBytes() {
+    return 2 * readerBytes;
+  }
+
+  /** Passes up to {@code rowLimit} rows to {@code consumer}, and returns how many there were. */
+  long transferRows(long rowLimit, Consumer<Batch> consumer) {
+    long rowCount = 0;
+    for (Batch batch; (batch = readBatch(rowLimit - rowCount)) != null; ) {
+      consumer.accept(batch);
+      rowCount += batch.rowCount();
+    }
+    return rowCount;
+  }
+
+  /** Returns a cursor that takes up to {@code rowLimit} rows from this one. */
+  RowCursor limitRows(long rowLimit) {
+    return new RowCursor(
+        columns,
+        new BatchReader() {
+          private long remaining = rowLimit;
+
+          @Override
+          public @Nullable Batch read() {
+            Batch batch = readBatch(remaining);
+            remaining -= batch == null ? 0 : batch.rowCount();
+            return batch;
+          }
+        },
+        0);
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      reader.close();
+    }
+  }
+
+  private @Nullable Batch readBatch(long rowLimit) {
+    TimeSlice.checkpoint();
+    if (closed || rowLimit == 0) {
+      return null;
+    }
+    if (current == null || position == current.rowCount()) {
+      current = reader.read();
+      position = 0;
+    }
+    if (current == null) {
+      close();
+      return null;
+    }
+    int start = position;
+    position += (int) Math.min(rowLimit, current.rowCount() - start);
+    if (position - start == current.rowCount()) {
+      return current;
+    }
+    slice.clear();
+    slice.appendRange(current, start, position);
+    return slice.build();
+  }
+}

@@ -1,0 +1,44 @@
+package dev.trivet.session;
+
+/** The parts of one session, which its commands share. */
+record SessionState(
+    SessionManager manager,
+    int processId,
+    Login login,
+    Client client,
+    Settings settings,
+    SessionMemory memory,
+    NamedObjects objects,
+    TransactionState transaction,
+    LoadLabelGuard labelGuard) {
+  static SessionState create(
+      SessionManager manager, int processId, Login login, Settings settings, Client client) {
+    SessionMemory memory = new SessionMemory(manager.getMemoryPool());
+    NamedObjects objects = new NamedObjects(memory);
+    LoadLabelGuard labelGuard = new LoadLabelGuard();
+    TransactionState transaction =
+        new TransactionState(
+            manager.getServices().transactions(),
+            settings,
+            memory,
+            committed -> {
+              objects.endTransaction(committed);
+              labelGuard.endTransaction(committed, settings.getLoadLabel());
+            });
+    return new SessionState(
+        manager, processId, login, client, settings, memory, objects, transaction, labelGuard);
+  }
+
+  Services getServices() {
+    return manager.getServices();
+  }
+
+  String getUserName() {
+    return login.userName();
+  }
+
+  /** Needs no quorum, so it sees a revocation only once this coordinator has applied it. */
+  void checkLocalAccess() {
+    login.checkAccess(getServices().catalog().getLocalState());
+  }
+}

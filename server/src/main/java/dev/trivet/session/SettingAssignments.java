@@ -1,0 +1,42 @@
+package dev.trivet.session;
+
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.ast.QueryBody;
+import dev.trivet.sql.ast.SqlExpression;
+import dev.trivet.sql.ast.Statement;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The {@code set_config} calls of one statement. Workers cannot change a session, so a call must be
+ * a whole item of the outermost select list, which is evaluated exactly if the query has a row.
+ */
+final class SettingAssignments {
+  private final Set<Integer> allowedPositions = new HashSet<>();
+  private final List<Statement.SetSetting> assignments = new ArrayList<>();
+
+  void allowInSelectList(Query query) {
+    if (query.body() instanceof QueryBody.SelectBlock block) {
+      for (QueryBody.SelectItem item : block.items()) {
+        if (item.expression() instanceof SqlExpression.FunctionCall call) {
+          allowedPositions.add(call.position());
+        }
+      }
+    }
+  }
+
+  void addAssignment(Statement.SetSetting assignment, int position) {
+    if (!allowedPositions.contains(position)) {
+      throw SqlException.unsupported(
+          "set_config other than as an item of a SELECT statement's select list", position);
+    }
+    assignments.add(assignment);
+  }
+
+  void applyAssignments(SessionState session) {
+    assignments.forEach(new SessionCommands(session)::execute);
+  }
+}

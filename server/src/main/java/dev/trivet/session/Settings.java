@@ -1,0 +1,143 @@
+package dev.trivet.session;
+
+import dev.trivet.catalog.User;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.optimizer.PlannerSettings;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One session's setting values. As in PostgreSQL, a rollback undoes SET. */
+final class Settings {
+  /** The values of SET and of SET LOCAL at one time. */
+  record State(Map<Setting, String> sessionValues, Map<Setting, String> localValues) {
+    private static final long BASE_BYTES = 256;
+    private static final long ENTRY_BYTES = 16;
+
+    long estimateBytes() {
+      return BASE_BYTES
+          + Stream.concat(sessionValues.values().stream(), localValues.values().stream())
+              .mapToLong(value -> ENTRY_BYTES + 2L * value.length())
+              .sum();
+    }
+  }
+
+  /** As for a value in the startup message. */
+  private static final int MAX_VALUE_LENGTH = 10_000;
+
+  /** What the client sent at login, to which RESET returns. */
+  private final Map<Setting, String> loginValues = new HashMap<>();
+
+  private Map<Setting, String> sessionValues = new HashMap<>();
+  private Map<Setting, String> localValues = new HashMap<>();
+
+  Settings(User user, Map<String, String> startupValues) {
+    loginValues.put(SettingDefinitions.SESSION_USER, user.name());
+    loginValues.put(SettingDefinitions.SUPERUSER, user.superuser() ? "on" : "off");
+    startupValues.forEach(
+        (name, value) -> {
+          Setting setting = SettingDefinitions.getSetting(name);
+          loginValues.put(setting, normalizeValue(setting, value));
+        });
+  }
+
+  String getValue(Setting setting) {
+    return localValues.getOrDefault(
+        setting, sessionValues.getOrDefault(setting, getResetValue(setting)));
+  }
+
+  boolean isOn(Setting setting) {
+    return getValue(setting).equals("on");
+  }
+
+  /** Sets a value for the session, or if {@code local} for the transaction. Null resets it. */
+  void setValue(Setting setting, @Nullable String value, boolean local) {
+    localValues.remove(setting);
+    (local ? localValues : sessionValues).put(setting, resolveValue(setting, value));
+  }
+
+  /** Returns what SHOW would print after {@link #setValue}. */
+  String resolveValue(Setting setting, @Nullable String value) {
+    return value == null ? getResetValue(setting) : normalizeValue(setting, value);
+  }
+
+  void resetAll() {
+    sessionValues.clear();
+    localValues.keySet().removeIf(setting -> !TransactionState.isCharacteristic(setting));
+  }
+
+  State saveState() {
+    return new State(Map.copyOf(sessionValues), Map.copyOf(localValues));
+  }
+
+  void restoreState(State state) {
+    sessionValues = new HashMap<>(state.sessionValues());
+    localValues = new HashMap<>(state.localValues());
+  }
+
+  void clearLocalValues() {
+    localValues.clear();
+  }
+
+  /** Returns the values of the settings that {@code filter} accepts, in order of name. */
+  Map<String, String> getValues(Predicate<Setting> filter) {
+    Map<String, String> values = new LinkedHashMap<>();
+    SettingDefinitions.getAll().stream()
+        .filter(filter)
+        .forEach(setting -> values.put(setting.name(), getValue(setting)));
+    return values;
+  }
+
+  Duration getStatementTimeout() {
+    return SettingValues.parseDuration(getValue(SettingDefinitions.STATEMENT_TIMEOUT));
+  }
+
+  Duration getIdleTransactionTimeout() {
+    return SettingValues.parseDuration(getValue(SettingDefinitions.IDLE_TRANSACTION_TIMEOUT));
+  }
+
+  /** Returns the empty string if no label is set. */
+  String getLoadLabel() {
+    return getValue(SettingDefinitions.LOAD_LABEL);
+  }
+
+  ZoneId getZone() {
+    return SettingValues.parseZone(getValue(SettingDefinitions.TIME_ZONE));
+  }
+
+  PlannerSettings getPlannerSettings() {
+    PlannerSettings settings = PlannerSettings.DEFAULT;
+    for (String name : PlannerSettings.NAMES) {
+      settings = settings.withValue(name, getValue(SettingDefinitions.getSetting(name)));
+    }
+    return settings;
+  }
+
+  private String getResetValue(Setting setting) {
+    return loginValues.getOrDefault(setting, setting.defaultValue());
+  }
+
+  private static String normalizeValue(Setting setting, String value) {
+    if (value.length() > MAX_VALUE_LENGTH) {
+      throw new TrivetException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the value of parameter \"%s\" exceeds the limit of %d characters"
+              .formatted(setting.name(), MAX_VALUE_LENGTH));
+    }
+    try {
+      return setting.normalizer().apply(value);
+    } catch (IllegalArgumentException error) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value for parameter \"%s\": \"%s\" (expected %s)"
+              .formatted(setting.name(), value, error.getMessage()),
+          error);
+    }
+  }
+}

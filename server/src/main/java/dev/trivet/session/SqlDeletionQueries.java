@@ -1,0 +1,58 @@
+package dev.trivet.session;
+
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Table;
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.coordinator.query.QueryResult;
+import dev.trivet.coordinator.transaction.DeletionQueries;
+import dev.trivet.sql.binder.Parameters;
+import dev.trivet.sql.parser.SqlParser;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Answers a transaction's questions about deletion loads with distributed queries. */
+record SqlDeletionQueries(SessionState session) implements DeletionQueries {
+  @Override
+  public Map<Long, Long> countRows(CatalogState state, Table deletions) {
+    Map<Long, Long> rowCounts = new HashMap<>();
+    try (QueryResult result =
+        runQuery(
+            state,
+            "SELECT load_id, sum(row_count)::bigint FROM %s GROUP BY 1"
+                .formatted(quoteName(deletions)))) {
+      for (Batch batch; (batch = result.read()) != null; ) {
+        long[] loadIds = ((LongVector) batch.getColumn(0)).values();
+        long[] counts = ((LongVector) batch.getColumn(1)).values();
+        for (int row = 0; row < batch.rowCount(); row++) {
+          rowCounts.put(loadIds[row], counts[row]);
+        }
+      }
+    }
+    return rowCounts;
+  }
+
+  @Override
+  public boolean hasCommonRow(CatalogState state, Table first, Table second) {
+    String sql =
+        """
+        SELECT 1 FROM %s a JOIN %s b USING (section_key, load_id, word_index)
+        WHERE a.row_bits & b.row_bits <> 0 LIMIT 1"""
+            .formatted(quoteName(first), quoteName(second));
+    try (QueryResult result = runQuery(state, sql)) {
+      return result.getRowCount() > 0;
+    }
+  }
+
+  private QueryResult runQuery(CatalogState state, String sql) {
+    StatementContext context =
+        new StatementContext(session, Parameters.ofValues(List.of())).withState(state);
+    return QueryCommands.runInternalQuery(
+        context, context.createBinder().bindQuery(SqlParser.parseQuery(sql)), null);
+  }
+
+  private static String quoteName(Table table) {
+    return "public.\"" + table.name().replace("\"", "\"\"") + "\"";
+  }
+}

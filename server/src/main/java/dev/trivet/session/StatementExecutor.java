@@ -1,0 +1,302 @@
+package dev.trivet.session;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.execution.MemoryReservation;
+import dev.trivet.pgcatalog.ParameterType;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.ExpressionSize;
+import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.ast.Statement;
+import dev.trivet.sql.binder.Binder;
+import dev.trivet.sql.binder.Parameters;
+import dev.trivet.sql.binder.TypeNames;
+import dev.trivet.sql.parser.ParsedStatement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Describes statements, and dispatches each to the commands that run it. */
+final class StatementExecutor {
+  /** A value is converted to its type, and written into the plan's message. */
+  private static final int PARAMETER_COPY_COUNT = 4;
+
+  private final SessionState session;
+  private final SessionCommands sessionCommands;
+  private final DirectLoads directLoads = new DirectLoads();
+
+  StatementExecutor(SessionState session) {
+    this.session = session;
+    sessionCommands = new SessionCommands(session);
+  }
+
+  /**
+   * Refuses a new transaction during shutdown. In a failed block, or once the session's access is
+   * revoked, refuses all but the end of the transaction.
+   */
+  void checkTransactionStatus(Statement statement) {
+    boolean endsTransaction =
+        statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
+    if (!endsTransaction) {
+      session.checkLocalAccess();
+    }
+    if (session.manager().isDraining() && !session.transaction().isOpen()) {
+      throw new TrivetException(
+          SqlState.ADMIN_SHUTDOWN, "the coordinator is shutting down: connect to another one");
+    }
+    if (session.transaction().getStatus() == TransactionStatus.FAILED
+        && !(endsTransaction || statement instanceof Statement.RollbackToSavepoint)) {
+      throw new TrivetException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  PreparedStatement prepare(ParsedStatement parsed, List<ParameterType> declaredTypes) {
+    checkTransactionStatus(parsed.statement());
+    Parameters parameters =
+        Parameters.ofTypes(declaredTypes.stream().map(ParameterType::getDataType).toList());
+    List<ResultColumn> columns;
+    try (MemoryReservation _ = reserveWorkingMemory(parsed, List.of());
+        StatementContext context = new StatementContext(session, parameters)) {
+      columns = describeColumns(parsed.statement(), context);
+    }
+    List<ParameterType> types = new ArrayList<>();
+    for (DataType inferred : parameters.getTypes()) {
+      int index = types.size();
+      boolean declared =
+          index < declaredTypes.size()
+              && !declaredTypes.get(index).equals(ParameterType.UNSPECIFIED);
+      types.add(declared ? declaredTypes.get(index) : ParameterType.of(inferred));
+    }
+    return new PreparedStatement(parsed, types, columns);
+  }
+
+  /** Returns a statement's columns now. Those of FETCH are those of the cursor that is open. */
+  @Nullable List<ResultColumn> getCurrentColumns(PreparedStatement prepared) {
+    return prepared.parsed() != null
+            && prepared.parsed().statement() instanceof Statement.Fetch fetch
+        ? describeFetch(fetch)
+        : prepared.columns();
+  }
+
+  RowFormat getCursorFormat(String name) {
+    RowFormat format = session.objects().getPortal(name).format;
+    if (format == null) {
+      throw createNotCursor(name);
+    }
+    return format;
+  }
+
+  Result execute(ParsedStatement parsed, List<Constant> parameters, QueryRecord record) {
+    checkTransactionStatus(parsed.statement());
+    session.transaction().beginStatement();
+    if (needsFinishedLoads(parsed.statement())) {
+      session.transaction().finishOpenLoad();
+    }
+    if (isDefinition(parsed.statement())) {
+      session.transaction().addStagedBytes(parsed.estimateRetainedBytes());
+    }
+    try (MemoryReservation _ = reserveWorkingMemory(parsed, parameters);
+        StatementContext context = new StatementContext(session, Parameters.ofValues(parameters))) {
+      return dispatch(parsed, context, record);
+    }
+  }
+
+  private MemoryReservation reserveWorkingMemory(
+      ParsedStatement parsed, List<Constant> parameters) {
+    long parameterBytes = PARAMETER_COPY_COUNT * ExpressionSize.of(parameters).getConstantBytes();
+    return session
+        .memory()
+        .reserveBytes(parsed.estimateWorkingBytes() + parameterBytes, "planning");
+  }
+
+  private static boolean isDefinition(Statement statement) {
+    return switch (statement) {
+      case Statement.CreateTable _,
+          Statement.AlterTable _,
+          Statement.CreateView _,
+          Statement.CreateUser _,
+          Statement.AlterUser _ ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** COMMIT finishes an open load itself, so that a failure ends the transaction. */
+  private static boolean needsFinishedLoads(Statement statement) {
+    return switch (statement) {
+      case Statement.Commit _,
+          Statement.Rollback _,
+          Statement.RollbackToSavepoint _,
+          Statement.Execute _ ->
+          false;
+      case Statement.Insert insert -> !LoadCommands.hasOnlyLiterals(insert);
+      default -> true;
+    };
+  }
+
+  private Result dispatch(ParsedStatement parsed, StatementContext context, QueryRecord record) {
+    QueryCommands queries = new QueryCommands(context, record);
+    LoadCommands loads = new LoadCommands(context, record);
+    SchemaCommands schema = new SchemaCommands(context);
+    UserCommands users = new UserCommands(context);
+    return switch (parsed.statement()) {
+      case Statement.Select select -> queries.select(select.query());
+      case Statement.Explain explain -> queries.explain(explain);
+      case Statement.CopyTo copy -> queries.copyTo(copy);
+      case Statement.Insert insert -> loads.insert(insert);
+      case Statement.ChangeRows change -> new RowChangeCommands(context, record).changeRows(change);
+      case Statement.AlterTable alter -> TableAlteration.alterTable(alter, context);
+      case Statement.Call call when RowChangeCommands.isWithdrawal(call) ->
+          new RowChangeCommands(context, record).withdrawLoad(call);
+      case Statement.CopyFrom copy -> loads.copyFrom(copy);
+      case Statement.CreateTableAs create -> loads.createTableAs(create);
+      case Statement.Call call when CancelProcedure.isCalledBy(call) ->
+          new CancelProcedure(call, context).cancelQuery();
+      case Statement.Call call when ClusterProcedures.isDefined(call) ->
+          new ClusterProcedures(context).callProcedure(call);
+      case Statement.Call call -> directLoads.callProcedure(call, context);
+      case Statement.CreateTable create -> schema.createTable(create);
+      case Statement.CreateView create -> schema.createView(create);
+      case Statement.DropTable drop -> schema.dropTables(drop);
+      case Statement.DropView drop -> schema.dropViews(drop);
+      case Statement.Truncate truncate -> schema.truncateTables(truncate);
+      case Statement.Analyze analyze -> schema.analyzeTables(analyze);
+      case Statement.CreateUser create -> users.createUser(create);
+      case Statement.AlterUser alter -> users.alterUser(alter);
+      case Statement.DropUser drop -> users.dropUsers(drop);
+      case Statement.Prepare prepare -> prepareNamed(prepare, parsed);
+      case Statement.Execute execute -> executeNamed(execute, context, record);
+      case Statement.DeclareCursor declare -> declareCursor(declare, parsed, queries);
+      case Statement.Fetch fetch -> fetchRows(fetch);
+      default -> sessionCommands.execute(parsed.statement());
+    };
+  }
+
+  /** Binds what can have parameters, to infer their types, and returns the result's columns. */
+  private @Nullable List<ResultColumn> describeColumns(
+      Statement statement, StatementContext context) {
+    return switch (statement) {
+      case Statement.Select select -> {
+        context.getAssignments().allowInSelectList(select.query());
+        yield describeQuery(select.query(), context);
+      }
+      case Statement.Explain explain -> {
+        describeColumns(explain.statement(), context);
+        yield QueryCommands.getExplainColumns(explain);
+      }
+      case Statement.Show show -> SessionCommands.getShowColumns(show);
+      case Statement.Fetch fetch -> describeFetch(fetch);
+      case Statement.Call call when CancelProcedure.isCalledBy(call) -> {
+        new CancelProcedure(call, context).bindQueryId();
+        yield null;
+      }
+      case Statement.Call call when ClusterProcedures.isDefined(call) ->
+          new ClusterProcedures(context).describeCall(call);
+      case Statement.Call call when RowChangeCommands.isWithdrawal(call) -> {
+        RowChangeCommands.bindLabel(call, context);
+        yield null;
+      }
+      case Statement.Call call -> DirectLoads.describeCall(call, context);
+      case Statement.Execute execute -> session.objects().getStatement(execute.name()).columns();
+      default -> {
+        switch (statement) {
+          case Statement.ChangeRows change -> RowChangeCommands.describeChange(change, context);
+          case Statement.Insert insert -> context.createBinder().bindInsert(insert);
+          case Statement.CreateTableAs create -> describeQuery(create.query(), context);
+          case Statement.DeclareCursor declare -> describeQuery(declare.query(), context);
+          default -> {}
+        }
+        yield null;
+      }
+    };
+  }
+
+  private static List<ResultColumn> describeQuery(Query query, StatementContext context) {
+    return QueryCommands.getColumns(context.createBinder().bindQuery(query));
+  }
+
+  private @Nullable List<ResultColumn> describeFetch(Statement.Fetch fetch) {
+    return fetch.move() || !session.objects().hasPortal(fetch.name())
+        ? null
+        : getCursorFormat(fetch.name()).columns();
+  }
+
+  private Result prepareNamed(Statement.Prepare prepare, ParsedStatement parsed) {
+    List<ParameterType> types =
+        prepare.parameterTypes().stream().map(TypeNames::resolve).map(ParameterType::of).toList();
+    session
+        .objects()
+        .addStatement(
+            prepare.name(),
+            prepare(
+                new ParsedStatement(prepare.statement(), parsed.text(), parsed.tokenCount()),
+                types));
+    return Result.ofTag("PREPARE");
+  }
+
+  private Result executeNamed(
+      Statement.Execute execute, StatementContext context, QueryRecord record) {
+    PreparedStatement prepared = session.objects().getStatement(execute.name());
+    List<ParameterType> types = prepared.parameterTypes();
+    if (prepared.parsed() == null || types.size() != execute.arguments().size()) {
+      throw new TrivetException(
+          SqlState.SYNTAX_ERROR,
+          "wrong number of parameters for prepared statement \"%s\": expected %d, got %d"
+              .formatted(execute.name(), types.size(), execute.arguments().size()));
+    }
+    Binder binder = context.createBinder();
+    List<Constant> values = new ArrayList<>();
+    for (int i = 0; i < types.size(); i++) {
+      values.add(binder.bindConstant(execute.arguments().get(i), types.get(i).getDataType()));
+    }
+    return execute(prepared.parsed(), values, record);
+  }
+
+  private Result declareCursor(
+      Statement.DeclareCursor declare, ParsedStatement parsed, QueryCommands queries) {
+    if (!declare.withHold()) {
+      session.transaction().requireBlock("DECLARE CURSOR");
+    }
+    session.objects().checkPortalName(declare.name());
+    RowCursor rows = queries.openCursor(declare.query());
+    boolean[] binary = new boolean[rows.getColumns().size()];
+    Arrays.fill(binary, declare.binary());
+    try {
+      Portal portal =
+          new Portal(
+              parsed,
+              List.of(),
+              new RowFormat(rows.getColumns(), binary, session.settings().getZone()),
+              session.memory());
+      if (declare.withHold()) {
+        portal.lifetime = Portal.Lifetime.SESSION_IF_COMMITTED;
+      }
+      session.objects().addPortal(declare.name(), portal);
+      portal.setResult(new Result(Result.SELECT, rows));
+    } catch (TrivetException error) {
+      session.objects().closePortal(declare.name());
+      rows.close();
+      throw error;
+    }
+    return Result.ofTag("DECLARE CURSOR");
+  }
+
+  private Result fetchRows(Statement.Fetch fetch) {
+    Result result = session.objects().getPortal(fetch.name()).getResult();
+    if (result == null || result.rows() == null) {
+      throw createNotCursor(fetch.name());
+    }
+    return fetch.move()
+        ? Result.ofTag("MOVE " + result.rows().transferRows(fetch.rowCount(), _ -> {}))
+        : new Result(Result.FETCH, result.rows().limitRows(fetch.rowCount()));
+  }
+
+  private static TrivetException createNotCursor(String name) {
+    return new TrivetException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"" + name + "\" has no rows to fetch");
+  }
+}

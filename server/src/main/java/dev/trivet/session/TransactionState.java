@@ -1,0 +1,274 @@
+package dev.trivet.session;
+
+import static dev.trivet.session.SettingDefinitions.DEFAULT_ISOLATION;
+import static dev.trivet.session.SettingDefinitions.DEFAULT_READ_ONLY;
+import static dev.trivet.session.SettingDefinitions.ISOLATION;
+import static dev.trivet.session.SettingDefinitions.READ_ONLY;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.coordinator.transaction.Transactions;
+import dev.trivet.execution.MemoryReservation;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * PostgreSQL's transaction states. Outside a block, the statements of one Query message, or those
+ * up to a Sync message, form an implicit transaction; BEGIN turns it into a block.
+ */
+final class TransactionState {
+  /** {@code totalBytes} is the memory of this savepoint and of all earlier ones. */
+  private record Savepoint(String name, Settings.State settings, int writeCount, long totalBytes) {}
+
+  /** What an open transaction, implicit or explicit, holds. */
+  private static final class Open {
+    final Instant startTime = Instant.now();
+    final Settings.State initialSettings;
+    final List<Savepoint> savepoints = new ArrayList<>();
+
+    /** Begun at first use, so that SET TRANSACTION can still choose the isolation level. */
+    @Nullable Transaction transaction;
+
+    @Nullable OpenLoad openLoad;
+    int writeCount;
+    long statementCount;
+
+    Open(Settings.State initialSettings) {
+      this.initialSettings = initialSettings;
+    }
+  }
+
+  private final Transactions transactions;
+  private final Settings settings;
+  private final Consumer<Boolean> endListener;
+  private final MemoryReservation stagedMemory;
+  private final MemoryReservation savepointMemory;
+  private TransactionStatus status = TransactionStatus.IDLE;
+  private volatile @Nullable Open open;
+
+  /** {@code endListener} is told whether each transaction committed. */
+  TransactionState(
+      Transactions transactions,
+      Settings settings,
+      SessionMemory memory,
+      Consumer<Boolean> endListener) {
+    this.transactions = transactions;
+    this.settings = settings;
+    this.endListener = endListener;
+    stagedMemory = memory.reserveBytes(0, "the transaction");
+    savepointMemory = memory.reserveBytes(0, "the list of savepoints");
+  }
+
+  /** Returns whether {@code setting} describes the current transaction, and ends with it. */
+  static boolean isCharacteristic(Setting setting) {
+    return setting.equals(ISOLATION) || setting.equals(READ_ONLY);
+  }
+
+  TransactionStatus getStatus() {
+    return status;
+  }
+
+  /** Returns whether an implicit or explicit transaction is open. Any thread may call it. */
+  boolean isOpen() {
+    return open != null;
+  }
+
+  /** Opens an implicit transaction if none is open. */
+  void beginStatement() {
+    getOpen().statementCount++;
+  }
+
+  Instant getStartTime() {
+    return getOpen().startTime;
+  }
+
+  boolean isRepeatableRead() {
+    return settings.getValue(ISOLATION).equals(SettingDefinitions.REPEATABLE_READ);
+  }
+
+  Transaction getTransaction() {
+    Open current = getOpen();
+    if (current.transaction == null) {
+      current.transaction = transactions.begin(isRepeatableRead());
+    }
+    return current.transaction;
+  }
+
+  /** Returns the transaction for the write that {@code command} names. */
+  Transaction beginWrite(String command) {
+    if (settings.isOn(READ_ONLY)) {
+      throw new TrivetException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot execute " + command + " in a read-only transaction");
+    }
+    getOpen().writeCount++;
+    return getTransaction();
+  }
+
+  /** Reserves memory for a change that the transaction keeps until it ends. */
+  void addStagedBytes(long bytes) {
+    stagedMemory.resize(stagedMemory.getBytes() + bytes);
+  }
+
+  /** Returns the open load if it is of this table and label, and otherwise finishes it. */
+  Optional<OpenLoad> continueLoad(long tableId, String label) {
+    OpenLoad load = getOpen().openLoad;
+    if (load != null && !load.matchesTarget(tableId, label)) {
+      finishOpenLoad();
+    }
+    return Optional.ofNullable(getOpen().openLoad);
+  }
+
+  /** Keeps {@code load} until {@link #finishOpenLoad} or the end of the transaction. */
+  void setOpenLoad(OpenLoad load) {
+    getOpen().openLoad = load;
+  }
+
+  /** Must precede every statement that could observe the open load's rows. */
+  void finishOpenLoad() {
+    if (open != null && open.openLoad != null) {
+      try (OpenLoad load = open.openLoad) {
+        open.openLoad = null;
+        load.finish();
+      }
+    }
+  }
+
+  void setCharacteristic(Setting setting, @Nullable String value) {
+    String previous = settings.getValue(setting);
+    settings.setValue(setting, value, true);
+    if (setting.equals(ISOLATION)
+        && getOpen().transaction != null
+        && !previous.equals(settings.getValue(setting))) {
+      throw new TrivetException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+    }
+  }
+
+  void beginBlock() {
+    status = TransactionStatus.IN_BLOCK;
+  }
+
+  void requireBlock(String command) {
+    if (status == TransactionStatus.IDLE) {
+      throw new TrivetException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
+    }
+  }
+
+  /** Returns once the writes are durable. If it throws, the transaction has ended too. */
+  void commit() {
+    try {
+      finishOpenLoad();
+      if (open != null && open.transaction != null) {
+        if (status == TransactionStatus.IDLE && open.statementCount == 1) {
+          open.transaction.includeConcurrentRows();
+        }
+        open.transaction.commit();
+      }
+    } catch (RuntimeException error) {
+      rollback();
+      throw error;
+    }
+    endTransaction(true);
+  }
+
+  void rollback() {
+    releaseWrites();
+    if (open != null) {
+      settings.restoreState(open.initialSettings);
+    }
+    endTransaction(false);
+  }
+
+  /** Handles an error: it ends an implicit transaction, and marks a block as failed. */
+  void abort() {
+    if (status == TransactionStatus.IDLE) {
+      rollback();
+      return;
+    }
+    status = TransactionStatus.FAILED;
+    if (getOpen().savepoints.isEmpty()) {
+      releaseWrites();
+    }
+  }
+
+  void createSavepoint(String name) {
+    requireBlock("SAVEPOINT");
+    Settings.State state = settings.saveState();
+    savepointMemory.resize(savepointMemory.getBytes() + state.estimateBytes());
+    getOpen()
+        .savepoints
+        .add(new Savepoint(name, state, getOpen().writeCount, savepointMemory.getBytes()));
+  }
+
+  void releaseSavepoint(String name) {
+    requireBlock("RELEASE SAVEPOINT");
+    dropSavepointsFrom(findSavepoint(name));
+  }
+
+  /** Recovers from an error in a read. A transaction's writes can only be undone together. */
+  void rollbackToSavepoint(String name) {
+    requireBlock("ROLLBACK TO SAVEPOINT");
+    int index = findSavepoint(name);
+    Savepoint savepoint = getOpen().savepoints.get(index);
+    if (savepoint.writeCount() != getOpen().writeCount) {
+      throw new TrivetException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "ROLLBACK TO SAVEPOINT across a write is not supported: use ROLLBACK");
+    }
+    dropSavepointsFrom(index + 1);
+    settings.restoreState(savepoint.settings());
+    status = TransactionStatus.IN_BLOCK;
+  }
+
+  private Open getOpen() {
+    if (open == null) {
+      open = new Open(settings.saveState());
+      settings.setValue(ISOLATION, settings.getValue(DEFAULT_ISOLATION), true);
+      settings.setValue(READ_ONLY, settings.getValue(DEFAULT_READ_ONLY), true);
+    }
+    return open;
+  }
+
+  private int findSavepoint(String name) {
+    int index = getOpen().savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
+    if (index < 0) {
+      throw new TrivetException(
+          SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
+    }
+    return index;
+  }
+
+  private void dropSavepointsFrom(int index) {
+    List<Savepoint> savepoints = getOpen().savepoints;
+    savepoints.subList(index, savepoints.size()).clear();
+    savepointMemory.resize(index == 0 ? 0 : savepoints.getLast().totalBytes());
+  }
+
+  private void releaseWrites() {
+    if (open != null && open.transaction != null) {
+      open.transaction.rollback();
+      open.transaction = null;
+      if (open.openLoad != null) {
+        open.openLoad.close();
+        open.openLoad = null;
+      }
+    }
+  }
+
+  private void endTransaction(boolean committed) {
+    open = null;
+    status = TransactionStatus.IDLE;
+    stagedMemory.close();
+    savepointMemory.close();
+    settings.clearLocalValues();
+    endListener.accept(committed);
+  }
+}

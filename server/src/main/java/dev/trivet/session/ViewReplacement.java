@@ -1,0 +1,51 @@
+package dev.trivet.session;
+
+import dev.trivet.catalog.View;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.sql.Identifiers;
+import java.util.List;
+
+/**
+ * Keeps CREATE OR REPLACE VIEW from changing the meaning of the views that read {@code previous}.
+ */
+record ViewReplacement(StatementContext context, View previous) {
+  /**
+   * Checks that the new columns only extend the previous ones, and hides the added ones from
+   * readers.
+   */
+  void prepareReplacement(Transaction transaction, List<String> names, List<DataType> types) {
+    List<DataType> previousTypes = context.createBinder().getViewTypes(previous);
+    if (types.size() < previousTypes.size()) {
+      throw createError("cannot drop columns from view");
+    }
+    for (int index = 0;
+        index < Math.min(previousTypes.size(), previous.columnNames().size());
+        index++) {
+      String name = previous.columnNames().get(index);
+      if (!Identifiers.truncateName(name).equals(Identifiers.truncateName(names.get(index)))) {
+        throw createError(
+            "cannot change name of view column \"%s\" to \"%s\"".formatted(name, names.get(index)));
+      }
+      if (!previousTypes.get(index).equals(types.get(index))) {
+        throw createError(
+            "cannot change data type of view column \"%s\" from %s to %s"
+                .formatted(name, previousTypes.get(index), types.get(index)));
+      }
+    }
+    if (types.size() > previousTypes.size()) {
+      context.getSnapshot().getViews().stream()
+          .filter(reader -> reader.dependencies().contains(previous.name()))
+          .forEach(
+              reader ->
+                  transaction.createView(
+                      reader.pinColumns(previous.name(), previousTypes.size()), true));
+    }
+  }
+
+  private static TrivetException createError(String message) {
+    return new TrivetException(SqlState.INVALID_TABLE_DEFINITION, message);
+  }
+}

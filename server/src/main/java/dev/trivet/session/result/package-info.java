@@ -1,2 +1,0 @@
-/** The results of statements, and the client that receives them. */
-package dev.trivet.session.result;

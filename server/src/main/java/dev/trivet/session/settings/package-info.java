@@ -1,2 +1,0 @@
-/** The definitions of session settings, and the values that one session gives them. */
-package dev.trivet.session.settings;

@@ -1,2 +1,0 @@
-/** What a session keeps between statements: its login, transaction, named objects and memory. */
-package dev.trivet.session.state;

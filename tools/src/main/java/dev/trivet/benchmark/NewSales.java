@@ -1,0 +1,97 @@
+package dev.trivet.benchmark;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.loader.FileLoader;
+import dev.trivet.loader.FileOptions;
+import dev.trivet.loader.LoadRequest;
+import dev.trivet.loader.SqlUrl;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * The loads that arrive during a run: recent baskets and their sales, under new basket ids. Loads
+ * are labeled with their index, so a later run on the same cluster continues the sequence.
+ */
+public record NewSales(SiltmarkWorkload workload, Dataset dataset) {
+  /** 30 GB an hour at a full size of 30 TB, in four loads an hour. */
+  static final int SLICE_COUNT = 4000;
+
+  public static final double INTERVAL_HOURS = 0.25;
+
+  /** Baskets come first: without their sales they change no answer, so a load is one step. */
+  static final List<String> TABLES = List.of("baskets", "sales");
+
+  private static final String LABEL_PREFIX = "benchmark-new-";
+
+  /** Throws if the cluster's tables hold more than their dataset. */
+  public static void checkNoneLoaded(String url) throws SQLException {
+    if (countLoads(url, TABLES.getFirst()) > 0) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "\"trivet benchmark load\" has added sales to this cluster; use another cluster directory");
+    }
+  }
+
+  /** Returns the number of complete loads in the cluster, which is the index of the next one. */
+  static int countLoads(String url) throws SQLException {
+    return countLoads(url, TABLES.getLast());
+  }
+
+  /** Creates the files of a load unless they are cached. */
+  void generateFiles(int loadIndex) throws IOException, SQLException {
+    if (loadIndex >= SLICE_COUNT) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a cluster takes at most %d loads of new sales; use another cluster directory"
+              .formatted(SLICE_COUNT));
+    }
+    for (String table : TABLES) {
+      FileCache.createOnce(
+          getFile(table, loadIndex), partial -> writeSlice(table, loadIndex, partial));
+    }
+  }
+
+  void loadFiles(String url, int loadIndex) {
+    for (String table : TABLES) {
+      FileLoader.load(
+          new LoadRequest(
+              url,
+              table,
+              List.of(getFile(table, loadIndex)),
+              LABEL_PREFIX + table + "-" + loadIndex,
+              false,
+              FileOptions.DEFAULT,
+              LoadRequest.getDefaultThreadCount()));
+    }
+  }
+
+  Path getFile(String table, int loadIndex) {
+    return dataset.directory().resolve("new-sales").resolve(table + "-" + loadIndex + ".parquet");
+  }
+
+  private void writeSlice(String table, int loadIndex, Path file) throws SQLException {
+    try (Connection duckDb = DuckDb.open(dataset.directory().resolve("spill-new-sales"))) {
+      Jdbc.execute(duckDb, "RESET integer_division");
+      workload.defineViews(duckDb, SLICE_COUNT - 1 - loadIndex, SLICE_COUNT);
+      Jdbc.execute(
+          duckDb,
+          "CREATE VIEW new_rows AS SELECT * REPLACE (2 * basket_count() - basket_id AS basket_id)"
+              + " FROM "
+              + table);
+      DuckDb.writeParquet(duckDb, "new_rows", file);
+    }
+  }
+
+  private static int countLoads(String url, String table) throws SQLException {
+    try (Connection connection = SqlUrl.parse(url).connect()) {
+      String sql =
+          "SELECT DISTINCT label FROM system.loads WHERE state = 'committed' AND label LIKE ";
+      return Jdbc.queryStrings(connection, sql + Jdbc.quoteLiteral(LABEL_PREFIX + table + "-%"))
+          .size();
+    }
+  }
+}

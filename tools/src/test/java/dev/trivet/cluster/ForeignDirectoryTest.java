@@ -1,0 +1,270 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.trivet.benchmark.Jdbc;
+import dev.trivet.catalog.Catalog;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.coordinator.transaction.Transaction;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Mixes data directories of different times, histories and clusters. */
+@Tag("external")
+class ForeignDirectoryTest extends LoadFixture {
+  private static final Path STORED_CLUSTER = Path.of("src/test/stored-clusters/format-1");
+  private static final String DATA_FILES = ".*\\.data";
+  private static final String RELEASE = "CALL trivet.release_foreign_files()";
+  private static final String FOREIGN_NODES =
+      "SELECT node_id FROM system.nodes WHERE has_foreign_files ORDER BY 1";
+
+  @Test
+  void workerFromBeforeRestoreServesOnlyThisHistoryAndKeepsItsFiles() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    List<String> nodeIds = cluster.getNodeIds();
+    backUpNodes(nodeIds);
+    commitLoad(0);
+    nodeIds.forEach(cluster::killNode);
+    List<Path> foreignFiles = listFiles("worker-1", DATA_FILES);
+    Files.move(directory.resolve("worker-1"), directory.resolve("before-restore"));
+    for (String nodeId : nodeIds) {
+      restoreDisks(nodeId);
+    }
+    startNodes(nodeIds);
+    commitLoad(1);
+    replaceDisks("worker-1", directory.resolve("before-restore"));
+    cluster.waitUntilReady();
+
+    assertLoads(1);
+    waitForMaintenanceRounds();
+    assertThat(foreignFiles).isNotEmpty().allMatch(Files::exists);
+    assertThat(queryStrings(FOREIGN_NODES)).containsExactly("worker-1");
+    releaseFiles();
+    assertThat(foreignFiles).noneMatch(Files::exists);
+    assertLoads(1);
+  }
+
+  @Test
+  void oldCatalogDeletesNothingHoweverFarItAdvances() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    backUpNodes(List.of(COORDINATOR));
+    commitLoad(1);
+    List<Path> files = rollBackCatalog();
+    executeSql("DROP TABLE t");
+    advanceCatalog(cluster);
+
+    startWorkersAndAssertKept(files);
+    replaceDisks(COORDINATOR, directory.resolve("newest"));
+    cluster.waitUntilReady();
+    assertThat(queryStrings(FOREIGN_NODES)).isEmpty();
+    assertLoads(0, 1);
+  }
+
+  @Test
+  void loadThatWasOpenInTheOldCatalogIsKeptUntilItIsReleased() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    try (Transaction transaction = beginTransaction(COORDINATOR)) {
+      stageLoad(COORDINATOR, transaction, 1, null);
+      copyDirectory(
+          directory.resolve(COORDINATOR + "/disk-0/catalog"),
+          directory.resolve(COORDINATOR + ".old/disk-0/catalog"));
+      transaction.commit();
+    }
+    List<Path> files = rollBackCatalog();
+
+    startWorkersAndAssertKept(files);
+    assertThatThrownBy(() -> queryStrings("SELECT count(*) FROM t")).hasMessageContaining(RELEASE);
+    releaseFiles();
+    commitLoad(2);
+    assertLoads(0, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"split_buckets()", "retire_workers('worker-2')"})
+  void catalogFromBeforeRewriteOrMoveDeletesNothing(String procedure) throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(3));
+    commitLoad(0);
+    backUpNodes(List.of(COORDINATOR));
+    executeSql("CALL trivet." + procedure);
+    InProcessCluster.waitUntil(
+        "the load has moved", new ResizeClient(cluster.getUrl())::isBalanced);
+    waitForExactlyTwoCopies();
+    Set<String> sections = listStoredSections();
+    rollBackCatalog();
+    advanceCatalog(cluster);
+
+    cluster.getWorkerIds().forEach(cluster::startNode);
+    Catalog catalog = cluster.getCoordinator(COORDINATOR).getCatalog();
+    InProcessCluster.waitUntil(
+        "all workers are recorded", () -> catalog.getLocalState().foreignNodeIds().size() == 3);
+    assertCommitIsRefused();
+    assertThat(listStoredSections()).containsAll(sections);
+  }
+
+  /** Without its log, the stored catalog ends at its snapshot, which predates four loads. */
+  @Test
+  void oldCatalogOfAnEarlierReleaseDeletesNothing() throws Exception {
+    startCluster(InProcessOptions.ofWorkers(2).withDiskCounts(2, 1));
+    for (String nodeId : cluster.getNodeIds()) {
+      cluster.killNode(nodeId);
+      eraseDisks(nodeId);
+      copyDirectory(STORED_CLUSTER.resolve(nodeId), directory.resolve(nodeId));
+    }
+    Files.delete(listFiles(COORDINATOR, ".*/log_inprogress_0").getFirst());
+    List<Path> files = listDataFiles();
+    restartNode(COORDINATOR);
+    advanceCatalog(cluster);
+    startWorkersAndAssertKept(files);
+  }
+
+  /** Two upgrades of one stored cluster are different clusters whose old load ids are equal. */
+  @Test
+  void workerOfAnotherClusterServesAndDeletesNothing() throws Exception {
+    InProcessOptions options = InProcessOptions.ofWorkers(2).withDiskCounts(2, 1);
+    Path otherDirectory = directory.resolve("other");
+    copyDirectory(STORED_CLUSTER, otherDirectory);
+    try (InProcessCluster other = InProcessCluster.start(otherDirectory, options);
+        Connection connection = other.connect()) {
+      Jdbc.execute(connection, "INSERT INTO scattered VALUES (11)");
+    }
+    copyDirectory(STORED_CLUSTER, directory);
+    startCluster(options);
+    replaceDisks("worker-1", otherDirectory.resolve("worker-1"));
+    List<Path> files = listFiles("worker-1", DATA_FILES);
+    InProcessCluster.waitUntil("worker-1 is refused", () -> hasState("worker-1", "foreign"));
+    assertThat(queryStrings(FOREIGN_NODES)).containsExactly("worker-1");
+    assertThat(queryStrings("SELECT sum(i) FROM scattered")).containsExactly("55");
+
+    replaceDisks("worker-0", Files.createDirectory(directory.resolve("empty")));
+    InProcessCluster.waitUntil("worker-0 is up", () -> hasState("worker-0", "catching_up"));
+    assertThatThrownBy(() -> queryStrings("SELECT sum(i) FROM scattered"))
+        .hasMessageContaining("no replica");
+    assertThat(listFiles("worker-1", DATA_FILES)).containsExactlyInAnyOrderElementsOf(files);
+  }
+
+  /** The foreign log is the longer one, so that Raft would prefer it. */
+  @Test
+  void coordinatorOfAnotherClusterAbstainsAndKeepsItsLog() throws Exception {
+    String nodeId = "coordinator-2";
+    InProcessOptions options =
+        InProcessOptions.ofWorkers(2)
+            .withCoordinatorCount(3)
+            .withTiming(InProcessOptions.QUICK_FAILURES);
+    Path otherDirectory = directory.resolve("other");
+    try (InProcessCluster other = InProcessCluster.start(otherDirectory, options)) {
+      advanceCatalog(other);
+      waitForHistoryFiles(other);
+    }
+    startClusterWithTable(options);
+    waitForHistoryFiles(cluster);
+    String logName = directory.relativize(listFiles(nodeId, ".*/log_.*").getFirst()).toString();
+    byte[] log = Files.readAllBytes(otherDirectory.resolve(logName));
+    replaceDisks(nodeId, otherDirectory.resolve(nodeId));
+
+    assertFails(SqlState.CANNOT_CONNECT_NOW, "abstains", () -> openSnapshot(nodeId));
+    commitLoad(0);
+    assertLoads(0);
+    assertThat(directory.resolve(logName)).hasBinaryContent(log);
+  }
+
+  private static void waitForHistoryFiles(InProcessCluster target) {
+    for (String nodeId : target.getCoordinatorIds()) {
+      InProcessCluster.waitUntil(
+          nodeId + " has saved its history",
+          () -> target.getNode(nodeId).getDisks().getFirst().exists("history"));
+    }
+  }
+
+  private void startWorkersAndAssertKept(List<Path> files) {
+    startNodes(cluster.getWorkerIds());
+    waitForMaintenanceRounds();
+    assertThat(files).allMatch(Files::exists);
+    assertCommitIsRefused();
+  }
+
+  private void assertCommitIsRefused() {
+    assertThatThrownBy(() -> createTable(COORDINATOR, "u"))
+        .hasMessageContainingAll("worker-0", "worker-1", RELEASE);
+  }
+
+  private void releaseFiles() throws SQLException {
+    executeSql(RELEASE);
+    assertThat(queryStrings(FOREIGN_NODES)).isEmpty();
+    waitForMaintenanceRounds();
+    assertThat(queryStrings(FOREIGN_NODES)).isEmpty();
+    waitForExactlyTwoCopies();
+  }
+
+  private void backUpNodes(List<String> nodeIds) throws IOException {
+    nodeIds.forEach(cluster::killNode);
+    for (String nodeId : nodeIds) {
+      saveDisks(nodeId);
+    }
+    startNodes(nodeIds);
+  }
+
+  /** Cuts all power, starts the coordinator on its backup, and returns the workers' files. */
+  private List<Path> rollBackCatalog() throws IOException {
+    cluster.cutPower(cluster.getNodeIds());
+    Files.move(directory.resolve(COORDINATOR), directory.resolve("newest"));
+    restoreDisks(COORDINATOR);
+    restartNode(COORDINATOR);
+    return listDataFiles();
+  }
+
+  private static void advanceCatalog(InProcessCluster target) {
+    IntStream.range(0, 60)
+        .forEach(_ -> target.getCoordinator(COORDINATOR).getCatalog().commitChanges(List.of()));
+  }
+
+  private void replaceDisks(String nodeId, Path source) throws IOException {
+    cluster.killNode(nodeId);
+    eraseDisks(nodeId);
+    Files.move(source, directory.resolve(nodeId));
+    cluster.startNode(nodeId);
+  }
+
+  private void startNodes(List<String> nodeIds) {
+    nodeIds.forEach(cluster::startNode);
+    cluster.waitUntilReady();
+  }
+
+  private boolean hasState(String nodeId, String state) {
+    return state.equals(
+        String.valueOf(cluster.getCoordinator(COORDINATOR).getStatus().workers().get(nodeId)));
+  }
+
+  private List<Path> listDataFiles() throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (String nodeId : cluster.getWorkerIds()) {
+      files.addAll(listFiles(nodeId, DATA_FILES));
+    }
+    return files;
+  }
+
+  private void executeSql(String sql) throws SQLException {
+    try (Connection connection = cluster.connect()) {
+      Jdbc.execute(connection, sql);
+    }
+  }
+
+  private List<String> queryStrings(String sql) throws SQLException {
+    try (Connection connection = cluster.connect()) {
+      return Jdbc.queryStrings(connection, sql);
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.trivet.benchmark.Jdbc;
+import dev.trivet.columnar.encoding.ByteInput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Opens copies of the data directories that earlier releases wrote. */
+class StoredClusterTest extends ClusterFixture {
+  private static final Path STORED_CLUSTERS = Path.of("src/test/stored-clusters");
+  private static final InProcessOptions OPTIONS =
+      InProcessOptions.ofWorkers(2).withDiskCounts(2, 1);
+  private static final Map<String, Integer> ROW_COUNTS =
+      Map.of("typed", 24, "encoded", 4200, "merged", 8, "replicated", 50, "scattered", 10);
+
+  private static final int NEWER_VERSION = 99;
+  private static final int LOG_HEADER_BYTES = 8;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"format-1", "format-2", "format-2-views"})
+  void opensWithItsRowsViewsUsersAndLabels(String name) throws IOException, SQLException {
+    copyDirectory(STORED_CLUSTERS.resolve(name), directory);
+    startCluster(OPTIONS);
+    try (Connection connection = cluster.connect()) {
+      assertStoredRows(connection);
+
+      Jdbc.execute(connection, "SET trivet.load_label = 'second-load'");
+      Jdbc.execute(connection, "INSERT INTO typed (id) VALUES (1)");
+      Jdbc.execute(connection, "RESET trivet.load_label");
+      // Co-located joins match only if the keys still hash to the same buckets.
+      Jdbc.execute(connection, "CREATE TABLE new_ids AS SELECT id FROM typed_source");
+      Jdbc.execute(connection, "CREATE TABLE new_names AS SELECT name FROM merged_source");
+      assertThat(countRows(connection, "typed JOIN new_ids USING (id)")).isEqualTo(24);
+      assertThat(countRows(connection, "merged JOIN new_names USING (name)")).isEqualTo(8);
+    }
+    try (Connection connection = connectAs("analyst")) {
+      assertThat(countRows(connection, "typed")).isEqualTo(24);
+      assertThatThrownBy(() -> Jdbc.execute(connection, "TRUNCATE typed"))
+          .hasMessageContaining("read-only");
+    }
+  }
+
+  @Test
+  void acceptsChangesOfItsRowsAndColumns() throws IOException, SQLException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-2-views"), directory);
+    startCluster(OPTIONS);
+    try (Connection connection = cluster.connect()) {
+      Jdbc.execute(
+          connection,
+          "ALTER TABLE typed ADD extra int; DELETE FROM typed WHERE id = 1; UPDATE typed SET extra = 7 WHERE id = 2");
+      assertThat(queryRows(connection, "SELECT count(*), sum(extra) FROM typed"))
+          .containsExactly("23|7");
+      assertThatThrownBy(() -> Jdbc.execute(connection, "CALL trivet.withdraw_load('second-load')"))
+          .hasMessageContaining("did not mark its rows");
+    }
+  }
+
+  @Test
+  void rewritesEveryFormat1DataFile() throws IOException, SQLException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-2-views"), directory);
+    List<Path> oldFiles = new ArrayList<>(listFiles("worker-0", ".*\\.data"));
+    oldFiles.addAll(listFiles("worker-1", ".*\\.data"));
+    assertThat(oldFiles).isNotEmpty();
+
+    startCluster(OPTIONS);
+    InProcessCluster.waitUntil(
+        "all format 1 files are deleted", () -> oldFiles.stream().noneMatch(Files::exists));
+
+    try (Connection connection = cluster.connect()) {
+      assertStoredRows(connection);
+    }
+  }
+
+  @Test
+  void opensWithItsStarViewsAndComputedDecimals() throws IOException, SQLException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-2-views"), directory);
+    startCluster(OPTIONS);
+    String priceRow = "2|0.0|2.50|0.66666666666666666667|0.67|1.00";
+    try (Connection connection = connectAs("writer")) {
+      Jdbc.execute(connection, "SET trivet.load_label = 'first-load'");
+      Jdbc.execute(connection, "INSERT INTO price_totals VALUES (0, 0)");
+      assertThat(queryRows(connection, "TABLE price_totals"))
+          .containsExactly("3.00|1.00000000000000000000", "3.00|1.00000000000000000000");
+      assertThat(queryRows(connection, "SELECT * FROM prices WHERE id = 2"))
+          .containsExactly(priceRow);
+      assertThat(queryRows(connection, "SELECT * FROM partly_named WHERE key = 2"))
+          .containsExactly(priceRow);
+      assertThat(queryRows(connection, "SELECT * FROM merged_star WHERE id = 2"))
+          .containsExactly(priceRow + "|x");
+      assertThat(queryRows(connection, "SELECT key, total FROM starred ORDER BY 1"))
+          .containsExactly("11|42", "12|42", "13|42");
+      assertThat(queryRows(connection, "SELECT * FROM layered ORDER BY \"Doubled Price\""))
+          .containsExactly("11|42|1.00", "12|42|2.00", "13|42|3.00");
+      Jdbc.execute(connection, "CREATE OR REPLACE VIEW base (id) AS SELECT id + 10, 7 FROM prices");
+      assertThat(queryRows(connection, "TABLE starred ORDER BY 1"))
+          .containsExactly("11|42", "12|42", "13|42");
+      assertThatThrownBy(() -> Jdbc.execute(connection, "DROP VIEW starred"))
+          .hasMessageContaining("layered");
+    }
+    try (Connection connection = connectAs("operator")) {
+      Jdbc.execute(connection, "DROP USER writer");
+    }
+  }
+
+  @Test
+  void refusesNewerNodeIdentity() throws IOException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-1"), directory);
+    Files.writeString(
+        directory.resolve("coordinator-0/disk-0/node.toml"), "format_version = " + NEWER_VERSION);
+    assertThatThrownBy(() -> startCluster(OPTIONS))
+        .hasMessageContainingAll("node.toml", "format_version = 99", "which this release reads");
+  }
+
+  @Test
+  void refusesNewerCatalogSnapshot() throws IOException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-1"), directory);
+    Path file = listFiles("coordinator-0", ".*/snapshot\\.[0-9_]+").getFirst();
+    Files.write(file, ByteBuffer.wrap(Files.readAllBytes(file)).putInt(0, NEWER_VERSION).array());
+    assertThatThrownBy(() -> startCluster(OPTIONS))
+        .hasMessageContaining("the catalog has format version 99");
+  }
+
+  @Test
+  void refusesNewerCatalogLogEntry() throws IOException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-1"), directory);
+    Path file = listFiles("coordinator-0", ".*/log_inprogress_0").getFirst();
+    Files.write(file, setLastEntryVersion(Files.readAllBytes(file)));
+    assertThatThrownBy(() -> startCluster(OPTIONS))
+        .hasMessageContaining("the catalog has format version 99");
+  }
+
+  private static void assertStoredRows(Connection connection) throws SQLException {
+    for (Map.Entry<String, Integer> table : ROW_COUNTS.entrySet()) {
+      String matchingRows = "(TABLE %1$s INTERSECT TABLE %1$s_source) m".formatted(table.getKey());
+      assertThat(
+              List.of(countRows(connection, table.getKey()), countRows(connection, matchingRows)))
+          .as(table.getKey())
+          .containsOnly(table.getValue());
+    }
+    assertThat(
+            Jdbc.queryStrings(
+                connection,
+                "SELECT concat_ws('|', long_decimal, varchar_value, timestamp_value,"
+                    + " interval_value) FROM typed WHERE date_value = '1999-12-03'"))
+        .containsExactly(
+            "-246913578024691357802469.1356|größe 2|2020-02-29 01:00:00.000001|2 mons 4 days 00:00:06");
+  }
+
+  private Connection connectAs(String userName) throws SQLException {
+    String parameters = "?user=%1$s&password=%1$s-password".formatted(userName);
+    return DriverManager.getConnection(cluster.getJdbcUrl().replaceAll("\\?.*", parameters));
+  }
+
+  /** Returns each row's values as text, separated by {@code |}. */
+  private static List<String> queryRows(Connection connection, String sql) throws SQLException {
+    List<String> rows = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      while (result.next()) {
+        StringJoiner row = new StringJoiner("|");
+        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+          row.add(result.getString(column));
+        }
+        rows.add(row.toString());
+      }
+    }
+    return rows;
+  }
+
+  private static int countRows(Connection connection, String source) throws SQLException {
+    return Integer.parseInt(
+        Jdbc.queryStrings(connection, "SELECT count(*) FROM " + source).getFirst());
+  }
+
+  /** A record of Ratis's log is a varint length, an entry, and a CRC32C of both. */
+  private static byte[] setLastEntryVersion(byte[] log) {
+    int start = 0;
+    int end = LOG_HEADER_BYTES - Integer.BYTES;
+    while (end + Integer.BYTES < log.length && log[end + Integer.BYTES] != 0) {
+      start = end + Integer.BYTES;
+      ByteInput input = new ByteInput(log, start);
+      int length = input.readVarInt();
+      end = input.getPosition() + length;
+    }
+    int smileHeaderOffset = new String(log, StandardCharsets.ISO_8859_1).indexOf(":)\n", start);
+    ByteBuffer buffer = ByteBuffer.wrap(log);
+    buffer.putInt(smileHeaderOffset - 2 * Integer.BYTES, NEWER_VERSION);
+    CRC32C checksum = new CRC32C();
+    checksum.update(log, start, end - start);
+    return buffer.putInt(end, (int) checksum.getValue()).array();
+  }
+}

@@ -1,0 +1,120 @@
+package dev.trivet.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.cluster.InProcessCluster;
+import dev.trivet.io.Futures;
+import dev.trivet.session.Session;
+import dev.trivet.session.SessionManager;
+import dev.trivet.web.WebServer;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** TLS, the session limit and draining, on listeners of their own over the shared cluster. */
+class ListenerTest extends SqlClientTestBase {
+  private static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  private SessionManager sessions;
+
+  @BeforeEach
+  void createSessions() {
+    sessions =
+        new SessionManager(cluster.getCoordinator("coordinator-0").getSessions().getServices());
+  }
+
+  @AfterEach
+  void closeSessions() {
+    sessions.close();
+  }
+
+  @Test
+  void requiresTlsIfItHasCertificate(@TempDir Path directory) throws Exception {
+    KeyStore store = createKeyStore(directory.resolve("store.p12"));
+    X509Certificate certificate = (X509Certificate) store.getCertificate("mykey");
+    PrivateKey key = (PrivateKey) store.getKey("mykey", "password".toCharArray());
+    SslContext serverContext = SslContextBuilder.forServer(key, certificate).build();
+    JdkSslContext clientContext =
+        (JdkSslContext) SslContextBuilder.forClient().trustManager(certificate).build();
+    try (PgServer server = new PgServer(ANY_PORT, sessions, serverContext);
+        WebServer web = new WebServer(ANY_PORT, sessions, serverContext);
+        SqlClient encrypted = connectTo(server, "&sslmode=require");
+        HttpClient http = HttpClient.newBuilder().sslContext(clientContext.context()).build()) {
+      encrypted.assertRows("SELECT 1", "1");
+      SqlClient.assertFailure(() -> connectTo(server, "&sslmode=disable"), "28000", "TLS");
+      URI health = URI.create("https://127.0.0.1:" + web.getPort() + "/health");
+      assertThat(
+              http.send(
+                      HttpRequest.newBuilder(health).build(), HttpResponse.BodyHandlers.ofString())
+                  .body())
+          .isEqualTo("alive\n");
+    }
+  }
+
+  @Test
+  void refusesSessionsBeyondTheLimit() throws SQLException {
+    List<Session> opened = new ArrayList<>();
+    while (opened.size() < SessionManager.MAX_SESSION_COUNT) {
+      opened.add(
+          sessions.openSession(
+              sessions.findUser(InProcessCluster.USER).orElseThrow(), "trivet", Map.of(), null));
+    }
+    try (PgServer server = new PgServer(ANY_PORT, sessions, null)) {
+      SqlClient.assertFailure(() -> connectTo(server, ""), "53300");
+      opened.forEach(Session::close);
+      connectTo(server, "").close();
+    }
+  }
+
+  @Test
+  void letsOpenTransactionCommitWhileDraining() throws SQLException {
+    try (PgServer server = new PgServer(ANY_PORT, sessions, null);
+        SqlClient busy = connectTo(server, "");
+        SqlClient idle = connectTo(server, "")) {
+      busy.execute("BEGIN; CREATE TABLE drained (id int)");
+      CompletableFuture<Void> drain =
+          CompletableFuture.runAsync(sessions::drainSessions, Thread::startVirtualThread);
+      InProcessCluster.waitUntil("the sessions drain", sessions::isDraining);
+      idle.assertError("SELECT 1", "57P01");
+      SqlClient.assertFailure(() -> connectTo(server, ""), "57P03");
+      busy.execute("INSERT INTO drained VALUES (1); COMMIT");
+      Futures.await(drain);
+    }
+    client.assertRows("SELECT * FROM drained", "1");
+  }
+
+  private SqlClient connectTo(PgServer server, String options) throws SQLException {
+    return connectWith("&PGPORT=" + server.getPort() + options);
+  }
+
+  private static KeyStore createKeyStore(Path file) throws Exception {
+    String options =
+        "-genkeypair -keyalg EC -dname CN=test -ext san=ip:127.0.0.1 -storepass password";
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(List.of(options.split(" ")));
+    command.addAll(List.of("-keystore", file.toString()));
+    Programs.runProgram(new ProcessBuilder(command));
+    return KeyStore.getInstance(file.toFile(), "password".toCharArray());
+  }
+}

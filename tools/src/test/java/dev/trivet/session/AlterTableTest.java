@@ -1,0 +1,163 @@
+package dev.trivet.session;
+
+import dev.trivet.pgwire.SqlClient;
+import dev.trivet.pgwire.SqlClientTestBase;
+import java.sql.SQLException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AlterTableTest extends SqlClientTestBase {
+  private static final AtomicInteger TEST_COUNT = new AtomicInteger();
+
+  /** Replaces @ in SQL. */
+  private final String table = "altered" + TEST_COUNT.incrementAndGet();
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    executeSql(
+        "CREATE TABLE @ (id int NOT NULL, note text, day date, amount int); INSERT INTO @ VALUES (1, 'a', '2024-01-02', 10)");
+  }
+
+  @AfterEach
+  void dropTables() throws SQLException {
+    executeSql("DROP TABLE IF EXISTS @, @_new CASCADE");
+  }
+
+  @Test
+  void readsLoadsOfEachEarlierDefinition() throws SQLException {
+    executeSql(
+        "ALTER TABLE @ DROP note, ADD COLUMN note int, ADD IF NOT EXISTS id text, DROP IF EXISTS missing");
+    executeSql("INSERT INTO @ VALUES (2, NULL, 20, 7); ALTER TABLE @ ADD tag text, DROP day");
+    executeSql("ALTER TABLE @ RENAME amount TO total; INSERT INTO @ VALUES (3, 30, 8, 't')");
+    assertRows("SELECT * FROM @ ORDER BY total", "1|10|null|null", "2|20|7|null", "3|30|8|t");
+    assertRows("SELECT id FROM @ WHERE tag IS NULL AND note IS NULL", "1");
+    executeSql("ALTER TABLE @ DROP id");
+    assertRows("SELECT count(*) FROM @ a JOIN @ b USING (total) WHERE total > 10", "2");
+    assertRows(
+        "SELECT distribution, sort_column FROM system.tables WHERE table_name = '@'",
+        "random|null");
+  }
+
+  @Test
+  void viewsKeepTheirMeaning() throws SQLException {
+    executeSql(
+        "CREATE VIEW @_all AS TABLE @; CREATE VIEW @_ids AS SELECT '😀' AS s, @.id FROM @ JOIN public.@ b USING (id)");
+    executeSql(
+        "ALTER TABLE @ ADD extra int; ALTER TABLE @ RENAME note TO remark; ALTER TABLE @ RENAME TO @_new");
+    executeSql("CREATE TABLE @ (id int)");
+    assertRows("TABLE @_all", "1|a|2024-01-02|10");
+    assertRows("SELECT note FROM @_all", "a");
+    assertError("ALTER TABLE @_new DROP day", "2BP01");
+    executeSql("ALTER TABLE @_new DROP day CASCADE, DROP extra");
+    assertError("TABLE @_all", "42P01");
+    assertRows("SELECT id FROM @_ids", "1");
+    assertError("DROP TABLE @_new", "2BP01");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          SELECT note FROM @; RENAME note TO remark
+          SELECT x FROM @, (SELECT 1 AS x) s; RENAME note TO x
+          SELECT (SELECT amount FROM @) FROM (SELECT 1 AS amount) s; DROP amount
+          SELECT b FROM @ t (a, b); DROP note
+          SELECT count(*) FROM @ a NATURAL JOIN @ b; DROP note
+          SELECT public.@.id FROM @; RENAME TO @_new
+          """)
+  void viewBlocksAChangeOfItsMeaning(String query, String alteration) throws SQLException {
+    executeSql("CREATE VIEW @_view AS " + query);
+    assertError("ALTER TABLE @ " + alteration, "2BP01");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          ADD id int; 42701
+          ADD extra int NOT NULL; 23502
+          ADD extra int DEFAULT 1; 0A000
+          ALTER id TYPE bigint; 0A000
+          DROP missing; 42703
+          DROP id, DROP note, DROP day, DROP amount; 0A000
+          RENAME id TO note; 42701
+          RENAME TO @; 42P07
+          """)
+  void failsWithoutAnyChange(String alteration, String expectedState) {
+    assertError("ALTER TABLE @ " + alteration, expectedState);
+    assertRows("TABLE @", "1|a|2024-01-02|10");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          INSERT INTO @ VALUES (2); DROP note
+          INSERT INTO @ TABLE @; ADD extra int
+          CREATE VIEW @_view AS TABLE @; ADD extra int
+          ALTER TABLE @ DROP amount; DROP note
+          TRUNCATE @; RENAME TO @_new
+          INSERT INTO @ VALUES (2); 'DROP note; TRUNCATE @'
+          """)
+  void writeOfTheEarlierDefinitionFails(String sql, String alteration) throws SQLException {
+    try (SqlClient other = connectWith("")) {
+      other.execute("BEGIN; " + sql.replace("@", table));
+      executeSql("ALTER TABLE @ " + alteration);
+      other.assertError("COMMIT", "40001", table);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO @ (id, amount) VALUES (2, 77)", "UPDATE @ SET amount = 77"})
+  void replacingAColumnFailsAfterAConcurrentWrite(String concurrentSql) throws SQLException {
+    try (SqlClient other = connectWith("")) {
+      other.execute(
+          "BEGIN; ALTER TABLE @ ADD wide bigint; UPDATE @ SET wide = amount WHERE amount > 10; ALTER TABLE @ DROP amount"
+              .replace("@", table));
+      executeSql(concurrentSql);
+      other.assertError("COMMIT", "40001", table);
+    }
+    assertRows("SELECT max(amount) FROM @", "77");
+  }
+
+  @Test
+  void insertThatContinuesALoadOfTheEarlierDefinitionFails() throws SQLException {
+    try (SqlClient other = connectWith("")) {
+      other.execute("BEGIN; INSERT INTO " + table + " VALUES (2)");
+      executeSql("ALTER TABLE @ DROP note");
+      other.assertError("INSERT INTO " + table + " VALUES (3)", "40001", table);
+    }
+  }
+
+  @Test
+  void likeCopiesColumnsAndPlacement() throws SQLException {
+    executeSql(
+        "CREATE TABLE @_new (first int, LIKE @) DISTRIBUTED BY (note) SORTED BY (amount); DROP TABLE @");
+    executeSql("CREATE TABLE @ (LIKE @_new INCLUDING ALL); INSERT INTO @ VALUES (1, 2)");
+    assertRows("TABLE @", "1|2|null|null|null");
+    assertRows(
+        "SELECT distribution_key, sort_column FROM system.tables WHERE table_name = '@'",
+        "note|amount");
+    assertError("INSERT INTO @ VALUES (1)", "23502");
+  }
+
+  private void assertRows(String sql, String... expected) {
+    client.assertRows(sql.replace("@", table), expected);
+  }
+
+  private void assertError(String sql, String expectedState) {
+    client.assertError(sql.replace("@", table), expectedState);
+  }
+
+  private void executeSql(String sql) throws SQLException {
+    client.execute(sql.replace("@", table));
+  }
+}

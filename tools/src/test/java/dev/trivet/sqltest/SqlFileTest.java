@@ -1,0 +1,139 @@
+package dev.trivet.sqltest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.cluster.InProcessCluster;
+import dev.trivet.cluster.InProcessOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Runs the files in {@code src/test/sql} on a cluster, and each query under every plan shape. */
+final class SqlFileTest {
+  /** Each strategy with both distributions. Filters, memory and batch size vary across them. */
+  private static final List<PlanShape> SHAPES =
+      List.of(
+          new PlanShape("balanced", "auto", "on", 0, 2048),
+          new PlanShape(
+              "balanced",
+              "auto",
+              "on",
+              0,
+              7,
+              "replication, semi_join_reduction, late_lookups, partition_splitting"),
+          new PlanShape(
+              "materialize_all",
+              "auto",
+              "on",
+              0,
+              2048,
+              "replanning, cte_inlining, eager_aggregation, semi_join_reduction, late_lookups, partition_splitting"),
+          new PlanShape("balanced", "repartition", "off", 1, 1, "checkpoints"),
+          new PlanShape("left_deep", "auto", "off", 1, 2),
+          new PlanShape("left_deep", "repartition", "on", 0, 5, "checkpoints"),
+          new PlanShape("right_deep", "auto", "on", 1, 1),
+          new PlanShape("right_deep", "repartition", "off", 0, 8192),
+          new PlanShape("segmented_by_memory", "auto", "off", 0, 3, "checkpoints"),
+          new PlanShape("segmented_by_memory", "repartition", "on", 1, 2048),
+          new PlanShape("materialize_all", "auto", "on", 0, 10),
+          new PlanShape("materialize_all", "repartition", "off", 1, 2));
+
+  private static InProcessCluster cluster;
+
+  /** A {@code memoryBytes} of 1 forces every operator to spill, and 0 is the default grant. */
+  private record PlanShape(
+      String strategy,
+      String distribution,
+      String filters,
+      long memoryBytes,
+      int batchRowCount,
+      String forcedOptimizations) {
+    PlanShape(
+        String strategy, String distribution, String filters, long memoryBytes, int batchRowCount) {
+      this(strategy, distribution, filters, memoryBytes, batchRowCount, "");
+    }
+
+    Connection connect() throws SQLException {
+      Connection connection = cluster.connect();
+      String settings =
+          """
+          SET trivet.strategy = %s; SET trivet.join_distribution = %s; SET trivet.runtime_filters = %s;
+          SET trivet.query_memory_bytes = %d; SET trivet.batch_row_count = %d;
+          SET trivet.forced_optimizations = '%s'; SET statement_timeout = '60s'; SET TIME ZONE 'UTC'
+          """
+              .formatted(
+                  strategy, distribution, filters, memoryBytes, batchRowCount, forcedOptimizations);
+      assertThat(SqlFile.execute(connection, settings)).isEmpty();
+      return connection;
+    }
+  }
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster = InProcessCluster.start(directory, InProcessOptions.ofWorkers(3).withLaneCount(2));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  static List<SqlFile> readFiles() throws IOException {
+    return SqlFile.readAll().stream()
+        .filter(file -> file.toString().contains(System.getProperty("sqlFile", "")))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @MethodSource("readFiles")
+  void outputIsAsExpected(SqlFile file) throws SQLException {
+    List<Connection> connections = new ArrayList<>();
+    try {
+      for (PlanShape shape : SHAPES) {
+        connections.add(shape.connect());
+      }
+      String failures =
+          file.entries().stream()
+              .map(entry -> findMismatch(entry, connections))
+              .collect(Collectors.joining());
+      assertThat(failures).withFailMessage("%s:%n%s", file, failures).isEmpty();
+    } finally {
+      for (Connection connection : connections) {
+        connection.close();
+      }
+    }
+  }
+
+  /** Returns a description of the first shape under which the output differs, or "". */
+  private static String findMismatch(SqlFile.Entry entry, List<Connection> connections) {
+    boolean runsOnAll = entry.isQuery() || entry.getSql().startsWith("SET TIME ZONE");
+    List<List<String>> outputs =
+        connections.subList(0, runsOnAll ? connections.size() : 1).parallelStream()
+            .map(connection -> execute(connection, entry.getSql()))
+            .toList();
+    for (int index = 0; index < outputs.size(); index++) {
+      if (!outputs.get(index).equals(entry.expected())) {
+        return "%s%n  under %s%n  expected %s%n  but was  %s%n"
+            .formatted(entry.getSql(), SHAPES.get(index), entry.expected(), outputs.get(index));
+      }
+    }
+    return "";
+  }
+
+  private static List<String> execute(Connection connection, String sql) {
+    try {
+      return SqlFile.execute(connection, sql);
+    } catch (SQLException error) {
+      throw new IllegalStateException("the connection failed during: " + sql, error);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package dev.trivet.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.cluster.InProcessCluster;
+import dev.trivet.cluster.InProcessOptions;
+import dev.trivet.pgwire.SqlClient;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Set;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("external")
+class WebQuorumTest {
+  @Test
+  void coordinatorThatMissedARevocationAdmitsOnlyItsScraper(@TempDir Path directory)
+      throws SQLException {
+    InProcessOptions options =
+        InProcessOptions.ofWorkers(1)
+            .withCoordinatorCount(3)
+            .withTiming(InProcessOptions.QUICK_FAILURES);
+    try (InProcessCluster cluster = InProcessCluster.start(directory, options);
+        SqlClient client = new SqlClient(cluster.connect("coordinator-0"))) {
+      WebClient web = new WebClient(cluster, "coordinator-1");
+      client.execute(
+          "CREATE USER dropped PASSWORD 'secret'; CREATE USER scraper PASSWORD 'secret'");
+      cluster.connect("coordinator-1").close();
+      assertThat(web.getStatusCode("/api/queries", "dropped:secret")).isEqualTo(200);
+      assertThat(web.getStatusCode("/metrics", "scraper:secret")).isEqualTo(200);
+
+      cluster.partitionNodes(Set.of("coordinator-1"));
+      InProcessCluster.waitUntil(
+          "another coordinator leads", () -> !cluster.waitForLeader().equals("coordinator-1"));
+      client.execute("DROP USER dropped");
+      assertThat(web.getStatusCode("/api/queries", "dropped:secret")).isEqualTo(503);
+      assertThat(web.sendRequest("GET", "/metrics", "scraper:secret").body())
+          .contains("trivet_quorum 0.0");
+      assertThat(web.getStatusCode("/metrics", "scraper:wrong")).isEqualTo(401);
+
+      cluster.killNode("coordinator-1");
+      cluster.startNode("coordinator-1");
+      assertThat(web.getStatusCode("/", "dropped:secret")).isEqualTo(503);
+      assertThat(web.getStatusCode("/metrics", "dropped:secret")).isEqualTo(503);
+
+      cluster.healNetwork();
+      cluster.waitUntilReady();
+      assertThat(web.getStatusCode("/", "dropped:secret")).isEqualTo(401);
+    }
+  }
+}
