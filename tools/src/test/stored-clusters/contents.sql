@@ -57,6 +57,10 @@ SET trivet.load_label = 'first-load';
 INSERT INTO price_totals SELECT * FROM price_totals;
 RESET trivet.load_label;
 
+-- Since format 4.
+\set name changed_in_snapshot
+\ir changes.sql
+
 -- The catalog takes a snapshot after 512 entries. Later statements are only in its log.
 SELECT 'CREATE OR REPLACE VIEW filler AS SELECT 1' FROM generate_series(1, 512) \gexec
 DROP VIEW filler;
@@ -80,6 +84,10 @@ CREATE VIEW layered AS
 SELECT s.*, p.declared * 2 AS "Doubled Price" FROM starred s JOIN partly_named p ON s.key = p.key + 10;
 CREATE VIEW merged_star AS SELECT * FROM prices JOIN (SELECT id - 10 AS id, 'x' AS tag FROM base) b USING (id);
 CREATE USER writer PASSWORD 'writer-password';
+
+-- Since format 4.
+\set name changed_in_log
+\ir changes.sql
 
 -- Since format 2. The cluster stops before the split is complete.
 CALL trivet.split_buckets();

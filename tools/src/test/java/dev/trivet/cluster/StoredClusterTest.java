@@ -36,7 +36,7 @@ class StoredClusterTest extends ClusterFixture {
   private static final int LOG_HEADER_BYTES = 8;
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-1", "format-2", "format-2-views"})
+  @ValueSource(strings = {"format-1", "format-2", "format-2-views", "format-4"})
   void opensWithItsRowsViewsUsersAndLabels(String name) throws IOException, SQLException {
     copyDirectory(STORED_CLUSTERS.resolve(name), directory);
     startCluster(OPTIONS);
@@ -71,6 +71,24 @@ class StoredClusterTest extends ClusterFixture {
           .containsExactly("23|7");
       assertThatThrownBy(() -> Jdbc.execute(connection, "CALL trivet.withdraw_load('second-load')"))
           .hasMessageContaining("did not mark its rows");
+    }
+  }
+
+  @Test
+  void opensWithItsChangedRowsColumnsAndViews() throws IOException, SQLException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-4"), directory);
+    startCluster(OPTIONS);
+    try (Connection connection = cluster.connect()) {
+      for (String name : List.of("changed_in_snapshot", "changed_in_log")) {
+        String totals = "SELECT count(*), sum(id), sum(extra) FROM " + name;
+        assertThat(queryRows(connection, totals)).containsExactly("100|6000|7");
+        assertThat(queryRows(connection, "SELECT * FROM " + name + " WHERE id = 2"))
+            .containsExactly("2|7");
+        assertThat(queryRows(connection, "TABLE " + name + "_reader")).containsExactly("2|3600");
+        assertThat(countRows(connection, "pg_roles WHERE rolname = '" + name + "'")).isOne();
+        Jdbc.execute(connection, "CALL trivet.withdraw_load('" + name + "')");
+        assertThat(queryRows(connection, totals)).containsExactly("99|5000|7");
+      }
     }
   }
 
