@@ -64,17 +64,24 @@ final class SendQueue {
     if (!channel.isActive()) {
       return;
     }
-    for (Entry entry = arrivals.poll(); entry != null; entry = arrivals.poll()) {
-      acceptFrame(entry);
-    }
+    acceptArrivals();
     channel.flush();
     while (!backlog.isEmpty() && channel.isWritable()) {
-      while (channel.isWritable() && writeNextFrame()) {}
+      // A fast receiver keeps this loop running, so new frames must enter it to overtake.
+      do {
+        acceptArrivals();
+      } while (channel.isWritable() && writeNextFrame());
       channel.flush();
     }
     if (isMetered && isBacklogMetered == backlog.isEmpty()) {
       isBacklogMetered = !backlog.isEmpty();
       link.getBacklogMeter().addCounts(0, isBacklogMetered ? 1 : -1);
+    }
+  }
+
+  private void acceptArrivals() {
+    for (Entry entry = arrivals.poll(); entry != null; entry = arrivals.poll()) {
+      acceptFrame(entry);
     }
   }
 
