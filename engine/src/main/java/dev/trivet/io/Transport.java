@@ -31,7 +31,8 @@ public final class Transport implements AutoCloseable {
   /** The limit on a request or reply, with its payload. */
   public static final int MAX_FRAME_BYTES = 64 << 20;
 
-  static final long PROTOCOL_VERSION = 2;
+  /** Increase it once in each release that changes any request, reply or plan. */
+  static final long PROTOCOL_VERSION = 3;
 
   /** The receiver of one-way messages. Its methods run on I/O threads and must not block. */
   public interface MessageHandler {
