@@ -1,11 +1,15 @@
 package dev.trivet.catalog;
 
 import dev.trivet.storage.StoredLoad;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The open snapshots of one coordinator, whose files must not be deleted. Thread-safe. */
 public final class SnapshotLeases {
@@ -29,22 +33,23 @@ public final class SnapshotLeases {
     }
   }
 
-  /** Until {@code isOpen}, the snapshot may get {@code state} or any later one. */
-  private record Lease(CatalogState state, boolean isOpen) {}
+  /** While {@code state} is null, the snapshot may get {@code minimumVersion} or any later one. */
+  private record Lease(long minimumVersion, @Nullable CatalogState state) {}
 
   private final Map<Object, Lease> leases = new ConcurrentHashMap<>();
 
-  /**
-   * Returns a leased snapshot of what {@code reader} returns, which is not before {@code local}.
-   */
+  /** The latest version that a collector has read. The local copy may be far behind it. */
+  private final AtomicLong committedVersion = new AtomicLong();
+
+  /** Returns a leased snapshot of what the linearizable {@code reader} returns. */
   public CatalogSnapshot openSnapshot(CatalogState local, Supplier<CatalogState> reader) {
     // The lease precedes the read. A collector that misses it has read the catalog earlier, so it
     // deletes only what this snapshot no longer contains.
     Object key = new Object();
-    leases.put(key, new Lease(local, false));
+    leases.put(key, new Lease(Math.max(local.version(), committedVersion.get()), null));
     try {
       CatalogState state = reader.get();
-      leases.put(key, new Lease(state, true));
+      leases.put(key, new Lease(state.version(), state));
       return new CatalogSnapshot(state, () -> leases.remove(key));
     } catch (RuntimeException e) {
       leases.remove(key);
@@ -52,13 +57,25 @@ public final class SnapshotLeases {
     }
   }
 
-  /** Describes the snapshots that may predate {@code version}. */
+  /** Returns the states of the open snapshots, one for each version. */
+  public Collection<CatalogState> listOpenStates() {
+    Map<Long, CatalogState> states = new HashMap<>();
+    for (Lease lease : leases.values()) {
+      if (lease.state != null) {
+        states.put(lease.state.version(), lease.state);
+      }
+    }
+    return states.values();
+  }
+
+  /** Describes the snapshots that may predate the committed {@code version}. */
   public Summary summarizeBefore(long version) {
+    committedVersion.accumulateAndGet(version, Math::max);
     long oldestUnlistedVersion = Long.MAX_VALUE;
     Set<LeasedLoad> loads = new HashSet<>();
     for (Lease lease : leases.values()) {
-      if (!lease.isOpen) {
-        oldestUnlistedVersion = Math.min(oldestUnlistedVersion, lease.state.version());
+      if (lease.state == null) {
+        oldestUnlistedVersion = Math.min(oldestUnlistedVersion, lease.minimumVersion);
       } else if (lease.state.version() < version) {
         for (StoredLoad load : lease.state.getStoredLoads().values()) {
           loads.add(new LeasedLoad(load.loadId(), load.replicaMapId()));
