@@ -1,25 +1,43 @@
 package dev.trivet.columnar;
 
-import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 
-/** A hash of rows that ignores their order. The hashes of disjoint parts add up to the whole's. */
+/**
+ * A hash of rows that ignores their order. The hashes of disjoint parts add up to the whole's. It
+ * covers physical values, so it distinguishes equal ones such as 1.0 and 1.00. A NULL contributes
+ * nothing, so appending a column of NULLs leaves it unchanged. The catalog stores its results.
+ */
 public final class MultisetHash {
-  private final KeyHasher hasher;
+  private long[] rowHashes = new long[0];
   private long sum;
 
-  public MultisetHash(List<DataType> types) {
-    hasher = new KeyHasher(types, IntStream.range(0, types.size()).toArray());
-  }
-
   public void addRows(Batch batch) {
-    long[] hashes = hasher.hash(batch);
-    for (int row = 0; row < batch.rowCount(); row++) {
-      sum += KeyHasher.mix(hashes[row] + 1);
+    int rowCount = batch.rowCount();
+    if (rowHashes.length < rowCount) {
+      rowHashes = new long[rowCount];
+    }
+    Arrays.fill(rowHashes, 0, rowCount, 1);
+    for (int index = 0; index < batch.columns().length; index++) {
+      addColumn(batch.getColumn(index), KeyHasher.mix(index + 1L), rowCount);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      sum += KeyHasher.mix(rowHashes[row]);
     }
   }
 
   public long getSum() {
     return sum;
+  }
+
+  private void addColumn(Vector column, long columnSeed, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      if (!column.isNull(row)) {
+        long value =
+            column instanceof ByteStringVector strings
+                ? KeyHasher.hashBytes(strings.data(), strings.getStart(row), strings.getEnd(row))
+                : ((LongVector) column).values()[row];
+        rowHashes[row] += KeyHasher.mix(columnSeed + value);
+      }
+    }
   }
 }

@@ -9,6 +9,7 @@ import dev.trivet.storage.SampleBudget;
 import dev.trivet.storage.StoredColumns;
 import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ final class CatalogEditor {
 
   private final CatalogState initialState;
   private final List<Precondition> preconditions = new ArrayList<>();
+  private final List<Change.VerifyLabel> verifiedLabels = new ArrayList<>();
   private final long version;
   private final long entryId;
   private final CatalogHistory history;
@@ -90,6 +92,7 @@ final class CatalogEditor {
       case Change.BeginLoad begin -> runningLoads.put(entryId, begin.load().withId(entryId));
       case Change.AbortLoads abort -> abort.loadIds().forEach(this::abortLoad);
       case Change.SkipLoad skip -> skippedLabel = skip.label();
+      case Change.VerifyLabel verify -> verifyLabel(verify);
       case Change.CommitLoads commit -> commitLoads(commit);
       case Change.MoveReplicas move -> moveReplicas(move);
       case Change.CompactLoads compact -> compactLoads(compact);
@@ -99,7 +102,7 @@ final class CatalogEditor {
       case Change.AddColumn add ->
           putTable(ColumnEdits.addColumn(getTable(tables, add.tableId()), add.column()));
       case Change.DropColumn(long tableId, int index) ->
-          putTable(ColumnEdits.dropColumn(getTable(tables, tableId), index));
+          dropColumn(getTable(tables, tableId), index);
       case Change.RenameColumn(long tableId, int index, String newName) ->
           putTable(ColumnEdits.renameColumn(getTable(tables, tableId), index, newName));
     }
@@ -109,6 +112,7 @@ final class CatalogEditor {
     // The label's error comes first: it tells the client that a retry is not needed.
     checkSkippedLoad();
     preconditions.forEach(precondition -> precondition.checkState(initialState));
+    verifiedLabels.forEach(this::storeChecksum);
     SampleBudget.limitSamples(
         tables.values().stream().sorted(Comparator.comparingLong(Table::id)).toList(),
         Table::statistics,
@@ -147,9 +151,43 @@ final class CatalogEditor {
     if (skippedLabel != null && hasDeletedRows) {
       throw new TrivetException(
           SqlState.DUPLICATE_OBJECT,
-          "load label \"%s\" is already committed, so this transaction may not truncate or drop a table that has rows, or delete or update rows"
+          "load label \"%s\" is already committed, so this transaction may not truncate or drop a table that has rows, drop its columns, or delete or update rows"
               .formatted(skippedLabel));
     }
+  }
+
+  private void verifyLabel(Change.VerifyLabel verify) {
+    String label = verify.rows().label();
+    verify.rows().checkRepetition(initialState, true);
+    if (verify.isSkipped() != initialState.labels().containsKey(label)) {
+      throw createConflict("another transaction has committed load label \"%s\"", label);
+    }
+    verifiedLabels.add(verify);
+  }
+
+  /** A label from before format 5 takes the checksum of its first repetition that has rows. */
+  private void storeChecksum(Change.VerifyLabel verify) {
+    LabeledRows rows = verify.rows();
+    LabelCommit owner = labels.get(rows.label());
+    if (owner != null
+        && rows.checksum() != null
+        && !owner.checksums().containsKey(rows.tableId())
+        && (!verify.isSkipped() || rows.checksum().rowCount() > 0)) {
+      putLabel(rows.label(), owner.withChecksum(rows.tableId(), rows.checksum()));
+    }
+  }
+
+  private void putLabel(String label, LabelCommit commit) {
+    Map<String, LabelCommit> extended = new HashMap<>(labels);
+    extended.put(label, commit);
+    // Map.copyOf probes linearly, which is quadratic for labels with consecutive hash codes.
+    labels = Collections.unmodifiableMap(extended);
+  }
+
+  private void dropColumn(Table table, int columnIndex) {
+    // An entry from before format 5 verifies no label, and must replay with its original outcome.
+    hasDeletedRows |= !verifiedLabels.isEmpty() && !table.loads().isEmpty();
+    putTable(ColumnEdits.dropColumn(table, columnIndex));
   }
 
   private void initializeCatalog(Change.Initialize initialize) {
@@ -326,14 +364,13 @@ final class CatalogEditor {
       return true;
     }
     LabelCommit owner =
-        labels.getOrDefault(label, new LabelCommit(version, record, List.of(), marksRows));
+        labels.getOrDefault(
+            label, new LabelCommit(version, record, List.of(), marksRows, Map.of()));
     if (owner.version() != version) {
       return false;
     }
     if (!owner.tableIds().contains(record.tableId())) {
-      Map<String, LabelCommit> extended = new HashMap<>(labels);
-      extended.put(label, owner.withTable(record.tableId()));
-      labels = Map.copyOf(extended);
+      putLabel(label, owner.withTable(record.tableId()));
     }
     return true;
   }

@@ -56,11 +56,18 @@ public record CatalogState(
    *
    * @param marksRows whether its rows have {@link #getLabelId} in a hidden column; false before
    *     format 4
+   * @param checksums of its rows, by table id; absent before format 5
    */
-  public record LabelCommit(long version, LoadRecord load, List<Long> tableIds, boolean marksRows) {
+  public record LabelCommit(
+      long version,
+      LoadRecord load,
+      List<Long> tableIds,
+      boolean marksRows,
+      Map<Long, RowChecksum> checksums) {
     public LabelCommit {
       // Snapshots of formats 1 and 2 have no tableIds.
       tableIds = Objects.requireNonNullElse(tableIds, List.of(load.tableId()));
+      checksums = Map.copyOf(Objects.requireNonNullElse(checksums, Map.of()));
     }
 
     /**
@@ -73,7 +80,17 @@ public record CatalogState(
 
     LabelCommit withTable(long tableId) {
       return new LabelCommit(
-          version, load, Stream.concat(tableIds.stream(), Stream.of(tableId)).toList(), marksRows);
+          version,
+          load,
+          Stream.concat(tableIds.stream(), Stream.of(tableId)).toList(),
+          marksRows,
+          checksums);
+    }
+
+    LabelCommit withChecksum(long tableId, RowChecksum checksum) {
+      Map<Long, RowChecksum> extended = new HashMap<>(checksums);
+      extended.put(tableId, checksum);
+      return new LabelCommit(version, load, tableIds, marksRows, extended);
     }
   }
 
@@ -112,6 +129,17 @@ public record CatalogState(
     return tables.values().stream()
         .flatMap(Table::streamStoredLoads)
         .collect(Collectors.toMap(StoredLoad::loadId, load -> load));
+  }
+
+  /** Returns the committed loads of a label and a table that {@code loadHistory} still has. */
+  List<LoadRecord> findCommittedLoads(String label, long tableId) {
+    return loadHistory.stream()
+        .filter(
+            load ->
+                load.tableId() == tableId
+                    && load.state() == LoadRecord.State.COMMITTED
+                    && label.equals(load.label()))
+        .toList();
   }
 
   public ReplicaMap getReplicaMap(StoredLoad load) {

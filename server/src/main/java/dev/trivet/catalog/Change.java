@@ -59,6 +59,12 @@ public sealed interface Change {
   record SkipLoad(String label) implements Change {}
 
   /**
+   * Stores the checksum of {@code rows} with their label, or rejects the entry if the label has
+   * another. Also rejects it unless {@code isSkipped} says whether the label is already committed.
+   */
+  record VerifyLabel(LabeledRows rows, boolean isSkipped) implements Change {}
+
+  /**
    * Makes loads of one table and label visible, or aborts them if an earlier entry has committed
    * the label.
    *

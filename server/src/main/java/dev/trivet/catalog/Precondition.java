@@ -173,12 +173,7 @@ public sealed interface Precondition {
 
     /** A label from a snapshot of format 1 or 2 names only the first of its tables. */
     private boolean isInLoadHistory(CatalogState state) {
-      return state.loadHistory().stream()
-          .anyMatch(
-              load ->
-                  load.tableId() == tableId
-                      && load.state() == LoadRecord.State.COMMITTED
-                      && label.equals(load.label()));
+      return !state.findCommittedLoads(label, tableId).isEmpty();
     }
   }
 }

@@ -11,10 +11,12 @@ import dev.trivet.pgcatalog.ParameterType;
 import dev.trivet.session.Client;
 import dev.trivet.session.ResultColumn;
 import dev.trivet.session.RowFormat;
+import dev.trivet.session.StaleStatementException;
 import dev.trivet.session.TransactionStatus;
 import dev.trivet.sql.SqlException;
 import io.netty.buffer.ByteBuf;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -104,8 +106,15 @@ final class MessageWriter implements Client {
 
   /** Sends an error whose {@code severity} is ERROR, or FATAL if the connection then closes. */
   void sendError(String severity, TrivetException error) {
-    int position = error instanceof SqlException located ? located.getPosition() : 0;
-    sendReport('E', severity, error.getSqlState().getCode(), error.getMessage(), position);
+    List<String> fields = new ArrayList<>();
+    if (error instanceof SqlException located && located.getPosition() > 0) {
+      fields.add("P" + located.getPosition());
+    }
+    if (error instanceof StaleStatementException) {
+      // Drivers prepare the statement again only if the error names this routine of PostgreSQL.
+      fields.add("RRevalidateCachedQuery");
+    }
+    sendReport('E', severity, error.getSqlState().getCode(), error.getMessage(), fields);
   }
 
   void flush() {
@@ -168,12 +177,12 @@ final class MessageWriter implements Client {
 
   @Override
   public void sendNotice(String message) {
-    sendReport('N', "NOTICE", SUCCESSFUL_COMPLETION, message, 0);
+    sendReport('N', "NOTICE", SUCCESSFUL_COMPLETION, message, List.of());
   }
 
   @Override
   public void sendWarning(SqlState sqlState, String message) {
-    sendReport('N', "WARNING", sqlState.getCode(), message, 0);
+    sendReport('N', "WARNING", sqlState.getCode(), message, List.of());
   }
 
   @Override
@@ -214,15 +223,14 @@ final class MessageWriter implements Client {
     output.endMessage();
   }
 
-  private void sendReport(char type, String severity, String code, String message, int position) {
+  private void sendReport(
+      char type, String severity, String code, String message, List<String> optionalFields) {
     ByteBuf body = output.beginMessage(type);
     output.writeString("S" + severity);
     output.writeString("V" + severity);
     output.writeString("C" + code);
     output.writeString("M" + message);
-    if (position > 0) {
-      output.writeString("P" + position);
-    }
+    optionalFields.forEach(output::writeString);
     body.writeByte(0);
     output.endMessage();
   }

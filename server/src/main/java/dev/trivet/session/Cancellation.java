@@ -102,8 +102,7 @@ final class Cancellation {
     return () -> interruptRun(run, Reason.USER_REQUEST);
   }
 
-  /** Makes the rest of the running statement immune to cancellation. */
-  synchronized void endRun() {
+  private synchronized void endRun() {
     current = null;
     Thread.interrupted();
   }
@@ -120,7 +119,7 @@ final class Cancellation {
   }
 
   /** Returns the client's error for a failure of the running statement. */
-  synchronized TrivetException explainFailure(Throwable failure) {
+  private synchronized TrivetException explainFailure(Throwable failure) {
     TrivetException error = TrivetException.from(failure);
     TrivetException cause = current == null ? null : current.error;
     return cause != null && error.getSqlState() == SqlState.QUERY_CANCELED ? cause : error;

@@ -1,5 +1,6 @@
 package dev.trivet.session;
 
+import dev.trivet.catalog.RowChecksum;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType;
@@ -23,21 +24,33 @@ import org.jspecify.annotations.Nullable;
  * The procedures with which {@code trivet load} writes straight to the workers, inside a
  * transaction block. {@code trivet.begin_load(table)} returns a {@link LoadTicket}, or no row if
  * the load label is already committed. {@code trivet.finish_load(summary)} takes the writers'
- * {@link WriteSummary}. Both records travel as Base64.
+ * {@link WriteSummary}. {@code trivet.record_checksum(checksum)} takes the {@link RowChecksum} of a
+ * labeled load, also of a skipped one, for which {@code trivet.describe_table(table)} returns the
+ * table's layout. All records travel as Base64.
  */
 final class DirectLoads {
   private static final String BEGIN_LOAD = "trivet.begin_load";
   private static final String FINISH_LOAD = "trivet.finish_load";
+  private static final String RECORD_CHECKSUM = "trivet.record_checksum";
+  private static final String DESCRIBE_TABLE = "trivet.describe_table";
+  private static final List<ResultColumn> LAYOUT_COLUMNS =
+      List.of(ResultColumn.of("layout", DataType.TEXT));
   private static final List<ResultColumn> TICKET_COLUMNS =
       List.of(ResultColumn.of("ticket", DataType.TEXT));
 
-  private record DirectLoad(Transaction transaction, Load load) {}
+  /** {@code load} is null if it is skipped or finished. */
+  private record DirectLoad(
+      Transaction transaction, String label, Table table, @Nullable Load load) {}
 
   private @Nullable DirectLoad open;
 
   static @Nullable List<ResultColumn> describeCall(Statement.Call call, StatementContext context) {
     bindArgument(call, context);
-    return call.procedure().toString().equals(BEGIN_LOAD) ? TICKET_COLUMNS : null;
+    return switch (call.procedure().toString()) {
+      case BEGIN_LOAD -> TICKET_COLUMNS;
+      case DESCRIBE_TABLE -> LAYOUT_COLUMNS;
+      default -> null;
+    };
   }
 
   Result callProcedure(Statement.Call call, StatementContext context) {
@@ -49,14 +62,26 @@ final class DirectLoads {
     }
     context.getSession().transaction().requireBlock(name);
     Transaction transaction = context.beginWrite(name);
-    return name.equals(BEGIN_LOAD)
-        ? beginLoad(argument.toString(), transaction, context)
-        : finishLoad(argument.data(), transaction);
+    return switch (name) {
+      case BEGIN_LOAD -> beginLoad(resolveTable(argument, context), transaction, context);
+      case DESCRIBE_TABLE ->
+          Result.ofStrings(
+              "CALL",
+              LAYOUT_COLUMNS,
+              List.of(List.of(encodeRecord(resolveTable(argument, context).layout()))));
+      case RECORD_CHECKSUM -> recordChecksum(argument.data(), transaction, context.getSession());
+      default -> finishLoad(argument.data(), transaction);
+    };
+  }
+
+  private static Table resolveTable(Bytes tableName, StatementContext context) {
+    return context.createBinder().resolveTable(new QualifiedName(null, tableName.toString(), 0));
   }
 
   private static @Nullable Bytes bindArgument(Statement.Call call, StatementContext context) {
     String name = call.procedure().toString();
-    if (!List.of(BEGIN_LOAD, FINISH_LOAD).contains(name) || call.arguments().size() != 1) {
+    if (!List.of(BEGIN_LOAD, FINISH_LOAD, RECORD_CHECKSUM, DESCRIBE_TABLE).contains(name)
+        || call.arguments().size() != 1) {
       throw new TrivetException(
           SqlState.UNDEFINED_FUNCTION,
           "procedure %s with %d arguments does not exist".formatted(name, call.arguments().size()));
@@ -67,13 +92,11 @@ final class DirectLoads {
         .bytesValue();
   }
 
-  private Result beginLoad(String tableName, Transaction transaction, StatementContext context) {
-    Table table = context.createBinder().resolveTable(new QualifiedName(null, tableName, 0));
+  private Result beginLoad(Table table, Transaction transaction, StatementContext context) {
+    String label = context.getSession().settings().getLoadLabel();
+    context.getSession().labelGuard().checkNotStale(label);
     Optional<Load> load = LoadCommands.beginLoad(context, transaction, table);
-    if (load.isEmpty() && LoadCommands.hasStaleLabel(context)) {
-      throw context.getSession().labelGuard().createStaleLabelError();
-    }
-    open = load.map(begun -> new DirectLoad(transaction, begun)).orElse(null);
+    open = new DirectLoad(transaction, label, table, load.orElse(null));
     Services services = context.getSession().getServices();
     return Result.ofStrings(
         "CALL",
@@ -81,28 +104,44 @@ final class DirectLoads {
         load.map(begun -> List.of(encodeTicket(begun, services))).stream().toList());
   }
 
-  private Result finishLoad(byte[] encodedSummary, Transaction transaction) {
+  private Result recordChecksum(byte[] encoded, Transaction transaction, SessionState session) {
     if (open == null || !open.transaction().equals(transaction)) {
-      throw new TrivetException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          FINISH_LOAD + " must follow " + BEGIN_LOAD + " in the same transaction");
+      throw createOrderError(RECORD_CHECKSUM);
     }
-    Load load = open.load();
-    open = null;
-    load.finish(decodeSummary(encodedSummary));
+    RowChecksum checksum = decodeRecord(encoded, RowChecksum.class, "checksum");
+    LoadCommands.recordRows(session, open.label(), open.table(), checksum);
     return Result.ofTag("CALL");
   }
 
-  private static WriteSummary decodeSummary(byte[] encoded) {
+  private Result finishLoad(byte[] encodedSummary, Transaction transaction) {
+    if (open == null || open.load() == null || !open.transaction().equals(transaction)) {
+      throw createOrderError(FINISH_LOAD);
+    }
+    Load load = open.load();
+    open = new DirectLoad(transaction, open.label(), open.table(), null);
+    WriteSummary summary = decodeRecord(encodedSummary, WriteSummary.class, "summary");
+    checkStatistics(summary.statistics());
+    load.finish(summary);
+    return Result.ofTag("CALL");
+  }
+
+  private static TrivetException createOrderError(String procedureName) {
+    return new TrivetException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        procedureName + " must follow " + BEGIN_LOAD + " in the same transaction");
+  }
+
+  private static <T> T decodeRecord(byte[] encoded, Class<T> type, String description) {
     try {
-      WriteSummary summary =
-          Serialization.fromBytes(Base64.getDecoder().decode(encoded), WriteSummary.class);
-      checkStatistics(summary.statistics());
-      return summary;
+      return Serialization.fromBytes(Base64.getDecoder().decode(encoded), type);
     } catch (IllegalArgumentException error) {
       throw new TrivetException(
-          SqlState.INVALID_PARAMETER_VALUE, "the load summary is not Base64", error);
+          SqlState.INVALID_PARAMETER_VALUE, "the load " + description + " is not Base64", error);
     }
+  }
+
+  private static String encodeRecord(Object value) {
+    return Base64.getEncoder().encodeToString(Serialization.toBytes(value));
   }
 
   /** A malformed sample or sketch in the catalog would fail the table's later loads and plans. */
@@ -121,6 +160,6 @@ final class DirectLoads {
             load.getTarget(),
             services.membership().getWorkers().stream().map(WorkerStatus::address).toList(),
             services.transport().issueToken(LoadWriter.getTokenScope(load.getTarget().loadId())));
-    return Base64.getEncoder().encodeToString(Serialization.toBytes(ticket));
+    return encodeRecord(ticket);
   }
 }

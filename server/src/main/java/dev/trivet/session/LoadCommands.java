@@ -1,7 +1,9 @@
 package dev.trivet.session;
 
+import dev.trivet.catalog.RowChecksum;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.BatchReader;
+import dev.trivet.coordinator.transaction.LabeledLoads;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.copy.CopyFormat;
@@ -17,10 +19,7 @@ import dev.trivet.sql.binder.BoundQuery;
 import dev.trivet.sql.binder.TableDefinition;
 import dev.trivet.sql.binder.TableDefinitions;
 import dev.trivet.storage.TableLayout;
-import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
@@ -38,12 +37,8 @@ record LoadCommands(StatementContext context, QueryRecord record) {
   static Optional<Load> beginLoad(StatementContext context, Transaction transaction, Table table) {
     String label = context.getSession().settings().getLoadLabel();
     context.getSession().labelGuard().checkTable(label, table.name());
-    context.getSession().labelGuard().recordLabel(label);
     if (!label.isEmpty() && transaction.skipLoadIfCommitted(label, table, context.getSnapshot())) {
-      context
-          .getSession()
-          .client()
-          .sendNotice("load label \"" + label + "\" is already committed, skipping");
+      context.getSession().labelGuard().reportSkippedLoad(label);
       return Optional.empty();
     }
     reserveStagedBytes(context, table.layout());
@@ -86,10 +81,6 @@ record LoadCommands(StatementContext context, QueryRecord record) {
     Optional<OpenLoad> load = openLoad(transaction, table);
     InputStream input =
         context.getSession().client().beginCopyIn(fieldNames.size(), format.binary());
-    if (load.isEmpty() && !hasStaleLabel(context)) {
-      discardInput(input);
-      return Result.ofTag("COPY 0");
-    }
     ZoneId zone = context.getSession().settings().getZone();
     RecordConverter rows =
         new RecordConverter(
@@ -101,10 +92,12 @@ record LoadCommands(StatementContext context, QueryRecord record) {
     return finishLoad("COPY " + loadRows(load, table, rows));
   }
 
-  /** Returns whether the load label remains from an earlier transaction that committed it. */
-  static boolean hasStaleLabel(StatementContext context) {
-    SessionState session = context.getSession();
-    return session.labelGuard().isStale(session.settings().getLoadLabel());
+  /** Adds written or skipped rows to the checksum that the commit stores or verifies. */
+  static void recordRows(SessionState session, String label, Table table, RowChecksum checksum) {
+    if (!label.isEmpty()) {
+      LabeledLoads loads = session.transaction().getTransaction().getLabeledLoads();
+      session.labelGuard().checkRepetition(loads.addRows(label, table, checksum), false);
+    }
   }
 
   /** Returns whether the rows of {@code insert} cannot depend on any table. */
@@ -142,9 +135,6 @@ record LoadCommands(StatementContext context, QueryRecord record) {
 
   private long loadQuery(Transaction transaction, Table table, BoundQuery query) {
     Optional<OpenLoad> load = openLoad(transaction, table);
-    if (load.isEmpty() && !hasStaleLabel(context)) {
-      return 0;
-    }
     try (BatchReader rows = new QueryCommands(context, record).runQuery(query, load.orElse(null))) {
       return loadRows(load, table, rows);
     }
@@ -152,33 +142,27 @@ record LoadCommands(StatementContext context, QueryRecord record) {
 
   /** Returns the count of rows written. Without a {@code load}, they must repeat an earlier one. */
   private long loadRows(Optional<OpenLoad> load, Table table, BatchReader rows) {
-    if (load.isPresent()) {
-      return writeRows(load.get(), table, rows);
-    }
-    context.getSession().labelGuard().requireRepetition(LoadChecksum.compute(table, rows, _ -> {}));
-    return 0;
+    RowChecksum checksum =
+        load.map(open -> writeRows(open, rows))
+            .orElseGet(() -> RowChecksum.computeChecksum(rows, _ -> {}));
+    SessionState session = context.getSession();
+    recordRows(session, session.settings().getLoadLabel(), table, checksum);
+    record.setRowCount(load.isPresent() ? checksum.rowCount() : 0);
+    return record.getRowCount();
   }
 
   /** If this throws, the rollback of the transaction aborts the load. */
-  private long writeRows(OpenLoad load, Table table, BatchReader rows) {
+  private RowChecksum writeRows(OpenLoad load, BatchReader rows) {
     record.setRowCount(0);
     LoadedRows sent = load.getWorkerRows();
-    LoadChecksum checksum =
-        sent != null
-            ? new LoadChecksum(table.name(), sent.summary().getRowCount(), sent.hashSum())
-            : LoadChecksum.compute(
-                table,
-                rows,
-                batch -> {
-                  load.writeRows(batch);
-                  record.setRowCount(record.getRowCount() + batch.rowCount());
-                });
-    record.setRowCount(checksum.rowCount());
-    SessionState session = context.getSession();
-    if (!session.settings().getLoadLabel().isEmpty()) {
-      session.labelGuard().recordLoad(checksum);
-    }
-    return checksum.rowCount();
+    return sent != null
+        ? new RowChecksum(sent.summary().getRowCount(), sent.hashSum())
+        : RowChecksum.computeChecksum(
+            rows,
+            batch -> {
+              load.writeRows(batch);
+              record.setRowCount(record.getRowCount() + batch.rowCount());
+            });
   }
 
   /** Finishes the open load, so that the statement itself reports a failure to store its rows. */
@@ -195,13 +179,5 @@ record LoadCommands(StatementContext context, QueryRecord record) {
       fieldIndexes[columnIndexes.get(field)] = field;
     }
     return fieldIndexes;
-  }
-
-  private static void discardInput(InputStream input) {
-    try {
-      input.transferTo(OutputStream.nullOutputStream());
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
-    }
   }
 }

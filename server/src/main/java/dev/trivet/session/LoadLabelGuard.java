@@ -1,76 +1,105 @@
 package dev.trivet.session;
 
+import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.LabeledRows;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.transaction.Transaction;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
- * Keeps a forgotten {@code trivet.load_label} from discarding data. The setting outlives the
- * transaction that commits it, so the session's next load would be skipped. That load is skipped
- * only if it repeats a load of that transaction, or if the client has set the label again.
+ * Reports a session's skipped and refused labeled loads. {@code trivet.load_label} outlives the
+ * transaction that commits it, and is then stale until the client sets it again. Other rows under a
+ * stale label are no retry, so their error is not 42710, which tells a client that an earlier
+ * attempt has committed.
  */
 final class LoadLabelGuard {
-  private String committedLabel = "";
-  private Set<LoadChecksum> committedLoads = Set.of();
-  private String pendingLabel = "";
-  private final Set<LoadChecksum> pendingLoads = new HashSet<>();
+  private final Settings settings;
+  private final Client client;
+  private final Catalog catalog;
 
-  /** Records that the client has set {@code label}, and so identifies the next load with it. */
+  /** The names of the tables that each stale label has loaded. */
+  private final Map<String, Set<String>> staleLabels = new HashMap<>();
+
+  private final Set<String> renewedLabels = new HashSet<>();
+  private final Set<String> reportedLabels = new HashSet<>();
+
+  LoadLabelGuard(Settings settings, Client client, Catalog catalog) {
+    this.settings = settings;
+    this.client = client;
+    this.catalog = catalog;
+  }
+
+  /** Records that the open transaction has set {@code label}, which a rollback undoes. */
   void renewLabel(String label) {
-    if (label.equals(committedLabel)) {
-      committedLabel = "";
+    if (staleLabels.containsKey(label)) {
+      renewedLabels.add(label);
     }
-  }
-
-  /** Returns whether an earlier transaction committed {@code label} since it was last set. */
-  boolean isStale(String label) {
-    return !label.isEmpty() && label.equals(committedLabel);
-  }
-
-  /** Records that the open transaction applies or skips a load with {@code label}. */
-  void recordLabel(String label) {
-    if (!label.equals(pendingLabel)) {
-      pendingLabel = label;
-      pendingLoads.clear();
-    }
-  }
-
-  void recordLoad(LoadChecksum load) {
-    pendingLoads.add(load);
   }
 
   /** Throws if {@code label} is stale, and no load of the table can be a repetition. */
   void checkTable(String label, String tableName) {
-    if (isStale(label)
-        && committedLoads.stream().noneMatch(load -> load.tableName().equals(tableName))) {
-      throw createStaleLabelError();
+    if (!staleLabels.getOrDefault(label, Set.of()).contains(tableName)) {
+      checkNotStale(label);
     }
   }
 
-  void requireRepetition(LoadChecksum load) {
-    if (!committedLoads.contains(load)) {
-      throw createStaleLabelError();
+  void checkNotStale(String label) {
+    if (staleLabels.containsKey(label)
+        && !renewedLabels.contains(label)
+        && catalog.getLocalState().labels().containsKey(label)) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          ("trivet.load_label is still \"%s\", which identifies an earlier load of this session:"
+                  + " set a new label, or RESET trivet.load_label")
+              .formatted(label));
     }
   }
 
-  TrivetException createStaleLabelError() {
-    return new TrivetException(
-        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-        ("trivet.load_label is still \"%s\", which identifies an earlier load of this session:"
-                + " set a new label, or RESET trivet.load_label")
-            .formatted(committedLabel));
+  /** Anticipates the check of the catalog entry, which also covers a label committed meanwhile. */
+  void checkRepetition(LabeledRows rows, boolean isComplete) {
+    try {
+      rows.checkRepetition(catalog.getLocalState(), isComplete);
+    } catch (TrivetException error) {
+      checkNotStale(rows.label());
+      throw error;
+    }
   }
 
-  /** {@code remainingLabel} is the setting's value after the transaction. */
-  void endTransaction(boolean committed, String remainingLabel) {
-    if (committed
-        && !pendingLabel.isEmpty()
-        && pendingLabel.equals(remainingLabel)
-        && !isStale(pendingLabel)) {
-      committedLabel = pendingLabel;
-      committedLoads = Set.copyOf(pendingLoads);
+  void reportSkippedLoad(String label) {
+    reportedLabels.add(label);
+    client.sendNotice("load label \"" + label + "\" is already committed, skipping");
+  }
+
+  /** Commits {@code transaction}. Its labels become stale even if the outcome is unknown. */
+  void commitTransaction(Transaction transaction) {
+    Collection<LabeledRows> totals = transaction.getLabeledLoads().getTotals();
+    totals.forEach(rows -> checkRepetition(rows, true));
+    for (LabeledRows rows : totals) {
+      staleLabels.computeIfAbsent(rows.label(), _ -> new HashSet<>()).add(rows.tableName());
+      renewedLabels.remove(rows.label());
     }
-    recordLabel("");
+    transaction.commit();
+    for (String label : transaction.getSkippedLabels()) {
+      if (!reportedLabels.contains(label)) {
+        reportSkippedLoad(label);
+      }
+    }
+  }
+
+  void endTransaction(boolean committed) {
+    if (committed) {
+      staleLabels.keySet().removeAll(renewedLabels);
+    }
+    // Any other label returns only by being set again.
+    String resetLabel = settings.resolveValue(SettingDefinitions.LOAD_LABEL, null);
+    staleLabels.keySet().retainAll(List.of(settings.getLoadLabel(), resetLabel));
+    renewedLabels.clear();
+    reportedLabels.clear();
   }
 }

@@ -3,7 +3,9 @@ package dev.trivet.session;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.MemoryReservation;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A session's prepared statements and portals. The unnamed one of each is replaced silently. */
@@ -19,6 +21,8 @@ final class NamedObjects {
   private final SessionMemory memory;
   private final Map<String, Entry> statements = new HashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
+  private final List<Portal> runningPortals = new ArrayList<>();
+  private long addedPortalCount;
 
   NamedObjects(SessionMemory memory) {
     this.memory = memory;
@@ -81,7 +85,37 @@ final class NamedObjects {
       throw error;
     }
     closePortal(name);
+    portal.sequenceNumber = addedPortalCount++;
     portals.put(name, portal);
+  }
+
+  long getAddedPortalCount() {
+    return addedPortalCount;
+  }
+
+  /** Returns a portal that the current statement advances, and that fails if the statement does. */
+  Portal beginPortalRun(String name) {
+    Portal portal = getPortal(name);
+    Result result = portal.getResult();
+    if (portal.hasFailed || (result != null && result.rows() == null)) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "portal \"%s\" cannot be run: it has %s"
+              .formatted(name, portal.hasFailed ? "failed" : "completed"));
+    }
+    runningPortals.add(portal);
+    return portal;
+  }
+
+  void endPortalRuns(boolean hasFailed) {
+    runningPortals.forEach(portal -> portal.hasFailed = hasFailed);
+    runningPortals.clear();
+  }
+
+  void closePortalsFrom(long firstSequenceNumber) {
+    List.copyOf(portals.keySet()).stream()
+        .filter(name -> getPortal(name).sequenceNumber >= firstSequenceNumber)
+        .forEach(this::closePortal);
   }
 
   boolean hasPortal(String name) {

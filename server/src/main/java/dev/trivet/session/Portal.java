@@ -3,7 +3,6 @@ package dev.trivet.session;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.ExpressionSize;
-import dev.trivet.sql.parser.ParsedStatement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,22 +16,29 @@ final class Portal implements AutoCloseable {
     SESSION
   }
 
-  final @Nullable ParsedStatement statement;
+  final PreparedStatement statement;
   final List<Constant> parameters;
 
   /** Null if the statement returns no rows. */
   final @Nullable RowFormat format;
 
   Lifetime lifetime = Lifetime.TRANSACTION;
+
+  /** How many portals the session had added before this one. */
+  long sequenceNumber;
+
+  /** Whether an error has interrupted a run, so that the client may lack rows that were read. */
+  boolean hasFailed;
+
   private final MemoryReservation memory;
   private @Nullable Result result;
 
   Portal(
-      @Nullable ParsedStatement statement,
+      PreparedStatement statement,
       List<Constant> parameters,
       @Nullable RowFormat format,
       SessionMemory sessionMemory) {
-    long bytes = statement == null ? 0 : statement.estimateRetainedBytes();
+    long bytes = statement.parsed() == null ? 0 : statement.parsed().estimateRetainedBytes();
     bytes +=
         NamedObjects.ELEMENT_BYTES
             * (parameters.size() + (format == null ? 0 : format.columns().size()));

@@ -2,6 +2,7 @@ package dev.trivet.session;
 
 import dev.trivet.pgcatalog.ParameterType;
 import dev.trivet.sql.parser.ParsedStatement;
+import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +11,13 @@ import org.jspecify.annotations.Nullable;
  * parameters as constants.
  *
  * @param parsed null for an empty query string
+ * @param declaredTypes the parameter types before inference
  * @param columns null if the statement returns no rows
+ * @param literalZone the session's time zone at the preparation, in which literals are read
  */
 public record PreparedStatement(
     @Nullable ParsedStatement parsed,
+    List<ParameterType> declaredTypes,
     List<ParameterType> parameterTypes,
-    @Nullable List<ResultColumn> columns) {}
+    @Nullable List<ResultColumn> columns,
+    ZoneId literalZone) {}

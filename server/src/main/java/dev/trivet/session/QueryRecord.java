@@ -44,18 +44,17 @@ public final class QueryRecord {
   private final Instant startTime = Instant.now();
   private volatile QueryProgress progress = new QueryProgress();
   private volatile String text;
-  private volatile Runnable canceller;
+  private volatile Runnable canceller = () -> {};
   private volatile long id;
   private volatile long rowCount;
   private volatile @Nullable Outcome outcome;
 
-  QueryRecord(SessionState session, String sql, Runnable canceller) {
+  QueryRecord(SessionState session, String sql) {
     log = session.manager().getQueryLog();
     coordinatorId = session.getServices().transport().getNodeId();
     processId = session.processId();
     login = session.login();
     text = truncateText(sql);
-    this.canceller = canceller;
   }
 
   public long getId() {
@@ -122,6 +121,10 @@ public final class QueryRecord {
   /** Frees the plan and its measurements, which grow with the cluster. */
   void dropPlan() {
     progress = new QueryProgress();
+  }
+
+  void setCanceller(Runnable newCanceller) {
+    canceller = newCanceller;
   }
 
   void setId(long newId) {

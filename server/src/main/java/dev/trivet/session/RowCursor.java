@@ -4,6 +4,8 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSizes;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.TimeSlice;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -13,6 +15,27 @@ import org.jspecify.annotations.Nullable;
 
 /** A position in the rows of a result. It holds one batch at a time. */
 final class RowCursor implements AutoCloseable {
+  /**
+   * The rows of one FETCH. They are read on demand, and a portal may be suspended before the last.
+   */
+  private final class Fetch implements BatchReader {
+    private long remainingRowCount;
+
+    Fetch(long rowCount) {
+      remainingRowCount = rowCount;
+    }
+
+    @Override
+    public @Nullable Batch read() {
+      if (remainingRowCount > 0 && !equals(lastFetch)) {
+        throw createLostRowsError();
+      }
+      Batch batch = readBatch(remainingRowCount);
+      remainingRowCount -= batch == null ? 0 : batch.rowCount();
+      return batch;
+    }
+  }
+
   private final List<ResultColumn> columns;
   private final BatchReader reader;
   private final long readerBytes;
@@ -20,6 +43,8 @@ final class RowCursor implements AutoCloseable {
   private @Nullable Batch current;
   private int position;
   private boolean closed;
+  private boolean isExhausted;
+  private @Nullable Fetch lastFetch;
 
   RowCursor(List<ResultColumn> columns, BatchReader reader, long readerBytes) {
     this.readerBytes = readerBytes;
@@ -44,6 +69,19 @@ final class RowCursor implements AutoCloseable {
 
   /** Passes up to {@code rowLimit} rows to {@code consumer}, and returns how many there were. */
   long transferRows(long rowLimit, Consumer<Batch> consumer) {
+    endFetch();
+    return readRows(rowLimit, consumer);
+  }
+
+  /** Moves past the rows of the previous FETCH that its client did not ask for. */
+  private void endFetch() {
+    if (lastFetch != null) {
+      readRows(lastFetch.remainingRowCount, _ -> {});
+      lastFetch = null;
+    }
+  }
+
+  private long readRows(long rowLimit, Consumer<Batch> consumer) {
     long rowCount = 0;
     for (Batch batch; (batch = readBatch(rowLimit - rowCount)) != null; ) {
       consumer.accept(batch);
@@ -52,21 +90,18 @@ final class RowCursor implements AutoCloseable {
     return rowCount;
   }
 
-  /** Returns a cursor that takes up to {@code rowLimit} rows from this one. */
+  /**
+   * Returns a cursor that takes up to {@code rowLimit} rows from this one. 0 repeats the current
+   * row.
+   */
   RowCursor limitRows(long rowLimit) {
-    return new RowCursor(
-        columns,
-        new BatchReader() {
-          private long remaining = rowLimit;
-
-          @Override
-          public @Nullable Batch read() {
-            Batch batch = readBatch(remaining);
-            remaining -= batch == null ? 0 : batch.rowCount();
-            return batch;
-          }
-        },
-        0);
+    endFetch();
+    boolean repeatsRow = rowLimit == 0 && position > 0;
+    if (repeatsRow) {
+      position--;
+    }
+    lastFetch = new Fetch(repeatsRow ? 1 : rowLimit);
+    return new RowCursor(columns, lastFetch, 0);
   }
 
   @Override
@@ -79,14 +114,18 @@ final class RowCursor implements AutoCloseable {
 
   private @Nullable Batch readBatch(long rowLimit) {
     TimeSlice.checkpoint();
-    if (closed || rowLimit == 0) {
+    if (isExhausted || rowLimit == 0) {
       return null;
+    }
+    if (closed) {
+      throw createLostRowsError();
     }
     if (current == null || position == current.rowCount()) {
       current = reader.read();
       position = 0;
     }
     if (current == null) {
+      isExhausted = true;
       close();
       return null;
     }
@@ -98,5 +137,11 @@ final class RowCursor implements AutoCloseable {
     slice.clear();
     slice.appendRange(current, start, position);
     return slice.build();
+  }
+
+  private static TrivetException createLostRowsError() {
+    return new TrivetException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "resuming a FETCH after its cursor was moved or closed is not supported");
   }
 }

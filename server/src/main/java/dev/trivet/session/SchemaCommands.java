@@ -9,6 +9,7 @@ import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.Binder;
 import dev.trivet.sql.binder.BoundQuery;
+import dev.trivet.sql.binder.Parameters;
 import dev.trivet.sql.binder.TableDefinition;
 import dev.trivet.sql.binder.TableDefinitions;
 import java.util.List;
@@ -27,7 +28,8 @@ record SchemaCommands(StatementContext context) {
 
   Result createView(Statement.CreateView create) {
     Transaction transaction = context.beginWrite("CREATE VIEW");
-    BoundQuery query = context.createBinder().bindQuery(create.query());
+    BoundQuery query =
+        new Binder(context.getSnapshot(), context, Parameters.NONE).bindQuery(create.query());
     View view =
         TableDefinitions.define(create, query, context.getSnapshot())
             .withTimeZone(context.getTimeZone());
@@ -92,6 +94,7 @@ record SchemaCommands(StatementContext context) {
         if (!ifExists) {
           throw new TrivetException(SqlState.UNDEFINED_TABLE, message);
         }
+        context.getSession().transaction().getTransaction().requireReadRelation(name);
         sendNotice(message + ", skipping");
       }
     }

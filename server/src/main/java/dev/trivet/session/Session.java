@@ -4,7 +4,6 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.pgcatalog.ParameterType;
-import dev.trivet.pgcatalog.PgType;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.ParsedStatement;
@@ -14,6 +13,9 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +24,22 @@ import org.jspecify.annotations.Nullable;
  * After any of them throws, the caller calls {@link #abortTransaction}.
  */
 public final class Session implements AutoCloseable {
+  /** A statement's reply. {@code tag} is null if its portal is suspended. */
+  private record Completion(@Nullable String tag, boolean awaitsCommit) {}
+
   private final SessionState state;
   private final int secretKey;
   private final Cancellation cancellation;
   private volatile boolean beganWithAccess;
   private final StatementExecutor executor;
+
+  /** The time that the current statement has spent in its earlier messages. */
+  private Duration usedTime = Duration.ZERO;
+
+  private boolean hasExecuted;
+
+  /** The record of an executed statement whose outcome is that of the commit at the next Sync. */
+  private @Nullable QueryRecord uncommittedRecord;
 
   Session(SessionState state, int secretKey) {
     this.state = state;
@@ -71,10 +84,9 @@ public final class Session implements AutoCloseable {
   public void executeScript(String sql) {
     closePreparedStatement("");
     List<ParsedStatement> statements = new ArrayList<>();
-    long startNanos = System.nanoTime();
     runPreparation(sql, () -> statements.addAll(parseScript(sql)));
-    Duration parseTime = Duration.ofNanos(System.nanoTime() - startNanos);
     if (statements.isEmpty()) {
+      commitImplicitTransaction();
       state.client().sendEmptyQueryResponse();
     }
     long retainedBytes =
@@ -83,7 +95,7 @@ public final class Session implements AutoCloseable {
       for (int i = 0; i < statements.size(); i++) {
         ParsedStatement statement = statements.get(i);
         boolean isLast = i == statements.size() - 1;
-        runCancellable(i == 0 ? parseTime : Duration.ZERO, () -> executeSimple(statement, isLast));
+        runExecution(statement.text(), record -> executeSimple(statement, isLast, record));
       }
     }
   }
@@ -103,7 +115,7 @@ public final class Session implements AutoCloseable {
               .addStatement(
                   name,
                   statements.isEmpty()
-                      ? new PreparedStatement(null, declaredTypes, null)
+                      ? new PreparedStatement(null, declaredTypes, declaredTypes, null, getZone())
                       : executor.prepare(statements.getFirst(), declaredTypes));
         });
   }
@@ -127,9 +139,7 @@ public final class Session implements AutoCloseable {
         columns == null
             ? null
             : new RowFormat(columns, binaryFormats.apply(columns.size()), getZone());
-    state
-        .objects()
-        .addPortal(name, new Portal(statement.parsed(), parameters, format, state.memory()));
+    state.objects().addPortal(name, new Portal(statement, parameters, format, state.memory()));
   }
 
   /** Returns the format of a portal's rows, or null if it returns none. */
@@ -139,8 +149,15 @@ public final class Session implements AutoCloseable {
 
   /** Runs a portal if it has not run yet, and sends up to {@code rowLimit} more of its rows. */
   public void executePortal(String name, long rowLimit) {
-    Portal portal = state.objects().getPortal(name);
-    runCancellable(() -> advancePortal(portal, rowLimit));
+    ParsedStatement statement = state.objects().getPortal(name).statement.parsed();
+    if (statement == null) {
+      state.client().sendEmptyQueryResponse();
+      return;
+    }
+    executor.checkTransactionStatus(statement.statement());
+    runExecution(
+        statement.text(),
+        record -> advancePortal(state.objects().beginPortalRun(name), rowLimit, record));
   }
 
   public void closePortal(String name) {
@@ -150,7 +167,19 @@ public final class Session implements AutoCloseable {
   /** Handles a Sync message: outside a block, commits the statements since the previous one. */
   public void commitImplicitTransaction() {
     discardCancelRequest();
-    runCancellable(this::commitUnlessInBlock);
+    try {
+      if (state.transaction().hasImplicitWrites()) {
+        QueryRecord record =
+            uncommittedRecord == null ? new QueryRecord(state, "COMMIT") : uncommittedRecord;
+        uncommittedRecord = null;
+        runLogged(record, state.transaction()::commit);
+        record.finish(null);
+      } else {
+        commitUnlessInBlock();
+      }
+    } finally {
+      usedTime = Duration.ZERO;
+    }
   }
 
   /** Drops a cancel request that came too late for its statement, or while the session was idle. */
@@ -159,6 +188,7 @@ public final class Session implements AutoCloseable {
   }
 
   public void abortTransaction() {
+    finishRolledBackRecord();
     state.transaction().abort();
   }
 
@@ -170,6 +200,7 @@ public final class Session implements AutoCloseable {
   @Override
   public void close() {
     try {
+      finishRolledBackRecord();
       state.objects().closePortals();
       state.transaction().rollback();
     } finally {
@@ -201,10 +232,7 @@ public final class Session implements AutoCloseable {
   }
 
   private void runCancellable(Runnable action) {
-    runCancellable(Duration.ZERO, action);
-  }
-
-  private void runCancellable(Duration usedTime, Runnable action) {
+    long startNanos = System.nanoTime();
     beganWithAccess = hasAccess();
     try {
       cancellation.runStatement(state.settings().getStatementTimeout(), usedTime, action);
@@ -214,18 +242,16 @@ public final class Session implements AutoCloseable {
         state.checkLocalAccess();
       }
       throw error;
+    } finally {
+      usedTime = usedTime.plusNanos(System.nanoTime() - startNanos);
     }
   }
 
   /** Runs the parsing or description of {@code sql}, and logs a failure as that of a query. */
   private void runPreparation(String sql, Runnable action) {
-    QueryRecord record = new QueryRecord(state, sql, () -> {});
-    try {
-      runCancellable(action);
-    } catch (RuntimeException | StackOverflowError failure) {
-      record.finish(TrivetException.from(failure));
-      throw failure;
-    }
+    usedTime = Duration.ZERO;
+    hasExecuted = false;
+    runLogged(new QueryRecord(state, sql), action);
   }
 
   private List<ParsedStatement> parseScript(String sql) {
@@ -234,8 +260,8 @@ public final class Session implements AutoCloseable {
     }
   }
 
-  private void executeSimple(ParsedStatement statement, boolean isLast) {
-    Result result = executeLogged(statement, List.of());
+  private Completion executeSimple(ParsedStatement statement, boolean isLast, QueryRecord record) {
+    Result result = executor.execute(statement, record);
     long rowCount = 0;
     try (RowCursor rows = result.rows();
         MemoryReservation _ =
@@ -252,47 +278,84 @@ public final class Session implements AutoCloseable {
     }
     if (isLast) {
       commitUnlessInBlock();
-      // A cancel request that came too late must not turn the acknowledgment into an error.
-      cancellation.endRun();
     }
-    state.client().sendCommandComplete(result.getCompletionTag(rowCount));
+    return new Completion(result.getCompletionTag(rowCount), false);
   }
 
-  private void advancePortal(Portal portal, long rowLimit) {
-    ParsedStatement statement = portal.statement;
-    if (statement == null) {
-      state.client().sendEmptyQueryResponse();
-      return;
-    }
-    executor.checkTransactionStatus(statement.statement());
+  private Completion advancePortal(Portal portal, long rowLimit, QueryRecord record) {
     Result result = portal.getResult();
     if (result == null) {
-      result = executeLogged(statement, portal.parameters);
+      result = executor.execute(portal.statement, portal.parameters, record);
       portal.setResult(result);
+      if (result.rows() != null) {
+        executor.checkResultColumns(portal, result.rows().getColumns());
+      }
     }
     RowCursor rows = result.rows();
     if (rows == null) {
-      cancellation.endRun();
-      state.client().sendCommandComplete(result.tag());
-      return;
+      return new Completion(result.tag(), state.transaction().hasImplicitWrites());
     }
-    long rowCount = sendRows(rows, matchFormat(portal.format, rows.getColumns()), rowLimit);
-    if (rowCount == rowLimit) {
+    boolean[] binary = Objects.requireNonNull(portal.format).binary();
+    long rowCount = sendRows(rows, new RowFormat(rows.getColumns(), binary, getZone()), rowLimit);
+    return new Completion(rowCount == rowLimit ? null : result.getCompletionTag(rowCount), false);
+  }
+
+  /**
+   * Runs a statement up to its reply. Its record, and the portals that it advances, get the outcome
+   * that the client gets.
+   */
+  private void runExecution(String sql, Function<QueryRecord, Completion> execution) {
+    finishUncommittedRecord(null);
+    if (hasExecuted) {
+      usedTime = Duration.ZERO;
+    }
+    hasExecuted = true;
+    QueryRecord record = new QueryRecord(state, sql);
+    AtomicReference<Completion> outcome = new AtomicReference<>();
+    try {
+      runLogged(record, () -> outcome.set(execution.apply(record)));
+    } finally {
+      state.objects().endPortalRuns(outcome.get() == null);
+    }
+    Completion completion = Objects.requireNonNull(outcome.get());
+    if (completion.awaitsCommit()) {
+      uncommittedRecord = record;
+    } else {
+      record.finish(null);
+    }
+    // The run has ended, so a late cancel request cannot turn the acknowledgment into an error.
+    if (completion.tag() == null) {
       state.client().sendPortalSuspended();
     } else {
-      state.client().sendCommandComplete(result.getCompletionTag(rowCount));
+      state.client().sendCommandComplete(completion.tag());
     }
   }
 
-  private Result executeLogged(ParsedStatement statement, List<Constant> parameters) {
-    QueryRecord record = new QueryRecord(state, statement.text(), cancellation.getCanceller());
+  /** Runs {@code action} so that {@code record} can cancel it, and records a failure there. */
+  private void runLogged(QueryRecord record, Runnable action) {
     try {
-      Result result = executor.execute(statement, parameters, record);
-      record.finish(null);
-      return result;
+      runCancellable(
+          () -> {
+            record.setCanceller(cancellation.getCanceller());
+            action.run();
+          });
     } catch (RuntimeException | StackOverflowError failure) {
-      record.finish(cancellation.explainFailure(failure));
+      record.finish(TrivetException.from(failure));
       throw failure;
+    }
+  }
+
+  private void finishRolledBackRecord() {
+    finishUncommittedRecord(
+        new TrivetException(
+            SqlState.IN_FAILED_SQL_TRANSACTION,
+            "the transaction was rolled back before its commit"));
+  }
+
+  private void finishUncommittedRecord(@Nullable TrivetException error) {
+    if (uncommittedRecord != null) {
+      uncommittedRecord.finish(error);
+      uncommittedRecord = null;
     }
   }
 
@@ -304,18 +367,5 @@ public final class Session implements AutoCloseable {
     if (getTransactionStatus() == TransactionStatus.IDLE) {
       state.transaction().commit();
     }
-  }
-
-  /** Checks that the rows have the types that the client was told, which DDL may have changed. */
-  private RowFormat matchFormat(@Nullable RowFormat described, List<ResultColumn> actual) {
-    if (described == null || !getPgTypes(described.columns()).equals(getPgTypes(actual))) {
-      throw new TrivetException(
-          SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
-    }
-    return new RowFormat(actual, described.binary(), getZone());
-  }
-
-  private static List<PgType> getPgTypes(List<ResultColumn> columns) {
-    return columns.stream().map(ResultColumn::pgType).toList();
   }
 }

@@ -15,16 +15,11 @@ record SessionState(
       SessionManager manager, int processId, Login login, Settings settings, Client client) {
     SessionMemory memory = new SessionMemory(manager.getMemoryPool());
     NamedObjects objects = new NamedObjects(memory);
-    LoadLabelGuard labelGuard = new LoadLabelGuard();
+    LoadLabelGuard labelGuard =
+        new LoadLabelGuard(settings, client, manager.getServices().catalog());
     TransactionState transaction =
         new TransactionState(
-            manager.getServices().transactions(),
-            settings,
-            memory,
-            committed -> {
-              objects.endTransaction(committed);
-              labelGuard.endTransaction(committed, settings.getLoadLabel());
-            });
+            manager.getServices().transactions(), settings, memory, objects, labelGuard);
     return new SessionState(
         manager, processId, login, client, settings, memory, objects, transaction, labelGuard);
   }

@@ -4,6 +4,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.MemoryReservation;
+import dev.trivet.expression.Casts;
 import dev.trivet.pgcatalog.ParameterType;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.ExpressionSize;
@@ -13,9 +14,15 @@ import dev.trivet.sql.binder.Binder;
 import dev.trivet.sql.binder.Parameters;
 import dev.trivet.sql.binder.TypeNames;
 import dev.trivet.sql.parser.ParsedStatement;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes statements, and dispatches each to the commands that run it. */
@@ -57,7 +64,8 @@ final class StatementExecutor {
   PreparedStatement prepare(ParsedStatement parsed, List<ParameterType> declaredTypes) {
     checkTransactionStatus(parsed.statement());
     Parameters parameters =
-        Parameters.ofTypes(declaredTypes.stream().map(ParameterType::getDataType).toList());
+        Parameters.ofTypes(declaredTypes.stream().map(ParameterType::getDataType).toList())
+            .withElementTypes(getElementTypes(declaredTypes));
     List<ResultColumn> columns;
     try (MemoryReservation _ = reserveWorkingMemory(parsed, List.of());
         StatementContext context = new StatementContext(session, parameters)) {
@@ -71,7 +79,8 @@ final class StatementExecutor {
               && !declaredTypes.get(index).equals(ParameterType.UNSPECIFIED);
       types.add(declared ? declaredTypes.get(index) : ParameterType.of(inferred));
     }
-    return new PreparedStatement(parsed, types, columns);
+    return new PreparedStatement(
+        parsed, declaredTypes, types, columns, session.settings().getZone());
   }
 
   /** Returns a statement's columns now. Those of FETCH are those of the cursor that is open. */
@@ -82,6 +91,32 @@ final class StatementExecutor {
         : prepared.columns();
   }
 
+  /** Throws unless a portal's rows have the columns that the client was told before any DDL. */
+  void checkResultColumns(Portal portal, List<ResultColumn> actual) {
+    if (portal.format == null) {
+      throw new StaleStatementException();
+    }
+    List<ResultColumn> described = portal.format.columns();
+    if (!matchColumns(described, actual, ResultColumn::name)
+        || !matchColumns(described, actual, ResultColumn::pgType)) {
+      throw new StaleStatementException();
+    }
+    if (!matchColumns(described, actual, ResultColumn::typeModifier)) {
+      // Folding a parameter's value can also change a modifier, so compare without the values.
+      PreparedStatement statement = portal.statement;
+      List<ResultColumn> current =
+          prepare(Objects.requireNonNull(statement.parsed()), statement.declaredTypes()).columns();
+      if (current == null || !matchColumns(described, current, ResultColumn::typeModifier)) {
+        throw new StaleStatementException();
+      }
+    }
+  }
+
+  private static boolean matchColumns(
+      List<ResultColumn> left, List<ResultColumn> right, Function<ResultColumn, Object> property) {
+    return left.stream().map(property).toList().equals(right.stream().map(property).toList());
+  }
+
   RowFormat getCursorFormat(String name) {
     RowFormat format = session.objects().getPortal(name).format;
     if (format == null) {
@@ -90,7 +125,24 @@ final class StatementExecutor {
     return format;
   }
 
-  Result execute(ParsedStatement parsed, List<Constant> parameters, QueryRecord record) {
+  Result execute(ParsedStatement parsed, QueryRecord record) {
+    return execute(parsed, List.of(), Map.of(), record);
+  }
+
+  Result execute(PreparedStatement prepared, List<Constant> parameters, QueryRecord record) {
+    ParsedStatement parsed = Objects.requireNonNull(prepared.parsed());
+    Map<Integer, DataType> elementTypes = getElementTypes(prepared.parameterTypes());
+    return prepared.literalZone().equals(session.settings().getZone())
+        ? execute(parsed, parameters, elementTypes, record)
+        : Casts.parseLiteralsIn(
+            prepared.literalZone(), () -> execute(parsed, parameters, elementTypes, record));
+  }
+
+  private Result execute(
+      ParsedStatement parsed,
+      List<Constant> parameters,
+      Map<Integer, DataType> elementTypes,
+      QueryRecord record) {
     checkTransactionStatus(parsed.statement());
     session.transaction().beginStatement();
     if (needsFinishedLoads(parsed.statement())) {
@@ -100,9 +152,20 @@ final class StatementExecutor {
       session.transaction().addStagedBytes(parsed.estimateRetainedBytes());
     }
     try (MemoryReservation _ = reserveWorkingMemory(parsed, parameters);
-        StatementContext context = new StatementContext(session, Parameters.ofValues(parameters))) {
+        StatementContext context =
+            new StatementContext(
+                session, Parameters.ofValues(parameters).withElementTypes(elementTypes))) {
       return dispatch(parsed, context, record);
     }
+  }
+
+  private static Map<Integer, DataType> getElementTypes(List<ParameterType> types) {
+    return IntStream.range(0, types.size())
+        .filter(index -> types.get(index).array())
+        .boxed()
+        .collect(
+            Collectors.toMap(
+                index -> index + 1, index -> types.get(index).element().getDataType()));
   }
 
   private MemoryReservation reserveWorkingMemory(
@@ -253,7 +316,7 @@ final class StatementExecutor {
     for (int i = 0; i < types.size(); i++) {
       values.add(binder.bindConstant(execute.arguments().get(i), types.get(i).getDataType()));
     }
-    return execute(prepared.parsed(), values, record);
+    return execute(prepared, values, record);
   }
 
   private Result declareCursor(
@@ -265,12 +328,13 @@ final class StatementExecutor {
     RowCursor rows = queries.openCursor(declare.query());
     boolean[] binary = new boolean[rows.getColumns().size()];
     Arrays.fill(binary, declare.binary());
+    ZoneId zone = session.settings().getZone();
     try {
       Portal portal =
           new Portal(
-              parsed,
+              new PreparedStatement(parsed, List.of(), List.of(), rows.getColumns(), zone),
               List.of(),
-              new RowFormat(rows.getColumns(), binary, session.settings().getZone()),
+              new RowFormat(rows.getColumns(), binary, zone),
               session.memory());
       if (declare.withHold()) {
         portal.lifetime = Portal.Lifetime.SESSION_IF_COMMITTED;
@@ -286,13 +350,14 @@ final class StatementExecutor {
   }
 
   private Result fetchRows(Statement.Fetch fetch) {
-    Result result = session.objects().getPortal(fetch.name()).getResult();
+    Result result = session.objects().beginPortalRun(fetch.name()).getResult();
     if (result == null || result.rows() == null) {
       throw createNotCursor(fetch.name());
     }
+    RowCursor rows = result.rows().limitRows(fetch.rowCount());
     return fetch.move()
-        ? Result.ofTag("MOVE " + result.rows().transferRows(fetch.rowCount(), _ -> {}))
-        : new Result(Result.FETCH, result.rows().limitRows(fetch.rowCount()));
+        ? Result.ofTag("MOVE " + rows.transferRows(Long.MAX_VALUE, _ -> {}))
+        : new Result(Result.FETCH, rows);
   }
 
   private static TrivetException createNotCursor(String name) {

@@ -14,7 +14,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransactionState {
   /** {@code totalBytes} is the memory of this savepoint and of all earlier ones. */
-  private record Savepoint(String name, Settings.State settings, int writeCount, long totalBytes) {}
+  private record Savepoint(
+      String name, Settings.State settings, int writeCount, long portalCount, long totalBytes) {}
 
   /** What an open transaction, implicit or explicit, holds. */
   private static final class Open {
@@ -45,21 +45,23 @@ final class TransactionState {
 
   private final Transactions transactions;
   private final Settings settings;
-  private final Consumer<Boolean> endListener;
+  private final NamedObjects objects;
+  private final LoadLabelGuard labelGuard;
   private final MemoryReservation stagedMemory;
   private final MemoryReservation savepointMemory;
   private TransactionStatus status = TransactionStatus.IDLE;
   private volatile @Nullable Open open;
 
-  /** {@code endListener} is told whether each transaction committed. */
   TransactionState(
       Transactions transactions,
       Settings settings,
       SessionMemory memory,
-      Consumer<Boolean> endListener) {
+      NamedObjects objects,
+      LoadLabelGuard labelGuard) {
     this.transactions = transactions;
     this.settings = settings;
-    this.endListener = endListener;
+    this.objects = objects;
+    this.labelGuard = labelGuard;
     stagedMemory = memory.reserveBytes(0, "the transaction");
     savepointMemory = memory.reserveBytes(0, "the list of savepoints");
   }
@@ -76,6 +78,11 @@ final class TransactionState {
   /** Returns whether an implicit or explicit transaction is open. Any thread may call it. */
   boolean isOpen() {
     return open != null;
+  }
+
+  /** Returns whether a transaction outside a block is open and has written. */
+  boolean hasImplicitWrites() {
+    return status == TransactionStatus.IDLE && open != null && open.writeCount > 0;
   }
 
   /** Opens an implicit transaction if none is open. */
@@ -96,6 +103,8 @@ final class TransactionState {
     if (current.transaction == null) {
       current.transaction = transactions.begin(isRepeatableRead());
     }
+    current.transaction.includeConcurrentRows(
+        status == TransactionStatus.IDLE && current.statementCount == 1);
     return current.transaction;
   }
 
@@ -167,10 +176,7 @@ final class TransactionState {
     try {
       finishOpenLoad();
       if (open != null && open.transaction != null) {
-        if (status == TransactionStatus.IDLE && open.statementCount == 1) {
-          open.transaction.includeConcurrentRows();
-        }
-        open.transaction.commit();
+        labelGuard.commitTransaction(getTransaction());
       }
     } catch (RuntimeException error) {
       rollback();
@@ -205,7 +211,13 @@ final class TransactionState {
     savepointMemory.resize(savepointMemory.getBytes() + state.estimateBytes());
     getOpen()
         .savepoints
-        .add(new Savepoint(name, state, getOpen().writeCount, savepointMemory.getBytes()));
+        .add(
+            new Savepoint(
+                name,
+                state,
+                getOpen().writeCount,
+                objects.getAddedPortalCount(),
+                savepointMemory.getBytes()));
   }
 
   void releaseSavepoint(String name) {
@@ -224,6 +236,7 @@ final class TransactionState {
           "ROLLBACK TO SAVEPOINT across a write is not supported: use ROLLBACK");
     }
     dropSavepointsFrom(index + 1);
+    objects.closePortalsFrom(savepoint.portalCount());
     settings.restoreState(savepoint.settings());
     status = TransactionStatus.IN_BLOCK;
   }
@@ -269,6 +282,7 @@ final class TransactionState {
     stagedMemory.close();
     savepointMemory.close();
     settings.clearLocalValues();
-    endListener.accept(committed);
+    objects.endTransaction(committed);
+    labelGuard.endTransaction(committed);
   }
 }

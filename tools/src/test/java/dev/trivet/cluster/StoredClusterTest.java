@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.benchmark.Jdbc;
 import dev.trivet.columnar.encoding.ByteInput;
+import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -44,7 +45,9 @@ class StoredClusterTest extends ClusterFixture {
       assertStoredRows(connection);
 
       Jdbc.execute(connection, "SET trivet.load_label = 'second-load'");
-      Jdbc.execute(connection, "INSERT INTO typed (id) VALUES (1)");
+      SqlClient.assertFailure(
+          () -> Jdbc.execute(connection, "INSERT INTO typed (id) VALUES (1)"), "42710");
+      Jdbc.execute(connection, "INSERT INTO typed SELECT * FROM typed_source WHERE id > 12");
       Jdbc.execute(connection, "RESET trivet.load_label");
       // Co-located joins match only if the keys still hash to the same buckets.
       Jdbc.execute(connection, "CREATE TABLE new_ids AS SELECT id FROM typed_source");

@@ -1,8 +1,12 @@
 package dev.trivet.session;
 
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -115,6 +119,51 @@ class TransactionConflictTest extends SqlClientTestBase {
     executeSql(other, concurrentSql);
     executeSql(client, lastSql + "; INSERT INTO @target VALUES (9); COMMIT");
     other.assertRows(addPrefix("SELECT max(id) FROM @target"), "9");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DROP TABLE @stage CASCADE; CREATE TABLE @stage (id int) | DROP TABLE @stage
+          DROP TABLE @stage CASCADE; CREATE TABLE @stage AS SELECT 2 id | DELETE FROM @stage
+          DROP TABLE @stage CASCADE | DROP TABLE IF EXISTS @stage
+          DROP TABLE @stage CASCADE | CREATE TABLE IF NOT EXISTS @stage (id int); TRUNCATE @stage
+          INSERT INTO @stage VALUES (2); ALTER TABLE @stage RENAME TO @old | TRUNCATE @old
+          """)
+  void followsAReadTableThroughRenameAndReplacement(String concurrentSql, String deleteSql)
+      throws SQLException {
+    executeSql(client, "BEGIN; INSERT INTO @target TABLE @stage");
+    executeSql(other, concurrentSql);
+    client.assertError(addPrefix(deleteSql + "; COMMIT"), "40001");
+    other.assertRows(addPrefix("TABLE @target"));
+  }
+
+  @Test
+  void commitsItsOwnSwapOfReadTables() throws SQLException {
+    executeSql(
+        client,
+        """
+        BEGIN; TABLE @stage; ALTER TABLE @stage RENAME TO @old; ALTER TABLE @target RENAME TO @stage;
+        TABLE @stage; INSERT INTO @stage TABLE @old; DROP TABLE @old CASCADE; COMMIT\
+        """);
+    other.assertRows(addPrefix("TABLE @stage"), "1");
+  }
+
+  @Test
+  void stagesSeveralTruncationsOfOneStatementBesideALoad() throws SQLException {
+    Transactions transactions = cluster.getCoordinator("coordinator-0").getTransactions();
+    try (Transaction transaction = transactions.begin(false);
+        CatalogSnapshot snapshot = transaction.openSnapshot()) {
+      transaction.includeConcurrentRows(true);
+      for (String name : List.of("@stage", "@target")) {
+        transaction.truncateTable(snapshot.findTable(addPrefix(name)).orElseThrow().id());
+        executeSql(other, "INSERT INTO @stage VALUES (2)");
+      }
+      transaction.commit();
+    }
+    client.assertRows(addPrefix("TABLE @stage"));
   }
 
   @Test

@@ -118,7 +118,8 @@ class TransactionTest extends SqlClientTestBase {
     client.assertError("BEGIN; CALL trivet.begin_load('stale_label')", "55000");
     client.execute("ROLLBACK");
     client.execute("INSERT INTO stale_label VALUES (2), (1)");
-    client.execute("SET trivet.load_label = 'stale_label-1'; INSERT INTO stale_label VALUES (9)");
+    client.assertError(
+        "SET trivet.load_label = 'stale_label-1'; INSERT INTO stale_label VALUES (9)", "42710");
     client.assertError("INSERT INTO stale_label VALUES (4)", "55000");
     client.execute("RESET trivet.load_label; INSERT INTO stale_label VALUES (5)");
     client.assertRows("SELECT id FROM stale_label ORDER BY id", "1", "2", "5");

@@ -11,7 +11,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,9 +23,13 @@ import java.util.Set;
 final class ReadSet {
   private final Set<Precondition> preconditions = new LinkedHashSet<>();
 
-  /** By name, because a table that has replaced the one that was read has unseen rows too. */
-  private final Map<String, Long> firstReadVersions = new HashMap<>();
+  /** By table id, which a rename keeps. */
+  private final Map<Long, Long> firstReadVersions = new HashMap<>();
 
+  /** What each committed name denoted when this transaction first queried that relation. */
+  private final Map<String, Precondition> firstReadRelations = new HashMap<>();
+
+  private boolean includesConcurrentRows;
   private CatalogState statementState = CatalogState.EMPTY;
 
   void beginStatement(CatalogState committedState) {
@@ -61,22 +64,49 @@ final class ReadSet {
         .forEach(precondition -> precondition.checkState(committedState));
   }
 
-  /** Records a query of {@code relationNames}, and through {@code views} of their tables. */
-  void recordReads(Collection<String> relationNames, Map<String, View> views) {
+  /**
+   * Records a query of {@code relationNames}, and through views of their tables. The names are
+   * those of {@code visibleState}, which has this transaction's changes.
+   */
+  void recordReads(Collection<String> relationNames, CatalogState visibleState) {
     Set<String> readNames = new HashSet<>();
-    collectSources(relationNames, views, readNames);
-    readNames.forEach(name -> firstReadVersions.putIfAbsent(name, statementState.version()));
+    collectSources(relationNames, visibleState.views(), readNames);
+    for (String name : readNames) {
+      Table table = visibleState.tables().get(name);
+      if (table != null) {
+        firstReadVersions.putIfAbsent(table.id(), statementState.version());
+        findTableName(table.id()).ifPresent(this::recordRelation);
+      } else if (visibleState.views().containsKey(name)) {
+        recordRelation(name);
+      }
+    }
+  }
+
+  private void recordRelation(String name) {
+    firstReadRelations.putIfAbsent(name, Precondition.SameRelation.of(statementState, name));
+  }
+
+  /**
+   * Requires that no other transaction has given {@code name} another meaning since it was read.
+   */
+  void requireReadRelation(String name) {
+    Optional.ofNullable(firstReadRelations.get(name)).ifPresent(preconditions::add);
   }
 
   /** Requires the rows as of the first query of the table: a later query may copy none of them. */
-  void requireRows(String tableName) {
-    preconditions.add(
-        new Precondition.SameRows(
-            tableName, firstReadVersions.getOrDefault(tableName, statementState.version())));
+  void requireRows(long tableId) {
+    long version = firstReadVersions.getOrDefault(tableId, statementState.version());
+    findTableName(tableId)
+        .ifPresent(
+            name -> {
+              requireDefinition(tableId);
+              requireReadRelation(name);
+              preconditions.add(new Precondition.SameRows(name, version));
+            });
   }
 
-  void removeRowPreconditions() {
-    preconditions.removeIf(Precondition.SameRows.class::isInstance);
+  void includeConcurrentRows(boolean isIncluded) {
+    includesConcurrentRows = isIncluded;
   }
 
   void requireRelation(String name) {
@@ -114,7 +144,10 @@ final class ReadSet {
   }
 
   Change createChange() {
-    return new Change.Require(List.copyOf(preconditions));
+    return new Change.Require(
+        preconditions.stream()
+            .filter(fact -> !(includesConcurrentRows && fact instanceof Precondition.SameRows))
+            .toList());
   }
 
   private static void collectSources(

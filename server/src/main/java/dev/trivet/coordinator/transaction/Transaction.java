@@ -34,7 +34,7 @@ public final class Transaction implements AutoCloseable {
   private record GroupKey(long tableId, @Nullable String label) {}
 
   /** {@code hasNewDeletions} is whether the preconditions of a {@link RowChange} have advanced. */
-  private record CommitCheck(Placement placement, boolean hasNewDeletions) {}
+  private record CommitCheck(Placement placement, boolean hasNewDeletions, boolean hasNewLabels) {}
 
   private final Transactions transactions;
   private final Catalog catalog;
@@ -48,9 +48,11 @@ public final class Transaction implements AutoCloseable {
 
   private final List<LoadGroup> groups = new ArrayList<>();
   private final ReadSet readSet = new ReadSet();
+  private final LabeledLoads labeledLoads = new LabeledLoads();
   private final List<Load> loads = new ArrayList<>();
   private final List<RowChange> rowChanges = new ArrayList<>();
   private @Nullable CatalogSnapshot firstSnapshot;
+  private List<Change.VerifyLabel> labelChanges = List.of();
   private boolean hasQueried;
   private boolean ended;
 
@@ -91,7 +93,7 @@ public final class Transaction implements AutoCloseable {
   /** Records that the current statement queries {@code relationNames} of its {@code snapshot}. */
   public void recordReads(Collection<String> relationNames, CatalogSnapshot snapshot) {
     hasQueried = true;
-    getReadSet().recordReads(relationNames, snapshot.getState().views());
+    getReadSet().recordReads(relationNames, snapshot.getState());
   }
 
   /** Fails the commit if the user loses a right that the current statement sees. */
@@ -103,12 +105,22 @@ public final class Transaction implements AutoCloseable {
    * Lets a truncation or drop also delete the rows that were committed since its statement began.
    * That is correct for a statement in autocommit, which could as well have begun later.
    */
-  public void includeConcurrentRows() {
-    readSet.removeRowPreconditions();
+  public void includeConcurrentRows(boolean isIncluded) {
+    readSet.includeConcurrentRows(isIncluded);
+  }
+
+  /** Fails the commit if {@code name} denoted another relation in an earlier query. */
+  public void requireReadRelation(String name) {
+    getReadSet().requireReadRelation(name);
+  }
+
+  public LabeledLoads getLabeledLoads() {
+    return labeledLoads;
   }
 
   public Table createTable(String name, TableLayout layout) {
     checkOpen();
+    requireReadRelation(name);
     long tableId = transactions.reserveId(List.of());
     stageChange(new Change.CreateTable(tableId, name, layout));
     return Table.createEmpty(tableId, name, layout);
@@ -116,19 +128,13 @@ public final class Transaction implements AutoCloseable {
 
   /** Drops a table and, with {@code cascade}, the views that depend on it. */
   public void dropTable(long tableId, boolean cascade) {
-    getReadSet()
-        .findTableName(tableId)
-        .ifPresent(
-            name -> {
-              readSet.requireRows(name);
-              readSet.requireRelationAndDependents(name);
-            });
+    getReadSet().requireRows(tableId);
+    readSet.findTableName(tableId).ifPresent(readSet::requireRelationAndDependents);
     stageChange(new Change.DropTable(tableId, cascade));
   }
 
   public void truncateTable(long tableId) {
-    getReadSet().findTableName(tableId).ifPresent(readSet::requireRows);
-    readSet.requireDefinition(tableId);
+    getReadSet().requireRows(tableId);
     stageChange(new Change.TruncateTable(tableId));
   }
 
@@ -138,7 +144,7 @@ public final class Transaction implements AutoCloseable {
     readSet.findTableName(tableId).ifPresent(readSet::requireRelationAndDependents);
     if (change instanceof Change.DropColumn) {
       // This transaction may have copied the column, but not its values in rows committed since.
-      readSet.findTableName(tableId).ifPresent(readSet::requireRows);
+      readSet.requireRows(tableId);
     }
     if (loads.stream()
         .anyMatch(load -> !load.isStaged() && load.getRecord().tableId() == tableId)) {
@@ -151,7 +157,8 @@ public final class Transaction implements AutoCloseable {
 
   /** Conflicts as a drop does, because a copy of the table may take its name. */
   public void renameTable(long tableId, String newName) {
-    getReadSet().findTableName(tableId).ifPresent(readSet::requireRows);
+    getReadSet().requireRows(tableId);
+    requireReadRelation(newName);
     alterTable(tableId, new Change.RenameTable(tableId, newName));
   }
 
@@ -193,6 +200,7 @@ public final class Transaction implements AutoCloseable {
     }
     new Precondition.LabelOfTable(label, table.id(), table.name()).checkState(snapshot.getState());
     stageChange(new Change.SkipLoad(label));
+    labeledLoads.addTable(label, table);
     return true;
   }
 
@@ -206,6 +214,9 @@ public final class Transaction implements AutoCloseable {
     Optional<Precondition> boundDefinition = getReadSet().requireDefinition(tableId);
     try (CatalogSnapshot snapshot =
         openSnapshot(state -> boundDefinition.ifPresent(bound -> bound.checkState(state)))) {
+      if (label != null) {
+        labeledLoads.addTable(label, snapshot.getTable(tableId));
+      }
       StoredColumns columns = label == null ? StoredColumns.IDENTITY : StoredColumns.LABELED;
       return startLoad(
           new LoadDefinition(snapshot.getTable(tableId), label, false, columns, this::stageLoad),
@@ -216,6 +227,7 @@ public final class Transaction implements AutoCloseable {
   /** Starts a DELETE or an UPDATE, which must take its snapshot after this returns. */
   public RowChange beginRowChange(Table table, DeletionQueries queries) {
     getReadSet().requireDefinition(table.id());
+    readSet.findTableName(table.id()).ifPresent(readSet::requireReadRelation);
     boolean hasFixedSnapshot = repeatableRead && (hasQueried || !stagedChanges.isEmpty());
     // Otherwise a compaction either waits for this transaction, or would outdate its snapshot.
     if (!hasFixedSnapshot
@@ -297,6 +309,14 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
+  /** Returns the labels whose loads {@link #commit} has left out. */
+  public List<String> getSkippedLabels() {
+    return labelChanges.stream()
+        .filter(Change.VerifyLabel::isSkipped)
+        .map(change -> change.rows().label())
+        .toList();
+  }
+
   /** Discards what is staged. Does nothing once the transaction has ended, and never throws. */
   public void rollback() {
     ended = true;
@@ -319,7 +339,7 @@ public final class Transaction implements AutoCloseable {
   private long commitEntry() {
     Placement placement = checkLatestState().placement;
     while (true) {
-      List<Change> entry = new ArrayList<>();
+      List<Change> entry = new ArrayList<>(labelChanges);
       for (Load load : loads) {
         if (load.isStaged()) {
           load.restoreCopies(placement);
@@ -337,7 +357,7 @@ public final class Transaction implements AutoCloseable {
         }
         CommitCheck check = checkLatestState();
         placement = check.placement;
-        if (placement.epoch() == checkedEpoch && !check.hasNewDeletions) {
+        if (placement.epoch() == checkedEpoch && !check.hasNewDeletions && !check.hasNewLabels) {
           throw e;
         }
       }
@@ -349,7 +369,12 @@ public final class Transaction implements AutoCloseable {
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
       transactions.getMembership().awaitStableView();
       snapshot.getState().checkNotBehind();
-      return new CommitCheck(snapshot.getPlacement(), checkRowChanges(snapshot));
+      List<Change.VerifyLabel> previousChanges = labelChanges;
+      labelChanges = labeledLoads.createChanges(snapshot.getState());
+      return new CommitCheck(
+          snapshot.getPlacement(),
+          checkRowChanges(snapshot),
+          !labelChanges.equals(previousChanges));
     }
   }
 

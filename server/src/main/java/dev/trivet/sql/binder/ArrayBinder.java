@@ -3,6 +3,7 @@ package dev.trivet.sql.binder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.Casts;
+import dev.trivet.expression.ConstantFolder;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.sql.SqlException;
@@ -10,7 +11,9 @@ import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -68,30 +71,54 @@ final class ArrayBinder {
           cast.operand() instanceof SqlExpression.ArrayValue value
               ? bindConstructor(value)
               : bindArray(cast.operand(), constantFolder);
-      List<Expression> elements =
-          new ArrayList<>(operand.castElements(type, typing::castExplicitly).elements());
-      for (int index = 0; index < elements.size(); index++) {
-        if (operand.elements().get(index) instanceof Constant) {
-          Expression folded = constantFolder.apply(elements.get(index));
-          if (!(folded instanceof Constant)) {
-            // The cast fails whenever the array is evaluated, so no other element may decide first.
-            return new BoundArray(type, List.of(folded), false);
-          }
-          elements.set(index, folded);
-        }
+      return parseElements(cast.operand(), () -> castArray(operand, type, constantFolder));
+    }
+    if (array instanceof SqlExpression.Parameter(int number, int position)) {
+      Optional<DataType> elementType = context.getParameters().findElementType(number);
+      if (elementType.isPresent()) {
+        BoundArray untyped = bindLiteral(context.getParameters().getArrayLiteral(number), position);
+        return parseElements(
+            array, () -> castArray(untyped, elementType.get(), ConstantFolder::evaluate));
       }
-      return new BoundArray(type, elements, operand.isNull());
     }
     Expression value = Parameters.replaceWithNulls(expressions.bind(array));
     if (!(expressions.resolveUntyped(value) instanceof Constant text && text.type().isString())) {
       throw SqlException.unsupported(
           "an array that is not a constant or ARRAY[...]", array.position());
     }
+    return bindLiteral(text, array.position());
+  }
+
+  /** Runs {@code step}, which parses a parameter's elements in the time zone of the execution. */
+  <T> T parseElements(SqlExpression array, Supplier<T> step) {
+    return array instanceof SqlExpression.Parameter
+        ? Casts.parseLiteralsIn(context.getSession().getTimeZone(), step::get)
+        : step.get();
+  }
+
+  private BoundArray castArray(
+      BoundArray operand, DataType type, UnaryOperator<Expression> constantFolder) {
+    List<Expression> elements =
+        new ArrayList<>(operand.castElements(type, context.getTyping()::castExplicitly).elements());
+    for (int index = 0; index < elements.size(); index++) {
+      if (operand.elements().get(index) instanceof Constant) {
+        Expression folded = constantFolder.apply(elements.get(index));
+        if (!(folded instanceof Constant)) {
+          // The cast fails whenever the array is evaluated, so no other element may decide first.
+          return new BoundArray(type, List.of(folded), false);
+        }
+        elements.set(index, folded);
+      }
+    }
+    return new BoundArray(type, elements, operand.isNull());
+  }
+
+  private BoundArray bindLiteral(Constant text, int position) {
     return new BoundArray(
         DataType.UNKNOWN,
         text.bytesValue() == null
             ? List.of()
-            : parseLiteral(text.bytesValue().toString().strip(), array.position()),
+            : parseLiteral(text.bytesValue().toString().strip(), position),
         text.isNull());
   }
 

@@ -59,8 +59,9 @@ final class BindContext {
     return session;
   }
 
+  /** The text of a view cannot refer to the parameters of the statement that reads it. */
   Parameters getParameters() {
-    return parameters;
+    return currentView == null ? parameters : Parameters.NONE;
   }
 
   Typing getTyping() {

@@ -120,12 +120,15 @@ final class ComparisonBinder {
       List<Expression> elements =
           arrays.bindArray(quantified.source(), ConstantFolder::fold).getComparedValues();
       any =
-          operator.equals("=") && operand.size() == 1 && !elements.isEmpty()
-              ? typing.resolveEqualsAny(operand.getFirst(), elements)
-              : combineDisjuncts(
-                  elements.stream()
-                      .map(element -> comparator.compare(operand, List.of(element)))
-                      .toList());
+          arrays.parseElements(
+              quantified.source(),
+              () ->
+                  operator.equals("=") && operand.size() == 1 && !elements.isEmpty()
+                      ? typing.resolveEqualsAny(operand.getFirst(), elements)
+                      : combineDisjuncts(
+                          elements.stream()
+                              .map(element -> comparator.compare(operand, List.of(element)))
+                              .toList()));
     }
     return quantified.all() ? negate(any) : any;
   }

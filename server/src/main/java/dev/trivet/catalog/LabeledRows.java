@@ -1,0 +1,54 @@
+package dev.trivet.catalog;
+
+import dev.trivet.catalog.CatalogState.LabelCommit;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that one transaction loads, or skips, into one table under one label.
+ *
+ * @param checksum null until the writer has reported one
+ */
+public record LabeledRows(
+    String label, long tableId, String tableName, @Nullable RowChecksum checksum) {
+  public LabeledRows addRows(RowChecksum added) {
+    return new LabeledRows(
+        label, tableId, tableName, checksum == null ? added : checksum.addRows(added));
+  }
+
+  /**
+   * Throws if {@code state} has committed the label with other rows in the table, so that skipping
+   * these would lose them. Unless {@code isComplete}, the transaction may still add rows.
+   */
+  public void checkRepetition(CatalogState state, boolean isComplete) {
+    LabelCommit owner = state.labels().get(label);
+    if (owner == null || checksum == null || checksum.rowCount() == 0) {
+      return;
+    }
+    RowChecksum committed = owner.checksums().get(tableId);
+    long rowCount = checksum.rowCount();
+    long committedCount =
+        committed == null ? inferRowCount(state, owner, rowCount) : committed.rowCount();
+    boolean isEqual = committed == null ? rowCount == committedCount : checksum.equals(committed);
+    if (!isEqual && (isComplete || rowCount >= committedCount)) {
+      throw new TrivetException(
+          SqlState.DUPLICATE_OBJECT,
+          "load label \"%s\" is already committed with other rows in table \"%s\" (%d committed, %d in this transaction): choose another label to store them"
+              .formatted(label, tableName, committedCount, rowCount));
+    }
+  }
+
+  /**
+   * Returns the row count of a label without a checksum. Once its loads have left the history, only
+   * a lower bound is known, and the result is the possible count nearest to {@code rowCount}.
+   */
+  private long inferRowCount(CatalogState state, LabelCommit owner, long rowCount) {
+    List<LoadRecord> loads = state.findCommittedLoads(label, tableId);
+    if (!loads.isEmpty() && state.loadHistory().contains(owner.load())) {
+      return loads.stream().mapToLong(LoadRecord::rowCount).sum();
+    }
+    return Math.max(rowCount, owner.load().tableId() == tableId ? owner.load().rowCount() : 0);
+  }
+}

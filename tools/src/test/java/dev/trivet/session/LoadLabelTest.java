@@ -1,0 +1,120 @@
+package dev.trivet.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.pgwire.SqlClient;
+import dev.trivet.pgwire.SqlClientTestBase;
+import java.io.IOException;
+import java.io.StringReader;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A load under a committed label is skipped only if it repeats the rows. In SQL, @ is the table.
+ */
+class LoadLabelTest extends SqlClientTestBase {
+  private static final AtomicInteger TEST_COUNT = new AtomicInteger();
+  private static final String BEGIN = "BEGIN; SET LOCAL trivet.load_label = '@'; ";
+
+  private final String table = "label_rows_" + TEST_COUNT.incrementAndGet();
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    executeSql(client, "CREATE TABLE @ (id int, period interval, amount numeric, rate float8)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          (id) VALUES (1) | (id) VALUES (2)
+          (id) VALUES (1), (2) | (id) VALUES (3)
+          (id) VALUES (1) | (id) VALUES (1), (1)
+          (period) VALUES ('1 month') | (period) VALUES ('30 days')
+          (amount) VALUES (1.0) | (amount) VALUES (1.00)
+          (rate) VALUES (0) | (id) VALUES (0)
+          (id, rate) VALUES (1, 1), (2, 2) | (id, rate) VALUES (1, 2), (2, 1)
+          """)
+  void refusesOtherRowsFromAnotherSession(String firstRows, String otherRows) throws SQLException {
+    executeSql(client, BEGIN + "INSERT INTO @ " + firstRows + "; COMMIT");
+    try (SqlClient other = connectWith("")) {
+      assertError(other, BEGIN + "INSERT INTO @ " + otherRows + "; COMMIT", "42710");
+    }
+  }
+
+  @Test
+  void skipsTheSameRowsInOtherStatementsAfterAddColumn() throws SQLException, IOException {
+    executeSql(client, BEGIN + "INSERT INTO @ VALUES (1), (2), (3); COMMIT");
+    executeSql(client, "ALTER TABLE @ ADD note text");
+    executeSql(client, BEGIN + "INSERT INTO @ SELECT 3");
+    client
+        .getCopyManager()
+        .copyIn("COPY " + table + " (id) FROM STDIN", new StringReader("2\n1\n"));
+    client.execute("COMMIT");
+    client.assertRows("SELECT count(*) FROM " + table, "3");
+  }
+
+  @Test
+  void comparesOverlappingAttemptsAtCommit() throws SQLException {
+    try (SqlClient same = connectWith("");
+        SqlClient different = connectWith("");
+        Statement commit = same.connection().createStatement()) {
+      executeSql(same, BEGIN + "INSERT INTO @ SELECT 1");
+      executeSql(different, BEGIN + "INSERT INTO @ SELECT 2");
+      executeSql(client, BEGIN + "INSERT INTO @ SELECT 1; COMMIT");
+      commit.execute("COMMIT");
+      assertThat((Throwable) commit.getWarnings()).hasMessageContaining("committed, skipping");
+      different.assertError("COMMIT", "42710", "with other rows");
+    }
+    client.assertRows("SELECT id FROM " + table, "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; INSERT INTO @ VALUES (1); SET LOCAL trivet.load_label = ''; INSERT INTO @ VALUES (5); COMMIT",
+        "BEGIN; INSERT INTO @ VALUES (1); COMMIT; " + BEGIN + "ROLLBACK",
+        "BEGIN; INSERT INTO @ VALUES (1); COMMIT; BEGIN; SET trivet.load_label = '@-2'; INSERT INTO @ VALUES (5); COMMIT; RESET ALL"
+      })
+  void reportsALabelThatRemainsSet(String sql) throws SQLException {
+    try (SqlClient labeled = connectWith("&options=-c%20trivet.load_label%3D" + table)) {
+      executeSql(labeled, sql);
+      assertError(labeled, "INSERT INTO @ VALUES (2)", "55000");
+    }
+  }
+
+  @Test
+  void refusesASkippedLoadWithDropColumn() throws SQLException {
+    String sql =
+        BEGIN + "ALTER TABLE @ DROP rate, ADD rate int; INSERT INTO @ (rate) SELECT 7; COMMIT";
+    executeSql(client, sql);
+    assertError(client, sql, "42710");
+    client.assertRows("SELECT rate FROM " + table, "7");
+  }
+
+  @Test
+  void appliesAnUpdateOnceWithALabeledMarkerRow() throws SQLException {
+    executeSql(client, "INSERT INTO @ VALUES (1); CREATE TABLE @_jobs (name text)");
+    String sql = BEGIN + "INSERT INTO @_jobs VALUES ('job'); UPDATE @ SET id = id + 1; COMMIT";
+    executeSql(client, sql);
+    assertError(client, sql, "42710");
+    client.execute("ROLLBACK");
+    client.assertRows("SELECT id FROM " + table, "2");
+  }
+
+  private void assertError(SqlClient session, String sql, String sqlState) {
+    session.assertError(sql.replace("@", table), sqlState);
+  }
+
+  private void executeSql(SqlClient session, String sql) throws SQLException {
+    session.execute(sql.replace("@", table));
+  }
+}

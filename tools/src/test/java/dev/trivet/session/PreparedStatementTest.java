@@ -1,0 +1,102 @@
+package dev.trivet.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.pgwire.SqlClient;
+import dev.trivet.pgwire.SqlClientTestBase;
+import java.math.BigDecimal;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Parameters and prepared statements give what they give in PostgreSQL 15. */
+class PreparedStatementTest extends SqlClientTestBase {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT max(x) FROM unnest(?) u(x) | int4 | 9;10;100 | 100
+          SELECT TIMESTAMP '2024-01-01 10:00' = ANY(?) | timestamptz | 2024-01-01 12:00+02 | t
+          SELECT DATE '2024-01-01' < ALL(?) | timestamp | 2024-01-01 12:00 | t
+          SELECT 0.1::real = ANY(?) | float8 | 0.1;0.2 | f
+          SELECT 9 = ANY(?) | numeric | 9.0 | t
+          SELECT sum(x) FROM unnest(?::int[]) u(x) | numeric | 1.6;2.6 | 5
+          """)
+  void keepsTheElementTypeOfAnArray(String sql, String type, String elements, String expected)
+      throws SQLException {
+    client.execute("SET TIME ZONE 'UTC'");
+    try (PreparedStatement statement = client.connection().prepareStatement(sql)) {
+      statement.setArray(1, client.connection().createArrayOf(type, elements.split(";")));
+      assertThat(SqlClient.readRows(statement.executeQuery())).containsExactly(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CREATE VIEW parameter_view AS SELECT 1 = ANY(?), 42P02", "SELECT ? < '{10}', 0A000"})
+  void refusesAParameterThatItCannotKeep(String sql, String sqlState) throws SQLException {
+    try (PreparedStatement statement = client.connection().prepareStatement(sql)) {
+      statement.setObject(1, new int[] {9});
+      SqlClient.assertFailure(statement::execute, sqlState);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          swapped | 2::numeric(5,1) b, 1::numeric(5,1) a | 1.0
+          extended | 1::numeric(5,1) a, 2::numeric(5,1) b, 3 c | 1.0
+          rescaled | 1::numeric(5,2) a, 2::numeric(5,1) b | 1.00
+          """)
+  void driverPreparesAgainAfterDdl(String name, String columns, BigDecimal expected)
+      throws SQLException {
+    String table = "prepared_" + name;
+    client.execute("CREATE TABLE " + table + " AS SELECT 1::numeric(5,1) a, 2::numeric(5,1) b");
+    try (SqlClient reader = connectWith("&prepareThreshold=1");
+        PreparedStatement statement = reader.connection().prepareStatement("TABLE " + table)) {
+      statement.executeQuery().close();
+      client.execute("DROP TABLE %s; CREATE TABLE %<s AS SELECT %s".formatted(table, columns));
+      ResultSet rows = statement.executeQuery();
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.getBigDecimal("a")).isEqualTo(expected);
+      assertThat(rows.getMetaData().getScale(rows.findColumn("a"))).isEqualTo(expected.scale());
+    }
+  }
+
+  @Test
+  void readsLiteralsInTheZoneOfPrepareAndParametersInThatOfExecute() throws SQLException {
+    client.execute(
+        """
+        SET TIME ZONE 'UTC';
+        PREPARE zoned AS SELECT t = $1, t = ANY($2), t = ANY($2::timestamptz[]), t = $3::text::timestamptz
+          FROM (SELECT TIMESTAMPTZ '2024-01-01 00:00' t) s;
+        SET TIME ZONE 'Asia/Tokyo'\
+        """);
+    client.assertRows(
+        "EXECUTE zoned('%s', '{%<s}', '%<s')".formatted("2024-01-01 09:00"), "t|t|t|t");
+  }
+
+  @Test
+  void repeatsTheCurrentRowForFetchZero() throws SQLException {
+    client.execute("BEGIN; DECLARE pair CURSOR FOR VALUES (1), (2)");
+    client.assertRows("FETCH 0 pair");
+    client.assertRows("FETCH 2 pair", "1", "2");
+    client.assertRows("FETCH 0 pair", "2");
+    client.assertRows("FETCH pair");
+    client.assertRows("FETCH 0 pair");
+  }
+
+  @Test
+  void closesLaterCursorsAtRollbackToSavepoint() throws SQLException {
+    client.execute(
+        "BEGIN; DECLARE kept CURSOR FOR SELECT 1; SAVEPOINT s; DECLARE later CURSOR FOR SELECT 2; ROLLBACK TO s");
+    client.assertRows("FETCH kept", "1");
+    client.assertError("FETCH later", "34000");
+  }
+}
