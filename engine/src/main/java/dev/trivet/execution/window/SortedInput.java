@@ -31,10 +31,18 @@ final class SortedInput implements AutoCloseable {
     this.context = context;
   }
 
-  /** Returns the order of the sorted rows, in which exactly the peers are equal. */
-  static RowOrder getPeerOrder(PlanNode.Window node) {
+  static RowOrder getSortOrder(PlanNode.Window node) {
+    return createOrder(node, node.order().size());
+  }
+
+  /** Returns the prefix of the sort order in which exactly the peers are equal. */
+  private static RowOrder getPeerOrder(PlanNode.Window node) {
+    return createOrder(node, node.order().size() - node.calls().getFirst().frame().tieKeyCount());
+  }
+
+  private static RowOrder createOrder(PlanNode.Window node, int sortKeyCount) {
     return RowOrder.of(
-        Stream.concat(getPartitionKeys(node), node.order().stream()).toList(),
+        Stream.concat(getPartitionKeys(node), node.order().stream().limit(sortKeyCount)).toList(),
         node.input().outputs());
   }
 

@@ -32,7 +32,7 @@ public final class WindowOperator implements BatchSink {
     sorter =
         new ExternalSorter(
             Field.getTypes(fields),
-            SortedInput.getPeerOrder(node),
+            SortedInput.getSortOrder(node),
             PlanNode.Sort.NO_LIMIT,
             context);
     hasStringResults = node.calls().stream().anyMatch(call -> call.output().type().isString());

@@ -80,6 +80,9 @@ final class RangeSplit {
   }
 
   private boolean tryAddCall(WindowCall call) {
+    if (call.frame().tieKeyCount() > 0) {
+      return false;
+    }
     Reach callReach = Reach.findReach(call, this::getDomain);
     if (callReach != null) {
       reach = reach.mergeReach(callReach);

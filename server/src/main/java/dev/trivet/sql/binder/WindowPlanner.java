@@ -34,7 +34,7 @@ final class WindowPlanner {
 
   private WindowPlanner() {}
 
-  private record Ordering(List<Column> partitionKeys, List<SortKey> order) {}
+  private record Ordering(List<Column> partitionKeys, List<SortKey> order, int tieKeyCount) {}
 
   /** A call whose result depends on the order among peers sees them in {@code inputOrder}. */
   static void addWindows(
@@ -50,12 +50,22 @@ final class WindowPlanner {
         (call, output) -> {
           WindowCall.Frame frame =
               !inputOrder.isEmpty() && canUseWholePartition(call) ? WHOLE_PARTITION : call.frame();
-          WindowCall planned = createCall(call.call(), frame, output, columns);
+          String function = call.call().function();
           List<SortKey> order = OrderKey.toSortKeys(call.keys().order(), columns);
+          if (dependsOnPosition(function, frame)) {
+            order = Plans.refineOrder(order, inputOrder);
+          } else if (FRAME_ORDER_FUNCTIONS.contains(function)) {
+            int peerKeyCount = order.size();
+            order = Plans.refineOrder(order, inputOrder);
+            frame =
+                new WindowCall.Frame(
+                    frame.unit(), frame.start(), frame.end(), order.size() - peerKeyCount);
+          }
+          WindowCall planned = createCall(call.call(), frame, output, columns);
           Ordering ordering =
               new Ordering(
                   call.keys().partitionKeys().stream().map(columns).distinct().toList(),
-                  dependsOnPosition(planned) ? Plans.refineOrder(order, inputOrder) : order);
+                  order, frame.tieKeyCount());
           windows.computeIfAbsent(ordering, _ -> new ArrayList<>()).add(planned);
         });
     windows.forEach(
@@ -82,10 +92,9 @@ final class WindowPlanner {
   /**
    * More sort keys split groups of peers, so only a call that ignores those groups can take them.
    */
-  private static boolean dependsOnPosition(WindowCall call) {
-    return POSITIONAL_FUNCTIONS.contains(call.function())
-        || (call.frame().unit() == WindowCall.FrameUnit.ROWS
-            && !PEER_FUNCTIONS.contains(call.function()));
+  private static boolean dependsOnPosition(String function, WindowCall.Frame frame) {
+    return POSITIONAL_FUNCTIONS.contains(function)
+        || (frame.unit() == WindowCall.FrameUnit.ROWS && !PEER_FUNCTIONS.contains(function));
   }
 
   private static WindowCall createCall(
