@@ -34,7 +34,10 @@ public sealed interface SqlExpression {
    * A prefix or binary operator, by its symbol, or {@code not}, or {@code is_not_distinct_from}.
    */
   record Operation(String operator, List<SqlExpression> operands, int position)
-      implements SqlExpression {}
+      implements SqlExpression {
+    /** The negation in NOT IN, NOT LIKE, NOT BETWEEN and IS DISTINCT FROM. */
+    public static final String INFIX_NOT = "infix_not";
+  }
 
   /** AND if {@code conjunction}, and otherwise OR. */
   record Connective(boolean conjunction, List<SqlExpression> operands, int position)

@@ -30,6 +30,7 @@ final class BindContext {
   private final Typing typing;
   private final PlanContext plans;
   private final Set<String> relationNames = new HashSet<>();
+  private final WrittenForms writtenForms = new WrittenForms();
   private final ExpressionMatcher matcher;
   private final List<Column> references = new ArrayList<>();
   private final Map<List<String>, Set<Integer>> relationPositions = new HashMap<>();
@@ -44,11 +45,11 @@ final class BindContext {
       Parameters parameters,
       boolean guardsSubqueries) {
     plans = new PlanContext(guardsSubqueries);
-    matcher = new ExpressionMatcher(plans);
+    matcher = new ExpressionMatcher(plans, writtenForms);
     this.snapshot = snapshot;
     this.session = session;
     this.parameters = parameters;
-    this.typing = new Typing(session.getTimeZone(), parameters);
+    this.typing = new Typing(session.getTimeZone(), parameters, writtenForms);
   }
 
   CatalogSnapshot getSnapshot() {
@@ -89,6 +90,10 @@ final class BindContext {
 
   Relation editTable(Table table, Relation relation) {
     return tableEditor.apply(table, relation);
+  }
+
+  WrittenForms getWrittenForms() {
+    return writtenForms;
   }
 
   ExpressionMatcher getMatcher() {

@@ -42,6 +42,14 @@ final class ComparisonBinder {
     if (operator.equals("not")) {
       return negate(expressions.bindBoolean(first, "NOT"));
     }
+    if (operator.equals(SqlExpression.Operation.INFIX_NOT)) {
+      Expression test = expressions.bindBoolean(first, "NOT");
+      context.getWrittenForms().recordGenerated(test);
+      if (test instanceof Expression.And || test instanceof Expression.Or) {
+        Expressions.getChildren(test).forEach(context.getWrittenForms()::recordGenerated);
+      }
+      return negate(test);
+    }
     if (!(first instanceof SqlExpression.Row) || operation.operands().size() != 2) {
       return typing.resolveCall(operator, expressions.bindAll(operation.operands()));
     }

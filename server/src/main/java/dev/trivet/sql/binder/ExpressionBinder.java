@@ -55,6 +55,9 @@ final class ExpressionBinder {
     try {
       Expression bound =
           context.bindNested(syntax.position(), () -> locateErrors(syntax, () -> bindNode(syntax)));
+      if (scope.calls() != null) {
+        context.getWrittenForms().recordWritten(bound);
+      }
       // Each use of a view binds its text again, so the statement's length is no bound.
       return HeapAccount.chargeObject(bound, Expressions.BYTES_PER_TERM);
     } catch (SqlException error) {

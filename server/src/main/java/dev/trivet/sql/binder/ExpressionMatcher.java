@@ -23,9 +23,11 @@ import java.util.stream.IntStream;
  */
 final class ExpressionMatcher {
   private final PlanContext context;
+  private final WrittenForms writtenForms;
   private final Map<Column, Record> volatileCalls = new HashMap<>();
 
-  ExpressionMatcher(PlanContext context) {
+  ExpressionMatcher(PlanContext context, WrittenForms writtenForms) {
+    this.writtenForms = writtenForms;
     this.context = context;
   }
 
@@ -66,10 +68,25 @@ final class ExpressionMatcher {
     if (!eraseOperands(first).equals(eraseOperands(second))) {
       return false;
     }
-    List<Expression> firstOperands = Expressions.getChildren(first);
-    List<Expression> secondOperands = Expressions.getChildren(second);
+    List<Expression> firstOperands = getWrittenOperands(first);
+    List<Expression> secondOperands = getWrittenOperands(second);
     return IntStream.range(0, firstOperands.size())
         .allMatch(index -> isMatch(firstOperands.get(index), secondOperands.get(index)));
+  }
+
+  /** A VARCHAR that is passed as TEXT is the same with the cast and without it. */
+  private List<Expression> getWrittenOperands(Expression expression) {
+    return Expressions.getChildren(expression).stream()
+        .map(
+            operand ->
+                operand instanceof Expression.Cast cast
+                        && cast.type().isString()
+                        && writtenForms
+                            .findImplicitCast(expression, cast.argument())
+                            .equals(Optional.of(cast))
+                    ? cast.argument()
+                    : operand)
+        .toList();
   }
 
   /** Two bindings of one text differ in the columns that they define. */

@@ -38,11 +38,13 @@ final class GroupingPlanner {
   private final BlockCalls calls;
   private final Set<Column> inputColumns;
   private final ExpressionMatcher matcher;
+  private final WrittenForms writtenForms;
   private final Map<Expression, Column> keyColumns = new LinkedHashMap<>();
 
   GroupingPlanner(
-      PlanBuilder builder, Namespace namespace, BlockCalls calls, ExpressionMatcher matcher) {
-    this.matcher = matcher;
+      PlanBuilder builder, Namespace namespace, BlockCalls calls, BindContext context) {
+    this.matcher = context.getMatcher();
+    this.writtenForms = context.getWrittenForms();
     this.builder = builder;
     this.namespace = namespace;
     this.calls = calls;
@@ -52,20 +54,31 @@ final class GroupingPlanner {
   void addAggregate(List<List<Expression>> sets, List<SortKey> inputOrder) {
     List<Expression> keys = sets.stream().flatMap(List::stream).distinct().toList();
     List<Expression> operands = new ArrayList<>(keys);
-    calls.aggregates().keySet().forEach(call -> operands.addAll(call.getOperands()));
+    for (BoundCall call : calls.aggregates().keySet()) {
+      call.getOperands().stream().skip(countGroupArguments(call, sets)).forEach(operands::add);
+    }
     Function<Expression, Column> columns = builder.addColumns(operands);
-    List<AggregateCall> aggregates = new ArrayList<>();
-    calls
-        .aggregates()
-        .forEach((call, output) -> aggregates.add(createCall(call, output, columns, inputOrder)));
 
     GroupingSets grouping =
         new GroupingSets(
             builder.getContext(),
             sets.stream().map(set -> set.stream().map(columns).toList()).toList());
-    PlanNode grouped = grouping.aggregate(builder.getPlan(), aggregates);
-
     keys.forEach(key -> keyColumns.put(key, grouping.getOutputKey(columns.apply(key))));
+    List<AggregateCall> aggregates = new ArrayList<>();
+    calls
+        .aggregates()
+        .forEach(
+            (call, output) -> {
+              List<Column> arguments = new ArrayList<>();
+              for (Expression argument : call.arguments()) {
+                arguments.add(
+                    arguments.size() < countGroupArguments(call, sets)
+                        ? grouping.addGroupOperand(rewrite(argument))
+                        : columns.apply(argument));
+              }
+              aggregates.add(createCall(call, output, arguments, columns, inputOrder));
+            });
+    PlanNode grouped = grouping.aggregate(builder.getPlan(), aggregates);
 
     List<Expression> masks = new ArrayList<>();
     for (List<Expression> arguments : calls.groupings().keySet()) {
@@ -74,7 +87,18 @@ final class GroupingPlanner {
               arguments.stream().map(this::getGroupingArgument).map(columns).toList()));
     }
     builder.setPlan(Plans.extend(grouped, List.copyOf(calls.groupings().values()), masks));
-    calls.aggregates().keySet().forEach(this::checkDirectArguments);
+    if (sets.size() == 1) {
+      calls.aggregates().keySet().forEach(this::checkDirectArguments);
+    }
+  }
+
+  /** Returns the number of leading arguments that see NULL for the keys that a set lacks. */
+  private static int countGroupArguments(BoundCall call, List<List<Expression>> sets) {
+    return sets.size() > 1
+            && AggregateFunctions.isOrderedSet(call.function())
+            && !Expressions.findColumns(call.arguments().getFirst()).isEmpty()
+        ? call.arguments().size() - 1
+        : 0;
   }
 
   private Expression getGroupingArgument(Expression argument) {
@@ -92,12 +116,12 @@ final class GroupingPlanner {
 
   /** A constant matches no key: a select item that is one has been isolated. */
   Expression rewrite(Expression expression) {
-    Column key = expression instanceof Constant ? null : findKeyColumn(expression);
+    Column key = expression instanceof Constant || writtenForms.isGenerated(expression) ? null : findKeyColumn(expression);
     if (key != null) {
       return key;
     }
     if (!(expression instanceof Column column)) {
-      return Expressions.mapChildren(expression, this::rewrite);
+      return Expressions.mapChildren(expression, operand -> rewriteOperand(expression, operand));
     }
     PlanContext context = builder.getContext();
     Subquery subquery = context.findSubquery(column);
@@ -109,6 +133,16 @@ final class GroupingPlanner {
           column, new Subquery(subquery.kind(), plan, rewrite(subquery.expression())));
     }
     return rewriteColumn(column, UNGROUPED);
+  }
+
+  private Expression rewriteOperand(Expression parent, Expression operand) {
+    Column key =
+        writtenForms.findImplicitCast(parent, operand).map(this::findKeyColumn).orElse(null);
+    if (key == null) {
+      return rewrite(operand);
+    }
+    // The parent was resolved for the operand's type, which holds every value of the key.
+    return key.type().equals(operand.type()) ? key : new Expression.Cast(key, operand.type());
   }
 
   private Column rewriteColumn(Column column, String errorFormat) {
@@ -132,6 +166,7 @@ final class GroupingPlanner {
   private static AggregateCall createCall(
       BoundCall call,
       Column output,
+      List<Column> arguments,
       Function<Expression, Column> columns,
       List<SortKey> inputOrder) {
     List<SortKey> order = OrderKey.toSortKeys(call.order(), columns);
@@ -147,7 +182,7 @@ final class GroupingPlanner {
     return new AggregateCall(
         output,
         call.function(),
-        call.arguments().stream().map(columns).toList(),
+        List.copyOf(arguments),
         call.distinct(),
         call.filter() == null ? null : columns.apply(call.filter()),
         order);

@@ -17,6 +17,7 @@ import java.util.Set;
 final class Typing {
   private final ZoneId zone;
   private final Parameters parameters;
+  private final WrittenForms writtenForms;
 
   /** By identity, because {@code 1.5::numeric(2,1)} is folded to a constant that equals 1.5. */
   private final Set<Expression> declaredConstants =
@@ -24,7 +25,8 @@ final class Typing {
 
   private final IdentityHashMap<Expression, Expression> writtenBranches = new IdentityHashMap<>();
 
-  Typing(ZoneId zone, Parameters parameters) {
+  Typing(ZoneId zone, Parameters parameters, WrittenForms writtenForms) {
+    this.writtenForms = writtenForms;
     this.zone = zone;
     this.parameters = parameters;
   }
@@ -39,7 +41,9 @@ final class Typing {
 
   Expression resolveCall(String name, List<Expression> arguments) {
     Expression call = parameters.inferTypes(Functions.resolve(name, arguments, zone));
+    writtenForms.recordOperands(call, arguments);
     if (name.equals("nullif") && call instanceof Expression.Case choice) {
+      writtenForms.recordOperands(choice.conditions().getFirst(), arguments);
       // Unlike the NULL of a CASE, this one keeps the modifiers of the other branch.
       declaredConstants.addAll(choice.results());
     }
@@ -67,7 +71,9 @@ final class Typing {
   }
 
   Expression resolveIn(Expression argument, List<Expression> values) {
-    return parameters.inferTypes(Functions.resolveIn(argument, values, zone));
+    Expression test = parameters.inferTypes(Functions.resolveIn(argument, values, zone));
+    writtenForms.recordOperands(test, values);
+    return test;
   }
 
   Expression resolveEqualsAny(Expression argument, List<Expression> elements) {

@@ -126,7 +126,7 @@ final class ExpressionBuilder {
               test.test == null ? "NULL" : test.test.getText().toUpperCase(Locale.ROOT),
               test.not != null,
               position);
-      case NegationContext negation -> negateIf(true, build(negation.expression()));
+      case NegationContext negation -> applyPrefix("not", build(negation.expression()));
       default -> buildConnective((LogicalContext) context);
     };
   }
@@ -323,6 +323,10 @@ final class ExpressionBuilder {
   }
 
   private static SqlExpression negateIf(boolean negated, SqlExpression operand) {
-    return negated ? new Operation("not", List.of(operand), operand.position()) : operand;
+    return negated ? applyPrefix(Operation.INFIX_NOT, operand) : operand;
+  }
+
+  private static SqlExpression applyPrefix(String operator, SqlExpression operand) {
+    return new Operation(operator, List.of(operand), operand.position());
   }
 }

@@ -32,6 +32,9 @@ public final class GroupingSets {
 
   private final Map<Expression, Column> operandColumns = new HashMap<>();
 
+  /** The expression over the output keys of each column that is computed after the expansion. */
+  private final Map<Column, Expression> groupOperands = new LinkedHashMap<>();
+
   public GroupingSets(PlanContext context, List<List<Column>> sets) {
     this.context = context;
     this.sets = sets;
@@ -42,6 +45,13 @@ public final class GroupingSets {
 
   public Column getOutputKey(Column key) {
     return outputKeys.get(keys.indexOf(key));
+  }
+
+  /** Returns a column for a call's argument that is computed from the output keys. */
+  public Column addGroupOperand(Expression definition) {
+    Column column = context.allocate("operand", definition.type());
+    groupOperands.put(column, definition);
+    return column;
   }
 
   public PlanNode aggregate(PlanNode input, List<AggregateCall> calls) {
@@ -79,6 +89,13 @@ public final class GroupingSets {
       expanded = new PlanNode.Union(List.of(rows, createSeedRows(outputs)), outputs);
     } else {
       expanded = new PlanNode.Expand(input, outputs, projections);
+    }
+    if (!groupOperands.isEmpty()) {
+      PlanBuilder builder = new PlanBuilder(context, expanded);
+      List<Expression> definitions = List.copyOf(groupOperands.values());
+      List<Expression> values =
+          definitions.stream().<Expression>map(builder.addColumns(definitions)).toList();
+      expanded = Plans.extend(builder.getPlan(), List.copyOf(groupOperands.keySet()), values);
     }
     return new PlanNode.Aggregate(expanded, groupKeys, expandedCalls, false);
   }
@@ -142,6 +159,9 @@ public final class GroupingSets {
   }
 
   private Column addOperand(Expression input) {
+    if (input instanceof Column groupOperand && groupOperands.containsKey(groupOperand)) {
+      return groupOperand;
+    }
     Column column =
         operandColumns.computeIfAbsent(input, _ -> context.allocate("operand", input.type()));
     operands.put(column, input);
