@@ -96,7 +96,7 @@ final class BuildRows {
     long[][] words = new long[spec.wordCount][RowChunk.getRowCapacity(spec.wordCount)];
     BytesVectorBuilder[] builders = new BytesVectorBuilder[stringColumns.length];
     Arrays.setAll(builders, _ -> new BytesVectorBuilder());
-    StringCursor cursor = new StringCursor(stringPages);
+    StringCursor cursor = strings.openCursor();
     int maxRowCount = Math.max(1, Batch.MAX_STRING_BYTES / Math.max(1, getMaxRecordBytes()));
     for (Queue<RowChunk> queue = new ArrayDeque<>(takeChunks()); !queue.isEmpty(); ) {
       RowChunk chunk = queue.remove();
@@ -121,7 +121,8 @@ final class BuildRows {
           string < 0 ? new LongVector(words[i], null) : cursor.readColumn(string, builders[string]);
     }
     if (builders.length > 0) {
-      strings.releasePagesBefore(lastWords[count - 1] >>> StringPages.REFERENCE_SHIFT);
+      strings.releasePagesBefore(
+          lastWords[count - 1] >>> StringPages.REFERENCE_SHIFT, cursor::releasePage);
       for (int row = 0; row < count; row++) {
         lastWords[row] &= -1L >>> StringPages.REFERENCE_BITS;
       }

@@ -5,6 +5,7 @@ import dev.trivet.columnar.ByteStringVector;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import java.util.function.IntConsumer;
 
 /** Appends one lane's records to {@link StringPages}. */
 final class StringAppender {
@@ -53,11 +54,20 @@ final class StringAppender {
     }
   }
 
-  /** Releases this writer's pages that precede the record at {@code reference}. */
-  void releasePagesBefore(long reference) {
+  /**
+   * Releases this writer's pages that precede the record at {@code reference}, and passes the index
+   * of each to {@code onRelease}.
+   */
+  void releasePagesBefore(long reference, IntConsumer onRelease) {
     while (pageIndexes.element() < reference >>> StringPages.OFFSET_BITS) {
+      onRelease.accept(pageIndexes.element());
       pages.releasePage(pageIndexes.remove());
     }
+  }
+
+  /** Returns a cursor that holds no page of another writer, which may release it meanwhile. */
+  StringCursor openCursor() {
+    return new StringCursor(pages, pages.selectPages(pageIndexes));
   }
 
   void releaseAllPages() {

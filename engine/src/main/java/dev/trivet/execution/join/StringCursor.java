@@ -24,11 +24,21 @@ final class StringCursor {
   private int column;
 
   StringCursor(StringPages strings) {
-    pages = strings.getPages();
+    this(strings, strings.getPages());
+  }
+
+  /** Creates a cursor that reads, and keeps reachable, only {@code pages} of the strings. */
+  StringCursor(StringPages strings, byte[][] pages) {
+    this.pages = pages;
     sorter =
         strings.getRetainedBytes() > WordGatherer.CACHED_BYTES
             ? new PageSorter(pages.length)
             : null;
+  }
+
+  /** Lets the collector free a page that this cursor will not read again. */
+  void releasePage(int index) {
+    pages[index] = StringPages.RELEASED;
   }
 
   /** Selects the records of rows whose last words are {@code words}, which must stay unchanged. */

@@ -1,6 +1,7 @@
 package dev.trivet.execution.join;
 
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Objects;
 
 /**
@@ -23,7 +24,7 @@ final class StringPages {
   static final int PADDING_BYTES = 3 * Long.BYTES;
 
   static final int LONG_HEADER = 255;
-  private static final byte[] RELEASED = new byte[0];
+  static final byte[] RELEASED = new byte[0];
 
   /** The limit for all pages of the table. A larger record has a page of its own. */
   final int maxPageBytes;
@@ -40,6 +41,14 @@ final class StringPages {
   /** Returns every page added so far. */
   synchronized byte[][] getPages() {
     return Arrays.copyOf(pages, pageCount);
+  }
+
+  /** Like {@link #getPages()}, with {@link #RELEASED} at all but {@code indexes}. */
+  synchronized byte[][] selectPages(Collection<Integer> indexes) {
+    byte[][] selected = new byte[pageCount][];
+    Arrays.fill(selected, RELEASED);
+    indexes.forEach(index -> selected[index] = pages[index]);
+    return selected;
   }
 
   synchronized long getRetainedBytes() {
