@@ -7,6 +7,7 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.columnar.encoding.LongSetCodec;
+import dev.trivet.execution.PreemptibleSort;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -75,7 +76,7 @@ final class FilterKeys {
     Arrays.setAll(keys, i -> keys[i] >>> shift);
     recycleChunks();
     if (sortsKeys) {
-      Arrays.sort(keys);
+      PreemptibleSort.sortLongs(keys, 0, keys.length);
     }
     ByteOutput message = new ByteOutput();
     for (int start = 0; start < keys.length; start += RowChunk.WORD_CAPACITY) {

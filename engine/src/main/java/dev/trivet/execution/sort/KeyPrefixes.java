@@ -35,8 +35,7 @@ public final class KeyPrefixes {
         yield data[start] < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
       }
       case NUMERIC -> encodeDouble(Decimals.read(type, vector, row).doubleValue());
-      case INTERVAL ->
-          ByteBuffer.wrap(Interval.read(strings, row).encodeKey()).getLong() ^ Long.MIN_VALUE;
+      case INTERVAL -> encodeInterval(Interval.read(strings, row));
       default -> encodeString(data, start, length);
     };
   }
@@ -45,10 +44,20 @@ public final class KeyPrefixes {
   static boolean isComplete(DataType type, long prefix) {
     return type.isLong()
         || switch (type.kind()) {
-          case DECIMAL -> prefix != Long.MIN_VALUE && prefix != Long.MAX_VALUE;
-          case NUMERIC, INTERVAL -> false;
+          case DECIMAL, INTERVAL -> prefix != Long.MIN_VALUE && prefix != Long.MAX_VALUE;
+          case NUMERIC -> false;
           default -> (prefix & 0xFF) <= STRING_BYTES;
         };
+  }
+
+  /** Returns the length in microseconds, or an extreme value beyond 290,000 years. */
+  private static long encodeInterval(Interval interval) {
+    ByteBuffer key = ByteBuffer.wrap(interval.encodeKey());
+    long dayCount = key.getLong() ^ Long.MIN_VALUE;
+    if (Math.abs(dayCount) >= Long.MAX_VALUE / Interval.MICROSECONDS_PER_DAY) {
+      return dayCount < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+    return dayCount * Interval.MICROSECONDS_PER_DAY + key.getLong();
   }
 
   private static long encodeDouble(double value) {

@@ -2,6 +2,7 @@ package dev.trivet.execution.sort;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Vector;
+import dev.trivet.execution.PreemptibleSort;
 import java.util.Arrays;
 
 /**
@@ -24,6 +25,7 @@ public final class RowSorter {
   private final int[] rows;
   private final long[] entries;
   private final int rowBits;
+  private int uncheckedRowCount;
 
   public RowSorter(Batch batch, RowOrder order, Runnable checkpoint) {
     this.batch = batch;
@@ -98,11 +100,8 @@ public final class RowSorter {
       sortByComparator(start, end, keyIndex);
       return;
     }
-    if (end - start >= Batch.DEFAULT_ROW_COUNT) {
-      checkpoint.run();
-    }
     int droppedBits = packPrefixes(start, end, order.keys()[keyIndex], offset);
-    Arrays.sort(entries, start, end);
+    PreemptibleSort.sortLongs(entries, start, end);
     long rowMask = (1L << rowBits) - 1;
     for (int i = start; i < end; i++) {
       rows[i] = (int) (entries[i] & rowMask);
@@ -127,11 +126,15 @@ public final class RowSorter {
     long inversion = key.descending() ? -1 : 0;
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
-    for (int i = start; i < end; i++) {
-      long prefix = KeyPrefixes.getPrefix(key.type(), vector, rows[i], offset) ^ inversion;
-      entries[i] = prefix;
-      minimum = Math.min(minimum, prefix);
-      maximum = Math.max(maximum, prefix);
+    for (int i = start; i < end; ) {
+      int stepEnd = i + Math.min(Batch.DEFAULT_ROW_COUNT, end - i);
+      chargeRows(stepEnd - i);
+      for (; i < stepEnd; i++) {
+        long prefix = KeyPrefixes.getPrefix(key.type(), vector, rows[i], offset) ^ inversion;
+        entries[i] = prefix;
+        minimum = Math.min(minimum, prefix);
+        maximum = Math.max(maximum, prefix);
+      }
     }
     int droppedBits = Math.max(0, rowBits + 1 - Long.numberOfLeadingZeros(maximum - minimum));
     for (int i = start; i < end; i++) {
@@ -177,17 +180,38 @@ public final class RowSorter {
     }
   }
 
+  /** A merge sort, whose scratch space is the range's entries. */
   private void sortByComparator(int start, int end, int keyIndex) {
-    int[] sorted =
-        Arrays.stream(rows, start, end)
-            .boxed()
-            .sorted((left, right) -> compare(keyIndex, left, right))
-            .mapToInt(Integer::intValue)
-            .toArray();
-    System.arraycopy(sorted, 0, rows, start, sorted.length);
+    if (end - start < MIN_PREFIX_SORT_LENGTH) {
+      sortByInsertion(start, end, keyIndex);
+      return;
+    }
+    int middle = (start + end) >>> 1;
+    sortByComparator(start, middle, keyIndex);
+    sortByComparator(middle, end, keyIndex);
+    if (compare(keyIndex, rows[middle - 1], rows[middle]) <= 0) {
+      return;
+    }
+    for (int i = start; i < middle; i++) {
+      entries[i] = rows[i];
+    }
+    for (int left = start, right = middle, target = start; left < middle; target++) {
+      boolean takesRight = right < end && compare(keyIndex, (int) entries[left], rows[right]) > 0;
+      rows[target] = takesRight ? rows[right++] : (int) entries[left++];
+    }
+  }
+
+  /** Runs a checkpoint for each batch of rows whose keys are read or compared. */
+  private void chargeRows(int rowCount) {
+    uncheckedRowCount += rowCount;
+    if (uncheckedRowCount >= Batch.DEFAULT_ROW_COUNT) {
+      uncheckedRowCount = 0;
+      checkpoint.run();
+    }
   }
 
   private int compare(int firstKey, int leftRow, int rightRow) {
+    chargeRows(1);
     return order.compareFrom(firstKey, batch, leftRow, batch, rightRow);
   }
 }
