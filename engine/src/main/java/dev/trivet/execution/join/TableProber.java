@@ -6,6 +6,7 @@ import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.OperatorContext;
+import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.JoinType;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class TableProber {
   /** Whether equal codes prove a match. */
   private final boolean trustsCodes;
 
+  private final boolean hasResidual;
   private final PairProjector projector;
   private final boolean emitsPairs;
   private final boolean needsOneMatch;
@@ -54,6 +56,7 @@ final class TableProber {
     filter = PairFilter.create(spec, table);
     comparator = spec.stringKeys.isEmpty() ? null : new KeyComparator(spec, table);
     trustsCodes = comparator == null && filter == null;
+    hasResidual = !spec.join.residual().equals(Constant.TRUE);
     projector = new PairProjector(spec, table, spec.join.outputs());
     needsOneMatch = type == JoinType.SEMI || type == JoinType.ANTI || type == JoinType.MARK;
     emitsPairs = !needsOneMatch && type != JoinType.RIGHT_SEMI && type != JoinType.RIGHT_ANTI;
@@ -177,6 +180,9 @@ final class TableProber {
     int[] ends = finder.getEnds();
     int capacity = context.getBatchRowCount();
     reserveRows(capacity);
+    if (!emitsPairs && !trustsCodes) {
+      decideByFirstPairs(batch);
+    }
     int count = 0;
     for (int row = 0; row < batch.rowCount(); row++) {
       long code = codes[row];
@@ -198,6 +204,36 @@ final class TableProber {
       }
     }
     emitCandidates(batch, count);
+  }
+
+  /**
+   * Verifies the first pair of each range of a semi or anti join, and removes it from the range. A
+   * match decides a probe row. Without a residual condition, so does a match with a marked build
+   * row: the probe row that marked it has an equal key, and marks all its duplicates.
+   */
+  private void decideByFirstPairs(Batch batch) {
+    int[] starts = finder.getStarts();
+    int count = finder.collectFirstPairs(batch.rowCount(), probeRows, buildRows);
+    for (int i = 0; i < count; i++) {
+      starts[probeRows[i]]++;
+    }
+    if (comparator != null) {
+      count = comparator.retainMatches(batch, probeRows, buildRows, count);
+    }
+    if (filter != null && count > 0) {
+      count = filter.retainMatches(batch, probeRows, buildRows, count, /* isIdentity= */ false);
+    }
+    for (int i = 0; i < count; i++) {
+      matches[probeRows[i]] = buildRows[i];
+      if (needsOneMatch) {
+        continue;
+      }
+      if (!buildMatches[buildRows[i]]) {
+        buildMatches[buildRows[i]] = true;
+      } else if (!hasResidual) {
+        starts[probeRows[i]] = finder.getEnds()[probeRows[i]];
+      }
+    }
   }
 
   private void emitCandidates(Batch batch, int candidateCount) {
