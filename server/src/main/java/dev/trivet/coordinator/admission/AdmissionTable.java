@@ -27,6 +27,12 @@ final class AdmissionTable {
   /** A query behind this many running ones would find no resource idle, so it stays queued. */
   static final int MAX_AHEAD_COUNT = 3;
 
+  /** A small query that has run this long was mispredicted, and gives up its slot. */
+  static final double MAX_SMALL_RUNNING_SECONDS = 2;
+
+  /** The most small queries that run without a slot. */
+  static final int MAX_OVERDUE_COUNT = 32;
+
   /** The seconds of remaining work that one second of waiting for other queries cancels. */
   private static final double AGING_RATE = 0.5;
 
@@ -42,6 +48,7 @@ final class AdmissionTable {
     final Demand demand;
     double arrivalSeconds;
     double servedSeconds;
+    double runningSeconds;
     boolean isAdmitted;
 
     /** Only ever increases, so a worker can order the values that it receives. */
@@ -61,6 +68,10 @@ final class AdmissionTable {
           && servedSeconds > MAX_OVERRUN_FACTOR * demand.predictedSeconds()) {
         arrivalSeconds = endSeconds - servedSeconds;
       }
+    }
+
+    boolean isOverdue() {
+      return demand.fitsInHeadroom() && isAdmitted && runningSeconds > MAX_SMALL_RUNNING_SECONDS;
     }
 
     /** Omits the aging term of the current time, which is the same for all entries. */
@@ -92,6 +103,7 @@ final class AdmissionTable {
     streamRunningEntries()
         .min(comparingDouble(entry -> entry.rank))
         .ifPresent(first -> first.addService(nowSeconds, newSeconds));
+    streamRunningEntries().forEach(entry -> entry.runningSeconds += newSeconds - nowSeconds);
     nowSeconds = newSeconds;
     leases.values().removeIf(lease -> lease.expirySeconds < nowSeconds);
   }
@@ -173,7 +185,9 @@ final class AdmissionTable {
   /** Stops at the first query that does not fit, so that smaller ones cannot starve it. */
   private Set<String> admitQueries(List<Entry> ordered) {
     Set<String> changedIds = new HashSet<>();
-    long runningCount = ordered.stream().filter(entry -> entry.isAdmitted).count();
+    long runningCount =
+        ordered.stream().filter(entry -> entry.isAdmitted).count()
+            - ordered.stream().filter(Entry::isOverdue).limit(MAX_OVERDUE_COUNT).count();
     int aheadCount = 0;
     for (Entry entry : ordered) {
       if (!entry.isAdmitted) {
@@ -190,17 +204,23 @@ final class AdmissionTable {
   }
 
   private boolean canAdmit(Demand demand, int aheadCount) {
-    return demand.fitsInHeadroom()
-        || (demand.memoryFraction() <= getFreeMemoryFraction()
-            && (demand.sharesFairly() || aheadCount < MAX_AHEAD_COUNT));
+    if (demand.fitsInHeadroom()) {
+      return sumRunningMemoryFractions(true) + demand.memoryFraction()
+          <= MAX_RUNNING_COUNT * Demand.MAX_SMALL_MEMORY_FRACTION;
+    }
+    return demand.memoryFraction() <= getFreeMemoryFraction()
+        && (demand.sharesFairly() || aheadCount < MAX_AHEAD_COUNT);
   }
 
   private double getFreeMemoryFraction() {
-    return 1
-        - streamRunningEntries()
-            .filter(entry -> !entry.demand.fitsInHeadroom())
-            .mapToDouble(entry -> entry.demand.memoryFraction())
-            .sum();
+    return 1 - sumRunningMemoryFractions(false);
+  }
+
+  private double sumRunningMemoryFractions(boolean fitsInHeadroom) {
+    return streamRunningEntries()
+        .filter(entry -> entry.demand.fitsInHeadroom() == fitsInHeadroom)
+        .mapToDouble(entry -> entry.demand.memoryFraction())
+        .sum();
   }
 
   /** Keeps each rank that is in order, because a change costs a message to every worker. */

@@ -11,7 +11,7 @@ import dev.trivet.optimizer.cost.Work;
 public record Demand(
     double memoryFraction, double predictedSeconds, Work work, boolean sharesFairly) {
   /** The small queries that may run at once fit in the headroom of the workers' pools. */
-  private static final double MAX_SMALL_MEMORY_FRACTION = 1.0 / 32;
+  static final double MAX_SMALL_MEMORY_FRACTION = 1.0 / 32;
 
   private static final double MAX_SMALL_SECONDS = 1;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.coordinator.admission.AdmissionMessages.Claim;
 import dev.trivet.coordinator.admission.AdmissionMessages.Report;
 import dev.trivet.optimizer.cost.Work;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,21 @@ class AdmissionTableTest {
 
     sendReport("b", createClaim(100, 0.1, 1));
     assertThat(getRank("b", 100)).isLessThan(getRank("a", 0));
+  }
+
+  @Test
+  void mispredictedSmallQueriesGiveUpTheirSlotsButNotTheirMemory() {
+    Claim[] claims = new Claim[AdmissionTable.MAX_RUNNING_COUNT];
+    Arrays.setAll(claims, id -> createClaim(id, 0.03, 0.1));
+    sendReport("a", claims);
+    sendReport("b", createClaim(100, 0.001, 0.1), createClaim(101, 0.03, 0.2));
+    table.advanceTime(1);
+    table.scheduleQueries();
+    assertThat(listRunningIds("b")).isEmpty();
+
+    table.advanceTime(3);
+    table.scheduleQueries();
+    assertThat(listRunningIds("b")).containsExactly(100L);
   }
 
   @Test
