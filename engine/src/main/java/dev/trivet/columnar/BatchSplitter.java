@@ -47,7 +47,8 @@ public final class BatchSplitter implements BatchSink {
     }
   }
 
-  private static void checkRowBytes(long bytes) {
+  /** Throws OUT_OF_MEMORY if no operator of this node can take a row of {@code bytes}. */
+  public static void checkRowBytes(long bytes) {
     if (bytes > MAX_ROW_BYTES) {
       throw new TrivetException(
           SqlState.OUT_OF_MEMORY,

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Decimals;
+import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.Interval;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
@@ -19,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A cursor over the argument vectors of a call. */
 final class Arguments {
+  private static final int MIN_ACCOUNTED_BYTES = 4096;
+
+  /** A string's charge also stands for the result or the parsed pattern that is made from it. */
+  private static final long COPIES_PER_STRING = 3;
+
   private final DataType[] types;
   private final boolean[] constant;
   private final Vector[] vectors;
@@ -104,7 +110,10 @@ final class Arguments {
     int start = strings.getStart(row);
     int length = strings.getEnd(row) - start;
     Strings.chargeLongOperation(length);
-    return new String(strings.data(), start, length, UTF_8);
+    return length < MIN_ACCOUNTED_BYTES
+        ? new String(strings.data(), start, length, UTF_8)
+        : HeapAccount.allocateObject(
+            COPIES_PER_STRING * length, () -> new String(strings.data(), start, length, UTF_8));
   }
 
   /** Returns an optional string argument. */

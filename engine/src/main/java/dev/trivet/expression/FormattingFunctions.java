@@ -11,13 +11,18 @@ import static dev.trivet.columnar.DataType.TEXT;
 import static dev.trivet.columnar.DataType.TIMESTAMP;
 import static dev.trivet.columnar.DataType.TIMESTAMPTZ;
 import static dev.trivet.columnar.DataType.UNKNOWN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.trivet.columnar.BatchSplitter;
+import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.VectorBuilder;
 import java.util.List;
 import java.util.Set;
-import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class FormattingFunctions {
   private static final Overload.Trait ZONED = Overload.Trait.ZONED;
   private static final Overload.Trait VARIADIC = Overload.Trait.VARIADIC;
+  private static final int MAX_TEMPLATE_LENGTH = 1_000_000;
+  private static final long TEMPLATE_BYTES_PER_CHARACTER = 100;
   private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
 
   /** PostgreSQL's keywords, except those that it accepts as a name everywhere. */
@@ -72,12 +79,19 @@ final class FormattingFunctions {
         .define("concat", TEXT, UNKNOWN)
         .withTraits(ZONED, VARIADIC)
         .acceptNulls()
-        .computeObject(row -> joinValues(row, 0, ""));
+        .computeRow((row, _, output) -> joinValues(row, 0, new byte[0], output));
     registry
         .define("concat_ws", TEXT, TEXT, UNKNOWN)
         .withTraits(ZONED, VARIADIC)
         .acceptNulls()
-        .computeObject(row -> row.isNull(0) ? null : joinValues(row, 1, row.getString(0)));
+        .computeRow(
+            (row, _, output) -> {
+              if (row.isNull(0)) {
+                output.appendNull();
+              } else {
+                joinValues(row, 1, row.getBytes(0), output);
+              }
+            });
     registry.define("format", TEXT, TEXT).computeObject(row -> expandFormat(row, 0));
     registry
         .define("format", TEXT, TEXT, UNKNOWN)
@@ -101,7 +115,7 @@ final class FormattingFunctions {
           .withTraits(ZONED)
           .computeObject(
               row -> {
-                DateTemplate template = row.getParsed(1, DateTemplate::parse);
+                DateTemplate template = getTemplate(row, DateTemplate::parse);
                 return template.items().isEmpty()
                     ? null
                     : DateTemplatePrinter.format(template, row);
@@ -136,11 +150,26 @@ final class FormattingFunctions {
   }
 
   private static NumberTemplate getNumberTemplate(Arguments row) {
-    return row.getParsed(1, NumberTemplate::new);
+    return getTemplate(row, NumberTemplate::new);
+  }
+
+  private static <T> T getTemplate(Arguments row, Function<String, T> parser) {
+    return row.getParsed(
+        1,
+        text -> {
+          if (text.length() > MAX_TEMPLATE_LENGTH) {
+            throw new TrivetException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "a template of %d characters exceeds the limit of %d"
+                    .formatted(text.length(), MAX_TEMPLATE_LENGTH));
+          }
+          return HeapAccount.allocateObject(
+              text.length() * TEMPLATE_BYTES_PER_CHARACTER, () -> parser.apply(text));
+        });
   }
 
   private static DateTemplateFields parseWithTemplate(Arguments row) {
-    return DateTemplateParser.parseFields(row.getString(0), row.getParsed(1, DateTemplate::parse));
+    return DateTemplateParser.parseFields(row.getString(0), getTemplate(row, DateTemplate::parse));
   }
 
   /** A cast to text differs from the text output for two types. */
@@ -152,14 +181,23 @@ final class FormattingFunctions {
     };
   }
 
-  private static String joinValues(Arguments row, int firstIndex, String separator) {
-    StringJoiner result = new StringJoiner(separator);
+  /** Builds the result in {@code output}, which the statement's heap account is charged for. */
+  private static void joinValues(
+      Arguments row, int firstIndex, byte[] separator, VectorBuilder output) {
+    BytesVectorBuilder result = (BytesVectorBuilder) output;
+    result.append(separator, 0, 0);
+    long resultBytes = 0;
+    int separatorLength = 0;
     for (int index = firstIndex; index < row.getCount() - 1; index++) {
       if (!row.isNull(index)) {
-        result.add(row.formatValue(index, row.getZone()));
+        byte[] value = row.formatValue(index, row.getZone()).getBytes(UTF_8);
+        resultBytes += (long) separatorLength + value.length;
+        BatchSplitter.checkRowBytes(resultBytes);
+        result.extendLastRow(separator, 0, separatorLength);
+        result.extendLastRow(value, 0, value.length);
+        separatorLength = separator.length;
       }
     }
-    return result.toString();
   }
 
   private static String expandFormat(Arguments row, int valueCount) {
@@ -206,12 +244,21 @@ final class FormattingFunctions {
   }
 
   private static String quoteIdentifier(String name) {
+    checkQuotedLength(name, "\"");
     return PLAIN_IDENTIFIER.matcher(name).matches() && !KEYWORDS.contains(name)
         ? name
         : '"' + name.replace("\"", "\"\"") + '"';
   }
 
+  private static void checkQuotedLength(String text, String doubledCharacters) {
+    if (text.length() > Strings.MAX_LENGTH) {
+      long addedLength = text.chars().filter(code -> doubledCharacters.indexOf(code) >= 0).count();
+      Strings.checkLength(addedLength);
+    }
+  }
+
   private static String quoteLiteral(String text) {
+    checkQuotedLength(text, "'\\");
     return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
   }
 }

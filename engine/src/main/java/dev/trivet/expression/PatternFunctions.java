@@ -7,6 +7,7 @@ import static dev.trivet.columnar.DataType.TEXT;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.expression.regex.RegexMatcher;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** LIKE, SIMILAR TO and the regular expression functions. */
@@ -40,7 +41,7 @@ final class PatternFunctions {
         .computeBoolean(PatternFunctions::matchesWithFlags);
     registry
         .define("regexp_count", INTEGER, TEXT, TEXT)
-        .computeLong(PatternFunctions::countMatches);
+        .computeLong(row -> createMatcher(row, "").consumeText(PatternFunctions::countMatches));
     registry
         .define("regexp_substr", TEXT, TEXT, TEXT)
         .computeObject(row -> findGroup(createMatcher(row, ""), 0));
@@ -95,8 +96,7 @@ final class PatternFunctions {
         1, 2, pattern -> SimilarPattern.compile(pattern, row.getString(2, DEFAULT_ESCAPE)));
   }
 
-  private static long countMatches(Arguments row) {
-    RegexMatcher matcher = createMatcher(row, "");
+  private static long countMatches(RegexMatcher matcher) {
     long count = 0;
     while (matcher.findNext()) {
       count++;
@@ -106,15 +106,23 @@ final class PatternFunctions {
 
   /** Returns a group of the first match, or the whole match if the pattern has no such group. */
   private static @Nullable String findGroup(RegexMatcher matcher, int group) {
-    return matcher.findNext() ? matcher.getGroup(Math.min(group, matcher.getGroupCount())) : null;
+    int index = Math.min(group, matcher.getGroupCount());
+    return matcher
+        .consumeText(_ -> Optional.ofNullable(matcher.findNext() ? matcher.getGroup(index) : null))
+        .orElse(null);
   }
 
   private static String replaceMatches(Arguments row) {
-    String text = row.getString(0);
-    String replacement = row.getString(2);
     String flags = row.getString(3, "");
-    boolean replacesAll = flags.contains("g");
-    RegexMatcher matcher = createMatcher(row, flags.replace("g", ""));
+    return createMatcher(row, flags.replace("g", ""))
+        .consumeText(
+            matcher ->
+                substituteMatches(
+                    matcher, row.getString(0), row.getString(2), flags.contains("g")));
+  }
+
+  private static String substituteMatches(
+      RegexMatcher matcher, String text, String replacement, boolean replacesAll) {
     StringBuilder result = new StringBuilder();
     int copied = 0;
     for (boolean found = matcher.findNext(); found; found = replacesAll && matcher.findNext()) {
@@ -141,6 +149,7 @@ final class PatternFunctions {
         result.append(character);
       } else if (group <= matcher.getGroupCount()) {
         result.append(Objects.requireNonNullElse(matcher.getGroup(group), ""));
+        Strings.checkLength(result.length());
       }
     }
   }

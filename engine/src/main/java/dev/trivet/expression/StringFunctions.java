@@ -13,7 +13,6 @@ import dev.trivet.io.TimeSlice;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -191,16 +190,27 @@ final class StringFunctions {
     if (position == 0) {
       throw Errors.createInvalidParameter("field position must not be zero");
     }
-    List<String> parts = new ArrayList<>();
+    int skippedCount = position > 0 ? position - 1 : countParts(text, delimiter) + position;
     int start = 0;
-    for (int end;
-        !delimiter.isEmpty() && (end = Strings.findSubstring(text, delimiter, start)) >= 0; ) {
-      parts.add(text.substring(start, end));
+    int end = findPartEnd(text, delimiter, start);
+    for (; skippedCount > 0 && end < text.length(); skippedCount--) {
       start = end + delimiter.length();
+      end = findPartEnd(text, delimiter, start);
     }
-    parts.add(text.substring(start));
-    int index = position > 0 ? position - 1 : parts.size() + position;
-    return index >= 0 && index < parts.size() ? parts.get(index) : "";
+    return skippedCount == 0 ? text.substring(start, end) : "";
+  }
+
+  private static int countParts(String text, String delimiter) {
+    int count = 1;
+    for (int end = findPartEnd(text, delimiter, 0); end < text.length(); count++) {
+      end = findPartEnd(text, delimiter, end + delimiter.length());
+    }
+    return count;
+  }
+
+  private static int findPartEnd(String text, String delimiter, int start) {
+    int end = delimiter.isEmpty() ? -1 : Strings.findSubstring(text, delimiter, start);
+    return end < 0 ? text.length() : end;
   }
 
   private static String capitalizeWords(String text) {

@@ -74,6 +74,11 @@ final class Automaton {
     beginStep(newOffset);
   }
 
+  /** Drops the text. The next call must be {@link #resetPaths}. */
+  void releaseText() {
+    text = "";
+  }
+
   /** Begins a path in {@code state} at the current offset. */
   void startPath(int state) {
     addClosure(state, offset);

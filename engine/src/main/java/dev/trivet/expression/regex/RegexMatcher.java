@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +65,23 @@ public final class RegexMatcher {
   public boolean containsMatch(byte[] data, int start, int end) {
     int result = searchWithDfa(data, start, end);
     return result == LazyDfa.UNDECIDED
-        ? resetText(new String(data, start, end - start, StandardCharsets.UTF_8)).findNext()
+        ? resetText(new String(data, start, end - start, StandardCharsets.UTF_8))
+            .consumeText(RegexMatcher::findNext)
         : result == LazyDfa.MATCH;
+  }
+
+  /**
+   * Returns the result of {@code search} in the current text, and then drops that text. A statement
+   * has a matcher for each call and lane, and no account is charged for their texts.
+   */
+  public <T> T consumeText(Function<RegexMatcher, T> search) {
+    try {
+      return search.apply(this);
+    } finally {
+      resetText("");
+      forward.releaseText();
+      backward.releaseText();
+    }
   }
 
   private int searchWithDfa(byte[] data, int start, int end) {
