@@ -97,6 +97,11 @@ public enum SqlState {
     this.code = code;
   }
 
+  /** Returns whether binding the same text in the same catalog would fail again. */
+  public boolean isCausedByStatementText() {
+    return code.matches("(0A|22|42|54)...");
+  }
+
   /** Returns the five-character SQLSTATE. */
   public String getCode() {
     return code;

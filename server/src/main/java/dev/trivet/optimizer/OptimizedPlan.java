@@ -19,6 +19,29 @@ public record OptimizedPlan(
     double planningSeconds,
     Supplier<Map<Strategy, Prediction>> alternatives,
     Replanner replanner) {
+  /** Returns a copy to display. The planner would retain the logical plan and the snapshot. */
+  public OptimizedPlan withoutPlanner() {
+    return new OptimizedPlan(
+        plan, prediction, settings, planningSeconds, Map::of, new AbsentReplanner());
+  }
+
+  private record AbsentReplanner() implements Replanner {
+    @Override
+    public @Nullable OptimizedPlan revise(RunState state) {
+      return null;
+    }
+
+    @Override
+    public OptimizedPlan replanLargeBroadcast(int joinId, Set<Integer> committedIds) {
+      throw new IllegalStateException("a plan without its planner cannot replan joinId " + joinId);
+    }
+
+    @Override
+    public @Nullable OptimizedPlan replanWithoutLateLookups() {
+      return null;
+    }
+  }
+
   /** Revises a plan whose run has disproved one of its assumptions. */
   public interface Replanner {
     /**

@@ -11,13 +11,16 @@ import dev.trivet.sql.binder.VirtualTables;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The system tables and catalog functions, as one statement sees them. */
 public record PgCatalog(CatalogSource source) implements VirtualTables {
@@ -32,7 +35,7 @@ public record PgCatalog(CatalogSource source) implements VirtualTables {
                 new VirtualTable(
                     columns.stream().map(ColumnDefinition::name).toList(),
                     columns.stream().map(ColumnDefinition::type).toList(),
-                    () -> getRows(schema, name).map(row -> convertRow(row, columns)).toList()));
+                    () -> convertRows(getRows(schema, name), columns)));
   }
 
   @Override
@@ -48,16 +51,28 @@ public record PgCatalog(CatalogSource source) implements VirtualTables {
     };
   }
 
-  private static List<Expression> convertRow(CatalogRow row, List<ColumnDefinition> columns) {
-    List<Expression> values = new ArrayList<>();
-    for (ColumnDefinition column : columns) {
-      String text = row.findValue(column.name()).orElse(column.defaultText());
-      values.add(
-          text == null
-              ? Constant.ofNull(column.type())
-              : new TextFormat(column.type(), ZoneOffset.UTC).parse(text));
+  private record TypedText(DataType type, @Nullable String text) {
+    Expression parseConstant() {
+      return text == null
+          ? Constant.ofNull(type)
+          : new TextFormat(type, ZoneOffset.UTC).parse(text);
     }
-    return values;
+  }
+
+  /** Most values recur, so rows share their constants. */
+  private static Stream<List<Expression>> convertRows(
+      Stream<CatalogRow> rows, List<ColumnDefinition> columns) {
+    Map<TypedText, Expression> constants = new HashMap<>();
+    return rows.map(
+        row ->
+            columns.stream()
+                .map(
+                    column ->
+                        new TypedText(
+                            column.type(),
+                            row.findValue(column.name()).orElse(column.defaultText())))
+                .map(value -> constants.computeIfAbsent(value, TypedText::parseConstant))
+                .toList());
   }
 
   private List<Relation> listRelations() {
@@ -110,7 +125,7 @@ public record PgCatalog(CatalogSource source) implements VirtualTables {
 
   private List<ColumnLayout> getViewColumns(View view) {
     List<DataType> types = source.getViewTypes(view);
-    return IntStream.range(0, types.size())
+    return IntStream.range(0, Math.min(types.size(), view.columnNames().size()))
         .mapToObj(i -> new ColumnLayout(view.columnNames().get(i), types.get(i), false))
         .toList();
   }

@@ -67,6 +67,7 @@ record QueryCommands(StatementContext context, QueryRecord record) {
     record.publish();
     BoundQuery bound = context.createBinder().bindQuery(query);
     QueryResult result = runQuery(bound, null);
+    result.releasePlan();
     return new RowCursor(getColumns(bound), result, result.getReaderBytes());
   }
 

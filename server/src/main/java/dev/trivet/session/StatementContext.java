@@ -3,9 +3,12 @@ package dev.trivet.session;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.User;
+import dev.trivet.catalog.View;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.execution.MemoryReservation;
 import dev.trivet.pgcatalog.PgCatalog;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.Binder;
@@ -14,6 +17,7 @@ import dev.trivet.sql.binder.SessionContext;
 import dev.trivet.sql.binder.VirtualTables;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +26,17 @@ final class StatementContext implements SessionContext, AutoCloseable {
   private final SessionState session;
   private final Parameters parameters;
   private final SettingAssignments assignments = new SettingAssignments();
+  private final MemoryReservation workingMemory;
   private @Nullable CatalogSnapshot snapshot;
   private @Nullable User user;
 
   StatementContext(SessionState session, Parameters parameters) {
+    this(session, parameters, session.memory().reserveBytes(0, "reading views and system tables"));
+  }
+
+  private StatementContext(
+      SessionState session, Parameters parameters, MemoryReservation workingMemory) {
+    this.workingMemory = workingMemory;
     this.session = session;
     this.parameters = parameters;
   }
@@ -54,7 +65,7 @@ final class StatementContext implements SessionContext, AutoCloseable {
    * retain.
    */
   StatementContext withState(CatalogState state) {
-    StatementContext copy = new StatementContext(session, parameters);
+    StatementContext copy = new StatementContext(session, parameters, workingMemory);
     copy.snapshot = new CatalogSnapshot(state, () -> {});
     copy.user = user;
     return copy;
@@ -152,7 +163,28 @@ final class StatementContext implements SessionContext, AutoCloseable {
   }
 
   @Override
+  public void reserveWorkingBytes(long bytes) {
+    workingMemory.resize(workingMemory.getBytes() + bytes);
+  }
+
+  /** Returns nothing if the view's text no longer binds, as after an upgrade. */
+  Optional<List<DataType>> findViewTypes(View view) {
+    long reservedBytes = workingMemory.getBytes();
+    try {
+      return Optional.of(createBinder().getViewTypes(view));
+    } catch (TrivetException error) {
+      if (!error.getSqlState().isCausedByStatementText()) {
+        throw error;
+      }
+      return Optional.empty();
+    } finally {
+      workingMemory.resize(reservedBytes);
+    }
+  }
+
+  @Override
   public void close() {
+    workingMemory.close();
     if (snapshot != null) {
       snapshot.close();
     }

@@ -21,6 +21,7 @@ import dev.trivet.storage.StoredLoad;
 import dev.trivet.storage.TableLayout;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -52,7 +53,9 @@ record SystemTables(StatementContext context) implements CatalogSource {
 
   @Override
   public List<DataType> getViewTypes(View view) {
-    return context.createBinder().getViewTypes(view);
+    return context
+        .findViewTypes(view)
+        .orElseGet(() -> Collections.nCopies(view.columnNames().size(), DataType.TEXT));
   }
 
   @Override

@@ -17,31 +17,31 @@ record ViewReplacement(StatementContext context, View previous) {
    * readers.
    */
   void prepareReplacement(Transaction transaction, List<String> names, List<DataType> types) {
-    List<DataType> previousTypes = context.createBinder().getViewTypes(previous);
-    if (types.size() < previousTypes.size()) {
+    // A view that no longer binds has only its names, and may get any types.
+    List<DataType> previousTypes = context.findViewTypes(previous).orElse(null);
+    int previousCount =
+        previousTypes == null ? previous.columnNames().size() : previousTypes.size();
+    if (types.size() < previousCount) {
       throw createError("cannot drop columns from view");
     }
-    for (int index = 0;
-        index < Math.min(previousTypes.size(), previous.columnNames().size());
-        index++) {
+    for (int index = 0; index < Math.min(previousCount, previous.columnNames().size()); index++) {
       String name = previous.columnNames().get(index);
       if (!Identifiers.truncateName(name).equals(Identifiers.truncateName(names.get(index)))) {
         throw createError(
             "cannot change name of view column \"%s\" to \"%s\"".formatted(name, names.get(index)));
       }
-      if (!previousTypes.get(index).equals(types.get(index))) {
+      if (previousTypes != null && !previousTypes.get(index).equals(types.get(index))) {
         throw createError(
             "cannot change data type of view column \"%s\" from %s to %s"
                 .formatted(name, previousTypes.get(index), types.get(index)));
       }
     }
-    if (types.size() > previousTypes.size()) {
+    if (types.size() > previousCount) {
       context.getSnapshot().getViews().stream()
           .filter(reader -> reader.dependencies().contains(previous.name()))
           .forEach(
               reader ->
-                  transaction.createView(
-                      reader.pinColumns(previous.name(), previousTypes.size()), true));
+                  transaction.createView(reader.pinColumns(previous.name(), previousCount), true));
     }
   }
 

@@ -43,17 +43,8 @@ record QueryDetail(
         statistics == null ? List.of() : ResourceUsage.summarizeAll(statistics, membership));
   }
 
-  /** Leaves out the alternatives, each of which would cost a plan search. */
   private static JsonNode explainPlan(OptimizedPlan plan, @Nullable QueryStatistics statistics) {
-    OptimizedPlan chosen =
-        new OptimizedPlan(
-            plan.plan(),
-            plan.prediction(),
-            plan.settings(),
-            plan.planningSeconds(),
-            Map::of,
-            plan.replanner());
-    return JsonMapper.shared().readTree(Explain.toJson(chosen, statistics));
+    return JsonMapper.shared().readTree(Explain.toJson(plan, statistics));
   }
 
   private static List<List<Integer>> findInputs(OptimizedPlan plan) {

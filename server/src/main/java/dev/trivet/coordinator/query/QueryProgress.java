@@ -60,7 +60,7 @@ public final class QueryProgress {
 
   void setPlan(OptimizedPlan newPlan) {
     planBytes = FragmentSize.estimatePlanBytes(newPlan.plan());
-    plan = newPlan;
+    plan = newPlan.withoutPlanner();
   }
 
   void setStatistics(QueryStatistics newStatistics) {

@@ -4,13 +4,14 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.plan.QueryStatistics;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A complete result, spooled on the coordinator. Closing it frees the spool. */
 public final class QueryResult implements BatchReader {
   private final ResultSpool spool;
   private final BatchReader reader;
-  private final OptimizedPlan plan;
+  private @Nullable OptimizedPlan plan;
   private final QueryStatistics statistics;
 
   QueryResult(ResultSpool spool, OptimizedPlan plan, QueryStatistics statistics) {
@@ -36,7 +37,12 @@ public final class QueryResult implements BatchReader {
   }
 
   public OptimizedPlan getPlan() {
-    return plan;
+    return Objects.requireNonNull(plan, "the result's plan was released");
+  }
+
+  /** Frees the plan and its planner, which {@link #getReaderBytes} does not include. */
+  public void releasePlan() {
+    plan = null;
   }
 
   public QueryStatistics getStatistics() {

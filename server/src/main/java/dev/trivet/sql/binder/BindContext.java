@@ -3,10 +3,12 @@ package dev.trivet.sql.binder;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.Casts;
 import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.planner.PlanContext;
 import dev.trivet.sql.planner.PlanProperties;
@@ -38,6 +40,7 @@ final class BindContext {
   private @Nullable View currentView;
   private int nestingDepth;
   private boolean readsCatalog;
+  private boolean needsVirtualRows = true;
 
   BindContext(
       CatalogSnapshot snapshot,
@@ -130,9 +133,25 @@ final class BindContext {
       String zoneId = view.timeZone();
       return Casts.parseLiteralsIn(
           zoneId == null ? session.getTimeZone() : ZoneId.of(zoneId), step::get);
+    } catch (TrivetException error) {
+      if (enclosing != null || !error.getSqlState().isCausedByStatementText()) {
+        throw error;
+      }
+      // The error's position is in the view's text, which the client did not send.
+      throw new SqlException(
+          error.getSqlState(), "%s (in view \"%s\")".formatted(error.getMessage(), view.name()), 0);
     } finally {
       currentView = enclosing;
     }
+  }
+
+  boolean needsVirtualRows() {
+    return needsVirtualRows;
+  }
+
+  /** Binds system tables as empty, for a plan that never runs. Their rows describe each view. */
+  void omitVirtualRows() {
+    needsVirtualRows = false;
   }
 
   boolean isCatalogRead() {

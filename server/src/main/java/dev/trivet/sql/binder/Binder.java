@@ -101,6 +101,7 @@ public final class Binder {
   }
 
   public List<DataType> getViewTypes(View view) {
+    context.omitVirtualRows();
     Relation rows = new RelationBinder(context).bindView(view);
     return DeclaredTypes.deriveTypes(rows.plan(), rows.columns(), context.getTyping());
   }

@@ -4,12 +4,15 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.QualifiedName;
+import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.binder.VirtualTables.VirtualTable;
 import dev.trivet.sql.parser.SqlParser;
 import dev.trivet.storage.TableLayout;
@@ -20,12 +23,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves a relation name: to a CTE, a table of {@code pg_catalog}, or a stored table or view. */
 final class RelationBinder {
   static final String USER_SCHEMA = "public";
   private static final String CATALOG_SCHEMA = "pg_catalog";
+
+  /** A row's own constants and lists, and its references to shared constants in three plans. */
+  private static final long VIRTUAL_ROW_BYTES = 256;
+
+  private static final long VIRTUAL_VALUE_BYTES = 12;
 
   private final BindContext context;
 
@@ -131,11 +140,7 @@ final class RelationBinder {
   /** The statement depends on the view, and not directly on what the view reads. */
   Relation bindView(View view) {
     Set<String> directNames = Set.copyOf(context.getRelationNames());
-    Relation relation =
-        context.bindInView(
-            view,
-            () ->
-                new QueryBinder(context).bindQuery(SqlParser.parseQuery(view.sql()), Scope.EMPTY));
+    Relation relation = context.bindInView(view, () -> bindViewText(view));
     context.getRelationNames().retainAll(directNames);
     List<String> names = new ArrayList<>(view.columnNames());
     relation.names().stream().skip(names.size()).forEach(names::add);
@@ -155,12 +160,35 @@ final class RelationBinder {
         Map.of());
   }
 
+  private Relation bindViewText(View view) {
+    AtomicLong reservedBytes = new AtomicLong();
+    Query query =
+        SqlParser.parseQuery(
+            view.sql(),
+            bytes ->
+                context.getSession().reserveWorkingBytes(bytes - reservedBytes.getAndSet(bytes)));
+    return new QueryBinder(context).bindQuery(query, Scope.EMPTY);
+  }
+
   private Relation bindVirtualTable(VirtualTable table) {
     List<Column> columns = new ArrayList<>();
     for (String name : table.columnNames()) {
       columns.add(context.getPlans().allocate(name, table.columnTypes().get(columns.size())));
     }
-    return Relation.of(new PlanNode.Values(columns, table.rows().get()));
+    List<List<Expression>> rows = new ArrayList<>();
+    if (context.needsVirtualRows()) {
+      long rowBytes = VIRTUAL_ROW_BYTES + columns.size() * VIRTUAL_VALUE_BYTES;
+      table
+          .rows()
+          .get()
+          .forEach(
+              row -> {
+                TimeSlice.checkpoint();
+                context.getSession().reserveWorkingBytes(rowBytes);
+                rows.add(row);
+              });
+    }
+    return Relation.of(new PlanNode.Values(columns, List.copyOf(rows)));
   }
 
   private static Source createSource(

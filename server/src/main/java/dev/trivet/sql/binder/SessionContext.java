@@ -41,4 +41,7 @@ public interface SessionContext {
   }
 
   VirtualTables getVirtualTables();
+
+  /** Reserves memory for what the statement's text does not show, until its end, or throws. */
+  default void reserveWorkingBytes(long bytes) {}
 }

@@ -4,7 +4,6 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Futures;
 import dev.trivet.plan.Column;
 import dev.trivet.sql.parser.TableReferences;
 import java.util.ArrayList;
@@ -19,10 +18,23 @@ public record ViewAnalyzer(
     CatalogSnapshot snapshot, SessionContext session, View view, Table table) {
   /** Returns the view's text for the table's new name. */
   public String renameTable(String newName) {
+    View source = unqualifyColumns();
     BindContext context = createContext();
-    Relation _ = new RelationBinder(context).bindView(view);
+    Relation _ = new RelationBinder(context).bindView(source);
     return TableReferences.renameTable(
-        view.sql(), context.getRelationPositions(view, table.name()), newName);
+        source.sql(), context.getRelationPositions(source, table.name()), newName);
+  }
+
+  /**
+   * The old name becomes an alias, which a column name with a schema does not match. The schema
+   * stays if the name would refer to another alias without it.
+   */
+  private View unqualifyColumns() {
+    String sql = TableReferences.removeColumnSchemas(view.sql(), table.name());
+    View unqualified = view.renameDependency(table.name(), table.name(), sql);
+    return !sql.equals(view.sql()) && hasSamePlan(createContext(), unqualified)
+        ? unqualified
+        : view;
   }
 
   /**
@@ -30,7 +42,6 @@ public record ViewAnalyzer(
    * for null.
    */
   public boolean isUnaffected(int columnIndex, @Nullable String newName) {
-    Relation before = new RelationBinder(createContext()).bindView(view);
     BindContext context = createContext();
     context.setTableEditor(
         (read, rows) ->
@@ -39,10 +50,17 @@ public record ViewAnalyzer(
                     && columnIndex < rows.columns().size()
                 ? editColumn(rows, columnIndex, newName)
                 : rows);
+    return hasSamePlan(context, view);
+  }
+
+  private boolean hasSamePlan(BindContext context, View changed) {
+    Relation before = new RelationBinder(createContext()).bindView(view);
     try {
-      return before.equals(new RelationBinder(context).bindView(view));
-    } catch (TrivetException _) {
-      Futures.checkInterrupted();
+      return before.equals(new RelationBinder(context).bindView(changed));
+    } catch (TrivetException error) {
+      if (!error.getSqlState().isCausedByStatementText()) {
+        throw error;
+      }
       return false;
     }
   }
@@ -60,6 +78,8 @@ public record ViewAnalyzer(
   }
 
   private BindContext createContext() {
-    return new BindContext(snapshot, session, Parameters.ofValues(List.of()), false);
+    BindContext context = new BindContext(snapshot, session, Parameters.ofValues(List.of()), false);
+    context.omitVirtualRows();
+    return context;
   }
 }

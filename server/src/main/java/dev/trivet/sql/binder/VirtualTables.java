@@ -5,6 +5,7 @@ import dev.trivet.plan.Expression;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The system tables, whose rows the coordinator computes, and the functions that read them. */
 public interface VirtualTables {
@@ -25,5 +26,5 @@ public interface VirtualTables {
   record VirtualTable(
       List<String> columnNames,
       List<DataType> columnTypes,
-      Supplier<List<List<Expression>>> rows) {}
+      Supplier<Stream<List<Expression>>> rows) {}
 }

@@ -59,7 +59,14 @@ public final class SqlParser {
 
   /** Parses text that is known to be one query, such as a view's definition. */
   public static Query parseQuery(String text) {
-    return ((Statement.Select) parse(text).getFirst().statement()).query();
+    return parseQuery(text, _ -> {});
+  }
+
+  /**
+   * Like {@link #parseQuery(String)}, with the reserver of {@link #parse(String, LongConsumer)}.
+   */
+  public static Query parseQuery(String text, LongConsumer reserver) {
+    return ((Statement.Select) parse(text, reserver).getFirst().statement()).query();
   }
 
   /** Parses text that is known to be one expression. */

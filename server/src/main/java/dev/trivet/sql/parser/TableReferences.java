@@ -11,6 +11,23 @@ import org.antlr.v4.runtime.tree.Trees;
 public final class TableReferences {
   private TableReferences() {}
 
+  /** Removes what precedes {@code tableName} in the names of its columns, and in its stars. */
+  public static String removeColumnSchemas(String text, String tableName) {
+    StringBuilder result = new StringBuilder(text);
+    for (ParseTree node : Trees.getDescendants(SqlParser.parseTree(text)).reversed()) {
+      if (!(node instanceof PostgresParser.ColumnNameContext column)) {
+        continue;
+      }
+      int tableIndex = column.label().size() - (column.star == null ? 2 : 1);
+      if (tableIndex >= 0 && Tokens.getName(column.label(tableIndex)).equals(tableName)) {
+        result.delete(
+            text.offsetByCodePoints(0, column.getStart().getStartIndex()),
+            text.offsetByCodePoints(0, column.label(tableIndex).getStart().getStartIndex()));
+      }
+    }
+    return result.toString();
+  }
+
   /**
    * Replaces the table names at {@code positions}. The old name stays as an alias, for the columns.
    */
