@@ -180,7 +180,9 @@ public final class BytesVectorBuilder extends VectorBuilder {
 
   /** Returns the size of the array that {@code addedBytes} more bytes would allocate, or 0. */
   long getGrowthBytes(long addedBytes) {
-    return getStringBytes() + addedBytes > data.length ? 2L * data.length : 0;
+    return getStringBytes() + addedBytes > data.length
+        ? HeapFootprint.getArrayBytes(2L * data.length, 1)
+        : 0;
   }
 
   public int getLength(int row) {
@@ -194,6 +196,8 @@ public final class BytesVectorBuilder extends VectorBuilder {
 
   @Override
   public long getRetainedBytes() {
-    return data.length + (long) offsets.length * (Integer.BYTES + 1);
+    return HeapFootprint.getArrayBytes(data.length, 1)
+        + HeapFootprint.getArrayBytes(offsets)
+        + HeapFootprint.getArrayBytes(offsets.length, 1);
   }
 }

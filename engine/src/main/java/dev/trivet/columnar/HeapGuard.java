@@ -20,12 +20,17 @@ import org.jspecify.annotations.Nullable;
  * may be full it collects the garbage, and if too little is free then, fails the largest account.
  * The young generation remains as the margin for allocations that no account sees.
  */
-final class HeapGuard {
+public final class HeapGuard {
   /** An account of up to this size is never failed and never waits. */
   private static final long SMALL_ACCOUNT_BYTES = 1 << 20;
 
   private static final long RELEASE_POLL_NANOS = 20_000_000;
   private static final int MAX_RELEASE_POLL_COUNT = 50;
+
+  /**
+   * A refusal lasts this many times as long as its collection, which bounds their share of time.
+   */
+  private static final int REFUSAL_DURATION_FACTOR = 5;
 
   /** Only old generations support usage thresholds. */
   private static final List<MemoryPoolMXBean> OLD_GENERATION =
@@ -68,7 +73,35 @@ final class HeapGuard {
 
   private static volatile WeakReference<Object> collectionMarker = new WeakReference<>(null);
 
+  /** The {@link System#nanoTime} until which {@link #hasRoom} repeats its last refusal. */
+  private static volatile long refusalEndNanos = System.nanoTime();
+
   private HeapGuard() {}
+
+  /**
+   * Returns whether the heap has room for {@code bytes} more of an operator that could spill
+   * instead. It does, unless something holds far more than its pool was charged.
+   */
+  public static boolean hasRoom(long bytes) {
+    if (getOldGenerationBytes() + bytes <= OLD_COLLECTION_BYTES) {
+      return true;
+    }
+    COLLECTION_LOCK.lock();
+    try {
+      long startNanos = System.nanoTime();
+      if (startNanos - refusalEndNanos < 0 || bytes > MAX_LIVE_BYTES) {
+        return false;
+      }
+      if (getOldGenerationBytes() + bytes <= MAX_LIVE_BYTES
+          || measureLiveBytes() + bytes <= MAX_LIVE_BYTES) {
+        return true;
+      }
+      refusalEndNanos = startNanos + (System.nanoTime() - startNanos) * REFUSAL_DURATION_FACTOR;
+      return false;
+    } finally {
+      COLLECTION_LOCK.unlock();
+    }
+  }
 
   /** Returns once the heap has room for {@code bytes}, or throws OUT_OF_MEMORY. */
   static void admitBytes(@Nullable HeapAccount requester, long bytes) {
@@ -98,12 +131,17 @@ final class HeapGuard {
     if (collectionMarker.refersTo(null)) {
       markCollection();
     }
-    long usedBytes = bytes;
+    long usedBytes = bytes + getOldGenerationBytes();
+    return (usedBytes > OLD_COLLECTION_BYTES || usedBytes + YOUNG_BYTES.get() > COLLECTION_BYTES)
+        && isGuarded(bytes, HeapAccount::getHeldBytes);
+  }
+
+  private static long getOldGenerationBytes() {
+    long usedBytes = 0;
     for (MemoryPoolMXBean pool : OLD_GENERATION) {
       usedBytes += pool.getUsage().getUsed();
     }
-    return (usedBytes > OLD_COLLECTION_BYTES || usedBytes + YOUNG_BYTES.get() > COLLECTION_BYTES)
-        && isGuarded(bytes, HeapAccount::getHeldBytes);
+    return usedBytes;
   }
 
   private static boolean isGuarded(long bytes, ToLongFunction<HeapAccount> accountBytes) {

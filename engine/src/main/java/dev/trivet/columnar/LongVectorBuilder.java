@@ -64,7 +64,7 @@ public final class LongVectorBuilder extends VectorBuilder {
 
   @Override
   public long getRetainedBytes() {
-    return (long) values.length * (Long.BYTES + 1);
+    return HeapFootprint.getArrayBytes(values) + HeapFootprint.getArrayBytes(values.length, 1);
   }
 
   private void reserveRows(int count) {

@@ -1,5 +1,6 @@
 package dev.trivet.execution;
 
+import dev.trivet.columnar.HeapGuard;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
@@ -23,6 +24,9 @@ public final class MemoryPool {
 
   /** The part of the pool that is kept for queries which need at most twice as much in all. */
   private static final double SMALL_QUERY_FRACTION = 1.0 / 32;
+
+  /** A growing operator spills if the heap is full, whatever the pool has left. */
+  private static final long HEAP_CHECK_BYTES = 1 << 20;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -141,8 +145,17 @@ public final class MemoryPool {
 
     @Override
     public boolean tryResize(long newBytes) {
-      return resizeWithin(
-          newBytes, spillableLimitBytes, root.spillableLimitBytes - root.awaitedBytes.get());
+      long oldBytes = bytes;
+      if (!resizeWithin(
+          newBytes, spillableLimitBytes, root.spillableLimitBytes - root.awaitedBytes.get())) {
+        return false;
+      }
+      if (newBytes / HEAP_CHECK_BYTES <= oldBytes / HEAP_CHECK_BYTES
+          || HeapGuard.hasRoom(newBytes - oldBytes)) {
+        return true;
+      }
+      resize(oldBytes);
+      return false;
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.HeapFootprint;
 import dev.trivet.columnar.Keys;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.execution.sort.KeyPrefixes;
@@ -69,7 +70,7 @@ final class BytesExtremeAccumulator extends ReducingAccumulator<BytesVector> {
 
   @Override
   public long getRetainedBytes() {
-    return super.getRetainedBytes() + (long) prefixes.length * Long.BYTES;
+    return super.getRetainedBytes() + HeapFootprint.getArrayBytes(prefixes);
   }
 
   /** A merge leaves the target's prefix, which then only rejects fewer rows. */

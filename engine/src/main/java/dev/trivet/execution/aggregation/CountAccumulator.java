@@ -1,6 +1,7 @@
 package dev.trivet.execution.aggregation;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.HeapFootprint;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import java.util.Arrays;
@@ -65,6 +66,6 @@ final class CountAccumulator extends Accumulator {
 
   @Override
   public long getRetainedBytes() {
-    return (long) counts.length * Long.BYTES;
+    return HeapFootprint.getArrayBytes(counts);
   }
 }

@@ -2,6 +2,7 @@ package dev.trivet.execution.aggregation;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.HeapFootprint;
 import java.math.BigDecimal;
 import java.util.Arrays;
 
@@ -55,8 +56,8 @@ final class ExactMomentsAccumulator extends PendingSumAccumulator<ExactMoments> 
   /** Counts the object that each group becomes when it is emitted. */
   @Override
   public long getRetainedBytes() {
-    long groupBytes = FIELD_COUNT * Long.BYTES + ExactMoments.SIZE_BYTES;
-    return Math.max(super.getRetainedBytes(), pending.length / FIELD_COUNT * groupBytes);
+    long momentBytes = (long) (pending.length / FIELD_COUNT) * ExactMoments.SIZE_BYTES;
+    return Math.max(super.getRetainedBytes(), HeapFootprint.getArrayBytes(pending) + momentBytes);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Decimals;
+import dev.trivet.columnar.HeapFootprint;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
@@ -144,7 +145,7 @@ final class ExactSumAccumulator extends Accumulator {
 
   @Override
   public long getRetainedBytes() {
-    return (long) states.length * Long.BYTES + (long) carries.length * CARRY_BYTES;
+    return HeapFootprint.getArrayBytes(states) + (long) carries.length * CARRY_BYTES;
   }
 
   @Override

@@ -158,13 +158,19 @@ final class FinalAggregation implements BatchSink {
     }
   }
 
-  /** Groups take precedence over the buffers, which are dropped before the next input batch. */
+  /**
+   * Groups take precedence over the buffers, which are dropped before the next input batch. Those
+   * that still have rows stay charged until then.
+   */
   private boolean tryReserve(GroupStates groups, int rowCount) {
     if (groups.tryReserve(rowCount)) {
       return true;
     }
     mayBuffer = false;
-    bufferMemory.close();
+    if (buffers != null) {
+      buffers.releaseEmptyBuffers();
+      bufferMemory.resize(Math.min(bufferMemory.getBytes(), buffers.getRetainedBytes()));
+    }
     return groups.tryReserve(rowCount);
   }
 

@@ -6,6 +6,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.HeapFootprint;
 import dev.trivet.columnar.LongVectorBuilder;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
@@ -97,7 +98,7 @@ final class FloatMomentsAccumulator extends Accumulator {
 
   @Override
   public long getRetainedBytes() {
-    return (long) states.length * Double.BYTES;
+    return HeapFootprint.getArrayBytes(states.length, Double.BYTES);
   }
 
   private FloatMoments getState(int group) {

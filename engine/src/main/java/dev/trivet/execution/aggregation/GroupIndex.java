@@ -1,5 +1,6 @@
 package dev.trivet.execution.aggregation;
 
+import dev.trivet.columnar.HeapFootprint;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 
@@ -45,7 +46,7 @@ final class GroupIndex {
   }
 
   long getRetainedBytes() {
-    long bytes = (long) directSlots.length * Integer.BYTES;
+    long bytes = HeapFootprint.getArrayBytes(directSlots);
     for (SlotTable table : tables) {
       bytes += table.getRetainedBytes();
     }

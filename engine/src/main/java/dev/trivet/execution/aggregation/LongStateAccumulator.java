@@ -1,5 +1,6 @@
 package dev.trivet.execution.aggregation;
 
+import dev.trivet.columnar.HeapFootprint;
 import dev.trivet.columnar.LongVector;
 import java.util.Arrays;
 
@@ -49,7 +50,7 @@ abstract class LongStateAccumulator extends Accumulator {
 
   @Override
   public long getRetainedBytes() {
-    return (long) states.length * (Long.BYTES + 1);
+    return HeapFootprint.getArrayBytes(states) + HeapFootprint.getArrayBytes(states.length, 1);
   }
 
   final boolean hasValue(int group) {

@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Decimals;
+import dev.trivet.columnar.HeapFootprint;
 import java.math.BigDecimal;
 
 /** The sum of NUMERIC values. Each group's latest terms are summed in a long while they fit. */
@@ -38,7 +39,7 @@ final class NumericSumAccumulator extends PendingSumAccumulator<BigDecimal> {
 
   @Override
   public long getRetainedBytes() {
-    return super.getRetainedBytes() + (long) pending.length * Long.BYTES;
+    return super.getRetainedBytes() + HeapFootprint.getArrayBytes(pending);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static dev.trivet.execution.aggregation.GroupIndex.PARTITION_COUNT;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.RowPacker;
@@ -20,6 +21,7 @@ import java.util.function.ObjIntConsumer;
 final class PartitionBuffers {
   private final int batchRowCount;
   private final ObjIntConsumer<Batch> consumer;
+  private final List<DataType> packedTypes;
   private final RowPacker packer;
   private final RowUnpacker unpacker;
   private final BatchBuilder[] buffers = new BatchBuilder[PARTITION_COUNT];
@@ -33,8 +35,9 @@ final class PartitionBuffers {
     RowLayout layout = new RowLayout(fields);
     packer = new RowPacker(layout);
     unpacker = new RowUnpacker(layout);
-    Arrays.setAll(buffers, _ -> new BatchBuilder(layout.getPackedTypes()));
-    output = new BatchBuilder(layout.getPackedTypes());
+    packedTypes = layout.getPackedTypes();
+    Arrays.setAll(buffers, _ -> new BatchBuilder(packedTypes));
+    output = new BatchBuilder(packedTypes);
   }
 
   /** Buffers {@code batch}, whose rows have {@code tags}. */
@@ -58,6 +61,15 @@ final class PartitionBuffers {
           consumer.accept(unpacker.unpack(output.build()), partition);
         }
         buffer.clear();
+      }
+    }
+  }
+
+  /** Frees the capacity of the partitions that have no rows. The consumer may call it. */
+  void releaseEmptyBuffers() {
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      if (buffers[partition].getRowCount() == 0) {
+        buffers[partition] = new BatchBuilder(packedTypes);
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.trivet.execution.aggregation;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.HeapFootprint;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
 import java.util.ArrayList;
@@ -71,7 +72,7 @@ class ReducingAccumulator<T> extends Accumulator {
 
   @Override
   public long getRetainedBytes() {
-    return stateBytes + (long) states.size() * Integer.BYTES;
+    return stateBytes + HeapFootprint.getArrayBytes(states.size(), Integer.BYTES);
   }
 
   final void combine(int group, T addition) {

@@ -1,5 +1,6 @@
 package dev.trivet.execution.aggregation;
 
+import dev.trivet.columnar.HeapFootprint;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 
@@ -26,7 +27,7 @@ final class SlotTable {
   }
 
   long getRetainedBytes() {
-    return (long) slots.length * Long.BYTES;
+    return HeapFootprint.getArrayBytes(slots);
   }
 
   void clear() {

@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.HeapFootprint;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
@@ -128,7 +129,7 @@ final class SortingAggregator implements Aggregator {
 
   @Override
   public long getRetainedBytes() {
-    return counts.getRetainedBytes() + (long) inputBytes.length * Long.BYTES;
+    return counts.getRetainedBytes() + HeapFootprint.getArrayBytes(inputBytes);
   }
 
   @Override

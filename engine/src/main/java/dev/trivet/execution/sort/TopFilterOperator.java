@@ -4,9 +4,11 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.BatchSplitter;
+import dev.trivet.columnar.HeapFootprint;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
+import dev.trivet.execution.PreemptibleSort;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode.TopFilter;
 import java.util.Arrays;
@@ -42,8 +44,11 @@ public final class TopFilterOperator implements BatchSink {
     if (buffer.getRowCount() >= compactionRowCount) {
       compact();
     }
-    if (buffer.getRetainedBytes() > memory.getBytes()
-        && !memory.tryResize(buffer.getRetainedBytes())) {
+    // A compaction holds a copy of the buffer, and each row's rank.
+    long bytes =
+        2 * buffer.getRetainedBytes()
+            + HeapFootprint.getArrayBytes(buffer.getRowCount(), Long.BYTES);
+    if (bytes > memory.getBytes() && !memory.tryResize(bytes)) {
       flush();
     }
   }
@@ -88,7 +93,7 @@ public final class TopFilterOperator implements BatchSink {
     if (rows.rowCount() > node.limit()) {
       long[] ranks = new long[rows.rowCount()];
       Arrays.setAll(ranks, row -> getRank((LongVector) rows.getColumn(keyIndex), row));
-      Arrays.sort(ranks);
+      PreemptibleSort.sortLongs(ranks, 0, ranks.length);
       threshold = ranks[node.limit() - 1];
       buffer = createBuffer();
       appendLeadingRows(rows);

@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Field;
+import dev.trivet.columnar.HeapFootprint;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.aggregation.GroupTable;
@@ -59,8 +60,9 @@ final class RankedRows {
   long getRetainedBytes() {
     return table.getRetainedBytes()
         + buffer.getRetainedBytes()
-        + (long) rowGroups.length * Integer.BYTES
-        + (long) thresholdRows.length * (Integer.BYTES + Long.BYTES);
+        + HeapFootprint.getArrayBytes(rowGroups)
+        + HeapFootprint.getArrayBytes(thresholdRows)
+        + HeapFootprint.getArrayBytes(thresholdRows.length, Long.BYTES);
   }
 
   /** Returns each row's partition number, in an array that is valid until the next call. */

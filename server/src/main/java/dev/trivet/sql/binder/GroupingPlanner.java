@@ -41,8 +41,7 @@ final class GroupingPlanner {
   private final WrittenForms writtenForms;
   private final Map<Expression, Column> keyColumns = new LinkedHashMap<>();
 
-  GroupingPlanner(
-      PlanBuilder builder, Namespace namespace, BlockCalls calls, BindContext context) {
+  GroupingPlanner(PlanBuilder builder, Namespace namespace, BlockCalls calls, BindContext context) {
     this.matcher = context.getMatcher();
     this.writtenForms = context.getWrittenForms();
     this.builder = builder;
@@ -116,7 +115,10 @@ final class GroupingPlanner {
 
   /** A constant matches no key: a select item that is one has been isolated. */
   Expression rewrite(Expression expression) {
-    Column key = expression instanceof Constant || writtenForms.isGenerated(expression) ? null : findKeyColumn(expression);
+    Column key =
+        expression instanceof Constant || writtenForms.isGenerated(expression)
+            ? null
+            : findKeyColumn(expression);
     if (key != null) {
       return key;
     }

@@ -106,8 +106,7 @@ final class SelectBinder {
 
   /** Returns the function that rewrites an expression over the input to one over the groups. */
   private UnaryOperator<Expression> addGrouping(List<List<Expression>> sets) {
-    GroupingPlanner planner =
-        new GroupingPlanner(builder, source.namespace(), calls, context);
+    GroupingPlanner planner = new GroupingPlanner(builder, source.namespace(), calls, context);
     planner.addAggregate(sets, source.order());
     return planner::rewrite;
   }

@@ -65,7 +65,8 @@ final class WindowPlanner {
           Ordering ordering =
               new Ordering(
                   call.keys().partitionKeys().stream().map(columns).distinct().toList(),
-                  order, frame.tieKeyCount());
+                  order,
+                  frame.tieKeyCount());
           windows.computeIfAbsent(ordering, _ -> new ArrayList<>()).add(planned);
         });
     windows.forEach(
