@@ -16,6 +16,7 @@ import dev.trivet.node.NodeMessages.SetCaughtUp;
 import dev.trivet.node.NodeMessages.WorkerDescription;
 import dev.trivet.plan.Routing;
 import dev.trivet.storage.HistoryFile;
+import dev.trivet.storage.RoundFence;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,7 +51,11 @@ public final class MembershipAgent implements AutoCloseable {
 
   /** Starts sending heartbeats, so the worker's other services must be running. */
   public MembershipAgent(
-      Node node, RateService rateService, HistoryFile historyFile, ExchangeService exchanges) {
+      Node node,
+      RateService rateService,
+      HistoryFile historyFile,
+      RoundFence fence,
+      ExchangeService exchanges) {
     this.node = node;
     this.rateService = rateService;
     this.historyFile = historyFile;
@@ -72,7 +77,9 @@ public final class MembershipAgent implements AutoCloseable {
           exchanges.setWindowBudgetBytes(request.minWindowBudgetBytes());
           setAddresses(request);
         });
-    transport.registerAction(SetCaughtUp.class, this::setCaughtUp);
+    transport.registerAction(
+        SetCaughtUp.class,
+        request -> fence.runInRound(request.roundId(), () -> setCaughtUp(request)));
     transport.register(CalibrateWorker.class, this::calibrateWorker);
     transport.addDisconnectListener(this::acceptDisconnect);
     heartbeats.start();
@@ -165,10 +172,8 @@ public final class MembershipAgent implements AutoCloseable {
   }
 
   private void setCaughtUp(SetCaughtUp request) {
-    if (request.incarnation() == description.incarnation()) {
-      caughtUp = request.caughtUp();
-      triggerHeartbeats();
-    }
+    caughtUp = request.caughtUp();
+    triggerHeartbeats();
   }
 
   private synchronized NodeRates calibrateWorker(CalibrateWorker request) {

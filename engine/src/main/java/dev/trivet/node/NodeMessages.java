@@ -66,7 +66,7 @@ public final class NodeMessages {
       implements Request<Void> {}
 
   /** The catalog leader's verdict on whether a worker has every section that it should. */
-  public record SetCaughtUp(long incarnation, boolean caughtUp) implements Request<Void> {}
+  public record SetCaughtUp(long roundId, boolean caughtUp) implements Request<Void> {}
 
   /** Asks any coordinator to have all workers measure their rates again, at the same time. */
   public record MeasureRates() implements Request<Void> {}

@@ -25,6 +25,23 @@ record ChunkRun(List<RowGroupIndex> rowGroups, int startChunk, int endChunk) {
     return IntStream.range(startChunk, endChunk).map(this::getChunkLength).sum();
   }
 
+  /** Returns a run for each chunk. */
+  List<ChunkRun> splitChunks() {
+    return IntStream.range(startChunk, endChunk)
+        .mapToObj(chunk -> new ChunkRun(rowGroups, chunk, chunk + 1))
+        .toList();
+  }
+
+  /** Returns a slice for each block of the first chunk that has bytes. */
+  List<Slice> splitFirstChunk() {
+    RowGroupIndex rowGroup = getRowGroup(startChunk);
+    int column = getColumn(startChunk);
+    return IntStream.range(0, rowGroup.readChunk(column).blockChecksums().length)
+        .mapToObj(block -> new Slice(rowGroup, column, new int[] {block}))
+        .filter(slice -> slice.getLength() > 0)
+        .toList();
+  }
+
   /** Returns the run's ranges in the file of {@code section}. */
   List<ByteRange> listRanges(Section section) {
     List<ByteRange> ranges = new ArrayList<>();

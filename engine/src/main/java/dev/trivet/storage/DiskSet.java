@@ -7,8 +7,10 @@ import dev.trivet.io.Sizing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,18 @@ final class DiskSet {
       case IO_ERROR, DISK_FULL, UNDEFINED_FILE, DATA_CORRUPTED -> true;
       default -> false;
     };
+  }
+
+  /** Returns the result of {@code read}, or nothing if a disk failure ends it. */
+  static <T> Optional<T> tryRead(Supplier<T> read) {
+    try {
+      return Optional.of(read.get());
+    } catch (TrivetException e) {
+      if (!isDiskFailure(e)) {
+        throw e;
+      }
+      return Optional.empty();
+    }
   }
 
   /** Returns the size of a sequential request of a load, a copy or a scrub. */

@@ -2,36 +2,84 @@ package dev.trivet.storage;
 
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
+import dev.trivet.io.IoAccount;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds the data files on a worker's disks at startup, and deletes unfinished ones. */
+/**
+ * Finds and reads the data files that earlier processes left on a worker's disks. The order of the
+ * disks may differ from the last start, and a disk may become readable only later.
+ */
 final class FileRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(FileRecovery.class);
   private static final Pattern PART_NAME =
       Pattern.compile(
           "(-?\\d{1,19})-(\\d{1,18})-(\\d{1,4})of([1-9]\\d{0,3})(?:-([1-9]\\d{0,8}))?\\.data");
 
-  private FileRecovery() {}
+  private final List<Disk> disks;
 
-  /** Returns the files, oldest first. The order of {@code disks} may differ from the last start. */
-  static Collection<StripedFile> findFiles(List<Disk> disks) {
-    Map<Long, StripedFile> files = new TreeMap<>();
+  /** The file ids and disk roots whose failure has been logged. */
+  private final Set<Object> reportedSubjects = new HashSet<>();
+
+  FileRecovery(List<Disk> disks) {
+    this.disks = disks;
+  }
+
+  /** Must precede this process's first write. */
+  void deleteUnfinishedParts() {
     for (Disk disk : disks) {
-      try {
-        disk.list(StripedFile.DIRECTORY).forEach(name -> addPart(disk, name, files));
-      } catch (TrivetException e) {
-        LOG.error("disk {} is unreadable: {}", disk.getRoot(), e.getMessage());
+      for (String name : listNames(disk)) {
+        if (name.endsWith(StripedFileWriter.TEMPORARY_SUFFIX)) {
+          DiskSet.runCleanup(() -> disk.delete(StripedFile.DIRECTORY + "/" + name));
+        }
       }
     }
+  }
+
+  /** Returns the files, oldest first. */
+  Collection<StripedFile> findFiles() {
+    Map<Long, StripedFile> files = new TreeMap<>();
+    disks.forEach(disk -> listNames(disk).forEach(name -> addPart(disk, name, files)));
     return files.values();
+  }
+
+  /** Returns the sections of {@code file} that can be read now. */
+  SectionDirectory.Contents readContents(StripedFile file, IoAccount account) {
+    try {
+      SectionDirectory.Contents contents = new SectionDirectory(file, account).readContents();
+      if (!contents.isComplete() && reportedSubjects.add(file.fileId())) {
+        LOG.error("{} has a section whose index is unreadable", file.getPartName(0));
+      }
+      return contents;
+    } catch (TrivetException e) {
+      if (!DiskSet.isDiskFailure(e)) {
+        throw e;
+      }
+      if (reportedSubjects.add(file.fileId())) {
+        LOG.error("ignoring a file of load {}: {}", file.loadId(), e.getMessage());
+      }
+      return new SectionDirectory.Contents(List.of(), false);
+    }
+  }
+
+  private List<String> listNames(Disk disk) {
+    try {
+      return disk.list(StripedFile.DIRECTORY);
+    } catch (TrivetException e) {
+      if (reportedSubjects.add(disk.getRoot())) {
+        LOG.error("disk {} is unreadable: {}", disk.getRoot(), e.getMessage());
+      }
+      return List.of();
+    }
   }
 
   private static void addPart(Disk disk, String name, Map<Long, StripedFile> files) {
@@ -49,8 +97,6 @@ final class FileRecovery {
               fileId -> new StripedFile(loadId, fileId, partCount, stripeBytes, new HashMap<>()))
           .parts()
           .put(Integer.parseInt(matcher.group(3)), disk);
-    } else if (name.endsWith(StripedFileWriter.TEMPORARY_SUFFIX)) {
-      DiskSet.runCleanup(() -> disk.delete(StripedFile.DIRECTORY + "/" + name));
     }
   }
 }

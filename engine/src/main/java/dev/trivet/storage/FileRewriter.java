@@ -2,6 +2,7 @@ package dev.trivet.storage;
 
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
+import dev.trivet.storage.StorageMessages.DeleteSections;
 import dev.trivet.storage.StorageMessages.SectionSource;
 import java.util.List;
 import java.util.OptionalLong;
@@ -23,11 +24,13 @@ final class FileRewriter {
 
   private final SectionStore store;
   private final SectionCopier copier;
+  private final RoundFence fence;
   private final String nodeId;
   private final BlockingQueue<Long> loadIds = new LinkedBlockingQueue<>();
   private OptionalLong rewrittenLoadId = OptionalLong.empty(); // Guarded by this.
 
-  FileRewriter(SectionStore store, SectionCopier copier, String nodeId) {
+  FileRewriter(SectionStore store, SectionCopier copier, RoundFence fence, String nodeId) {
+    this.fence = fence;
     this.store = store;
     this.copier = copier;
     this.nodeId = nodeId;
@@ -37,7 +40,8 @@ final class FileRewriter {
    * Deletes sections, and schedules a check of their load's files. It first waits for a running
    * rewrite of the load, whose commit would bring the sections back.
    */
-  synchronized void deleteSections(long loadId, BucketSet buckets) {
+  synchronized void deleteSections(DeleteSections request) {
+    long loadId = request.loadId();
     try {
       while (rewrittenLoadId.equals(OptionalLong.of(loadId))) {
         wait();
@@ -45,7 +49,11 @@ final class FileRewriter {
     } catch (InterruptedException e) {
       throw Futures.restoreInterrupt(e);
     }
-    store.deleteSections(loadId, buckets::contains);
+    fence.runInRound(
+        request.roundId(),
+        () ->
+            store.deleteSections(
+                loadId, request.buckets()::contains, request.releasesRetainedFiles()));
     loadIds.add(loadId);
   }
 

@@ -3,19 +3,21 @@ package dev.trivet.storage;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
-import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds damage in sections that no scan reads, so that repair happens before the other replica is
  * needed. It verifies all checksums, in a quarter of the time of idle disks. Once a pass is
  * overdue, it also takes a hundredth of the time of busy ones. As soon as any read finds damage, it
- * also probes every file, idle or not, because a whole disk may have failed.
+ * also probes every file, idle or not, because a whole disk may have failed. It reads suspect
+ * sections and unreadable files again every few seconds, in at most a tenth of the time.
  */
 final class Scrubber {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
   private static final Duration MIN_IDLE_TIME = Duration.ofSeconds(20);
   private static final Duration PASS_INTERVAL = Duration.ofMinutes(15);
@@ -23,11 +25,14 @@ final class Scrubber {
   private static final Duration MIN_PAUSE = Duration.ofMillis(50);
   private static final int IDLE_PAUSE_TO_READ_RATIO = 3;
   private static final int BUSY_PAUSE_TO_READ_RATIO = 99;
+  private static final int RETRY_PAUSE_TO_READ_RATIO = 9;
 
   private final SectionStore store;
   private final List<Disk> disks;
   private final Clock clock;
   private final IoAccount account = BackgroundAccounts.createForMaintenance();
+  private final SectionVerifier verifier;
+  private long nextRetryNanos;
   private long foreignDiskBytes;
   private long lastActivityNanos;
   private long passStartNanos;
@@ -37,6 +42,8 @@ final class Scrubber {
     this.store = store;
     this.disks = disks;
     this.clock = clock;
+    verifier = new SectionVerifier(store, account);
+    nextRetryNanos = clock.getNanoTime();
     lastActivityNanos = clock.getNanoTime();
   }
 
@@ -57,36 +64,36 @@ final class Scrubber {
   void verifyAllSections() {
     passStartNanos = clock.getNanoTime();
     awaitTurn(0);
-    for (Section section : store.listIntactSections()) {
-      try {
-        ChunkRun.cutSection(section.index(), store.getRequestBytes())
-            .forEach(run -> verifyChunks(section, run));
-      } catch (TrivetException _) {
-        // The store has marked the section, unless it was deleted meanwhile.
-        Futures.checkInterrupted();
-      }
-    }
-  }
-
-  /** Marks all sections of each file that has a part which cannot be read. */
-  void probeFiles() {
-    store.listIntactSections().stream()
-        .collect(Collectors.groupingBy(Section::file))
+    SectionVerifier.groupByFile(store.listIntactSections())
         .forEach(
             (file, sections) -> {
-              try {
-                file.probeParts(account);
-              } catch (TrivetException e) {
-                PeerCalls.checkNotCanceled(e);
-                sections.forEach(section -> store.markCorrupt(section, e.getMessage()));
-              }
+              runPacedRead(() -> verifier.verifyIndexes(file, sections));
+              sections.forEach(section -> verifier.verifyChunks(section, this::runPacedRead));
             });
   }
 
-  /** Pauses in proportion to the read's time, which includes its wait behind queries. */
-  private void verifyChunks(Section section, ChunkRun run) {
+  void probeFiles() {
+    verifier.probeFiles();
+  }
+
+  /** Returns to the inventory what has failed a read but is intact. */
+  void retryFailedReads() {
     long startNanos = clock.getNanoTime();
-    store.readChunks(section, run, account);
+    verifier.verifySuspectSections();
+    try {
+      store.retryRecovery(account);
+    } catch (TrivetException e) {
+      PeerCalls.checkNotCanceled(e);
+      LOG.error("could not recover a data file: {}", e.getMessage());
+    }
+    long endNanos = clock.getNanoTime();
+    nextRetryNanos = endNanos + RETRY_PAUSE_TO_READ_RATIO * (endNanos - startNanos);
+  }
+
+  /** Pauses in proportion to the read's time, which includes its wait behind queries. */
+  private void runPacedRead(Runnable read) {
+    long startNanos = clock.getNanoTime();
+    read.run();
     unpausedReadNanos += clock.getNanoTime() - startNanos;
     Duration idlePause = Duration.ofNanos(unpausedReadNanos * IDLE_PAUSE_TO_READ_RATIO);
     if (idlePause.compareTo(MIN_PAUSE) >= 0) {
@@ -120,6 +127,9 @@ final class Scrubber {
       clock.sleep(left.compareTo(POLL_INTERVAL) < 0 ? left : POLL_INTERVAL);
       if (store.takeNewCorruption()) {
         probeFiles();
+      }
+      if (clock.getNanoTime() - nextRetryNanos >= 0) {
+        retryFailedReads();
       }
     }
   }

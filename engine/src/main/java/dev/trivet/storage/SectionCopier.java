@@ -1,5 +1,8 @@
 package dev.trivet.storage;
 
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
@@ -126,8 +129,33 @@ final class SectionCopier {
 
   private Fetch startFetch(Transfer transfer) {
     return new Fetch(
-        transfer,
-        Futures.supplyAsync(
-            () -> replicas.readChunks(transfer.section.location(), transfer.run, account)));
+        transfer, Futures.supplyAsync(() -> readChunks(transfer.section.location(), transfer.run)));
+  }
+
+  /**
+   * If no replica has all of {@code run} intact, takes each chunk or block from one that has it.
+   */
+  private byte[] readChunks(SectionLocation location, ChunkRun run) {
+    try {
+      return replicas.readChunks(location, run, account);
+    } catch (TrivetException e) {
+      if (e.getSqlState() != SqlState.DATA_CORRUPTED || location.nodeIds().size() == 1) {
+        throw e;
+      }
+    }
+    ByteOutput data = new ByteOutput();
+    if (run.endChunk() - run.startChunk() > 1) {
+      for (ChunkRun chunk : run.splitChunks()) {
+        data.writeBytes(readChunks(location, chunk), 0, chunk.getLength());
+      }
+    } else {
+      for (Slice block : run.splitFirstChunk()) {
+        data.writeBytes(
+            replicas.readSlices(location, List.of(block), account, () -> false),
+            0,
+            block.getLength());
+      }
+    }
+    return data.getData();
   }
 }

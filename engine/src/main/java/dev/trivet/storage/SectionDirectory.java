@@ -8,24 +8,36 @@ import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.io.IoAccount;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
 /**
  * The end of a data file: an entry for each section, a directory of the entries, and a trailer. An
  * entry has the section's index and the offset of each chunk. Entries are read one at a time, so
- * their total size has no limit.
+ * their total size has no limit. From version 3, the directory starts with the id of the load.
  *
  * <p>The trailer keeps its layout in every version: the directory's length, the format version, the
  * key hash version, a checksum of those three and the directory, and a magic number.
  */
 final class SectionDirectory {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   static final int TRAILER_BYTES = 5 * Integer.BYTES;
   static final int UNCHECKED_BYTES = 2 * Integer.BYTES;
   private static final int MAGIC = 0x54565254; // "TRVT"
 
   /** A damaged length must not size an allocation, so the checksum is verified in pieces. */
   private static final int CHECKSUM_PIECE_BYTES = 1 << 20;
+
+  /** The sections whose entries are intact, and whether those are all. */
+  record Contents(List<Section> sections, boolean isComplete) {}
+
+  private record Trailer(
+      long directoryStart, int directoryLength, int formatVersion, int hashVersion, int checksum) {}
+
+  private record Entry(int bucket, long start, int length, int checksum) {}
 
   private final StripedFile file;
   private final IoAccount account;
@@ -38,6 +50,7 @@ final class SectionDirectory {
   /** Appends the entries of {@code sections}, the directory and the trailer. */
   static void write(List<Section> sections, StripedFileWriter writer) {
     ByteOutput directory = new ByteOutput();
+    directory.writeSignedVarLong(writer.getFile().loadId());
     ByteOutput entry = new ByteOutput();
     for (Section section : sections) {
       entry.clear();
@@ -57,29 +70,77 @@ final class SectionDirectory {
   }
 
   /**
-   * Returns the sections of the file. Throws DATA_CORRUPTED if it is torn or damaged, and
-   * FEATURE_NOT_SUPPORTED if it is intact but has an unknown version.
+   * Reads the file's sections. Throws DATA_CORRUPTED if its directory is torn or damaged, and
+   * FEATURE_NOT_SUPPORTED if that is intact but has an unknown version.
    */
-  List<Section> readSections() {
+  Contents readContents() {
+    Trailer trailer = readTrailer();
+    if (trailer.formatVersion == 1) {
+      return new Contents(readDirectory(trailer, this::readVersion1Section), true);
+    }
+    List<Entry> entries = readDirectory(trailer, SectionDirectory::readEntry);
+    List<Section> sections =
+        entries.stream().flatMap(entry -> readSection(entry).stream()).toList();
+    return new Contents(sections, sections.size() == entries.size());
+  }
+
+  /** Returns the buckets that {@link #readContents} would find, without their indexes in memory. */
+  Set<Integer> findIntactBuckets() {
+    Trailer trailer = readTrailer();
+    if (trailer.formatVersion == 1) {
+      return Set.copyOf(readDirectory(trailer, input -> readVersion1Section(input).bucket()));
+    }
+    return readDirectory(trailer, SectionDirectory::readEntry).stream()
+        .filter(
+            entry ->
+                DiskSet.tryRead(() -> computeChecksum(entry.start, entry.start + entry.length))
+                    .equals(Optional.of(entry.checksum)))
+        .map(Entry::bucket)
+        .collect(Collectors.toSet());
+  }
+
+  /** Throws if a part of the file is missing or has another size, which displaces the trailer. */
+  void checkTrailer() {
+    var _ = readTrailer();
+  }
+
+  private Trailer readTrailer() {
     long size = file.readSize();
     checkIntact(size >= TRAILER_BYTES, "it is too short");
-    ByteInput trailer = new ByteInput(readBytes(size - TRAILER_BYTES, TRAILER_BYTES), 0);
-    int length = trailer.readInt();
-    int formatVersion = trailer.readInt();
-    int hashVersion = trailer.readInt();
-    int checksum = trailer.readInt();
+    ByteInput input = new ByteInput(readBytes(size - TRAILER_BYTES, TRAILER_BYTES), 0);
+    int length = input.readInt();
     long start = size - TRAILER_BYTES - length;
-    checkIntact(trailer.readInt() == MAGIC && length > 0 && start >= 0, "it has no valid trailer");
+    Trailer trailer = new Trailer(start, length, input.readInt(), input.readInt(), input.readInt());
+    checkIntact(input.readInt() == MAGIC && length > 0 && start >= 0, "it has no valid trailer");
+    return trailer;
+  }
+
+  private <T> List<T> readDirectory(Trailer trailer, Function<ByteInput, T> readElement) {
+    long start = trailer.directoryStart;
+    int length = trailer.directoryLength;
     checkIntact(
-        computeChecksum(start, size - UNCHECKED_BYTES) == checksum,
+        computeChecksum(start, start + length + TRAILER_BYTES - UNCHECKED_BYTES)
+            == trailer.checksum,
         "its directory has a wrong checksum");
-    checkVersions(formatVersion, hashVersion);
+    checkVersions(trailer.formatVersion, trailer.hashVersion);
     ByteInput directory = new ByteInput(readBytes(start, length), 0);
-    List<Section> sections = new ArrayList<>();
-    while (directory.getPosition() < length) {
-      sections.add(formatVersion == 1 ? readVersion1Section(directory) : readSection(directory));
+    if (trailer.formatVersion >= 3) {
+      long loadId = directory.readSignedVarLong();
+      checkIntact(loadId == file.loadId(), "it belongs to load " + loadId);
     }
-    return sections;
+    List<T> elements = new ArrayList<>();
+    while (directory.getPosition() < length) {
+      elements.add(readElement.apply(directory));
+    }
+    return elements;
+  }
+
+  private static Entry readEntry(ByteInput directory) {
+    return new Entry(
+        directory.readVarInt(),
+        directory.readVarLong(),
+        directory.readVarInt(),
+        directory.readInt());
   }
 
   private static void writeEntry(Section section, ByteOutput entry) {
@@ -95,15 +156,13 @@ final class SectionDirectory {
     }
   }
 
-  private Section readSection(ByteInput directory) {
-    int bucket = directory.readVarInt();
-    long start = directory.readVarLong();
-    int length = directory.readVarInt();
-    byte[] bytes = readBytes(start, length);
-    checkIntact(
-        Checksums.compute(bytes, 0, length) == directory.readInt(),
-        "the index of bucket " + bucket + " has a wrong checksum");
-    ByteInput entry = new ByteInput(bytes, 0);
+  private Optional<Section> readSection(Entry entry) {
+    return DiskSet.tryRead(() -> readBytes(entry.start, entry.length))
+        .filter(bytes -> Checksums.compute(bytes, 0, entry.length) == entry.checksum)
+        .map(bytes -> decodeSection(entry.bucket, new ByteInput(bytes, 0)));
+  }
+
+  private Section decodeSection(int bucket, ByteInput entry) {
     SectionIndex index = new SectionIndex(entry.readBytes(entry.readVarInt()));
     int columnCount = entry.readVarInt();
     long[][] chunkOffsets = new long[columnCount][entry.readVarInt()];

@@ -12,12 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The durable sections of one worker. A file is deleted with its last section. Of two sections for
  * the same load and bucket, the one in the newer file counts: it is the repair of the other.
+ *
+ * <p>A recovered file that is not wholly readable, or whose sections newer files all override, is
+ * <em>retained</em>: it may be a section's last intact copy, so only the leader can release it.
  */
 final class SectionStore {
   private static final Logger LOG = LoggerFactory.getLogger(SectionStore.class);
@@ -35,8 +38,29 @@ final class SectionStore {
   private static final class LoadFiles {
     final Map<Integer, Section> sections = new HashMap<>();
     final Set<Integer> corruptBuckets = new HashSet<>();
-    final List<StripedFile> files = new ArrayList<>();
+    final Map<Long, StripedFile> files = new HashMap<>();
+    final Set<Long> retainedFileIds = new HashSet<>();
     long indexBytes;
+
+    LoadInventory createInventory(long loadId) {
+      return new LoadInventory(
+          loadId,
+          BucketSet.of(streamIntactSections().mapToInt(Section::bucket)),
+          BucketSet.of(corruptBuckets.stream().mapToInt(Integer::intValue)),
+          !retainedFileIds.isEmpty(),
+          streamIntactSections().anyMatch(section -> section.index().isFromFormat1()));
+    }
+
+    void putSection(Section section) {
+      sections.put(section.bucket(), section);
+      corruptBuckets.remove(section.bucket());
+    }
+
+    Set<Long> findEmptyFileIds() {
+      Set<Long> fileIds = new HashSet<>(files.keySet());
+      sections.values().forEach(section -> fileIds.remove(section.file().fileId()));
+      return fileIds;
+    }
 
     Stream<Section> streamIntactSections() {
       return sections.values().stream()
@@ -53,13 +77,34 @@ final class SectionStore {
   private final AtomicLong lastFileId =
       new AtomicLong(Clock.getSystemClock().getEpochMillis() * 1000);
 
+  private final long lastRecoveredFileId;
+  private final FileRecovery recovery;
+
+  /** The files of earlier processes that were read completely, or released. */
+  private final Set<Long> settledFileIds = ConcurrentHashMap.newKeySet();
+
+  /** For each other file of an earlier process, the buckets that have been read from it. */
+  private final Map<Long, Set<Integer>> recoveredBuckets = new HashMap<>();
+
   /** Recovers the sections from the disks. */
   SectionStore(DiskSet disks, StorageMemory memory) {
     this.disks = disks;
     this.memory = memory;
-    for (StripedFile file : FileRecovery.findFiles(disks.getDisks())) {
+    recovery = new FileRecovery(disks.getDisks());
+    recovery.deleteUnfinishedParts();
+    for (StripedFile file : recovery.findFiles()) {
       lastFileId.accumulateAndGet(file.fileId(), Math::max);
-      recoverFile(file);
+      addRecoveredFile(file, recovery.readContents(file, new IoAccount()));
+    }
+    lastRecoveredFileId = lastFileId.get();
+  }
+
+  /** Adds the sections of earlier processes that have become readable since the start. */
+  void retryRecovery(IoAccount account) {
+    for (StripedFile file : recovery.findFiles()) {
+      if (file.fileId() <= lastRecoveredFileId && !settledFileIds.contains(file.fileId())) {
+        addRecoveredFile(file, recovery.readContents(file, account));
+      }
     }
   }
 
@@ -111,7 +156,7 @@ final class SectionStore {
     return hasNewCorruption.getAndSet(false);
   }
 
-  /** Removes a section from the inventory, unless it has been replaced or deleted meanwhile. */
+  /** Lists a section as suspect, unless it has been replaced or deleted meanwhile. */
   synchronized void markCorrupt(Section section, String reason) {
     LoadFiles load = loads.get(section.file().loadId());
     if (load != null
@@ -119,6 +164,16 @@ final class SectionStore {
         && load.corruptBuckets.add(section.bucket())) {
       hasNewCorruption.set(true);
       LOG.error("bucket {} of load {}: {}", section.bucket(), section.file().loadId(), reason);
+    }
+  }
+
+  /** Counts a section as intact again, unless it has been replaced or deleted meanwhile. */
+  synchronized void markIntact(Section section) {
+    LoadFiles load = loads.get(section.file().loadId());
+    if (load != null
+        && section.equals(load.sections.get(section.bucket()))
+        && load.corruptBuckets.remove(section.bucket())) {
+      LOG.info("bucket {} of load {} is intact", section.bucket(), section.file().loadId());
     }
   }
 
@@ -142,7 +197,9 @@ final class SectionStore {
             });
     List<StripedFile> unusedFiles;
     synchronized (this) {
-      unusedFiles = removeUnusedFiles(loadId, addFile(sections.getFirst().file(), sections));
+      LoadFiles load = addFile(sections.getFirst().file());
+      sections.forEach(load::putSection);
+      unusedFiles = removeUnusedFiles(loadId, load);
     }
     unusedFiles.forEach(StripedFile::delete);
   }
@@ -156,7 +213,7 @@ final class SectionStore {
         .toList();
   }
 
-  void deleteSections(long loadId, IntPredicate buckets) {
+  void deleteSections(long loadId, IntPredicate buckets, boolean releasesRetainedFiles) {
     List<StripedFile> unusedFiles;
     synchronized (this) {
       LoadFiles load = loads.get(loadId);
@@ -165,6 +222,11 @@ final class SectionStore {
       }
       load.sections.keySet().removeIf(buckets::test);
       load.corruptBuckets.removeIf(buckets::test);
+      if (releasesRetainedFiles) {
+        settledFileIds.addAll(load.retainedFileIds);
+        recoveredBuckets.keySet().removeAll(load.retainedFileIds);
+        load.retainedFileIds.clear();
+      }
       unusedFiles = removeUnusedFiles(loadId, load);
     }
     unusedFiles.forEach(StripedFile::delete);
@@ -179,49 +241,55 @@ final class SectionStore {
     return load == null ? List.of() : load.streamIntactSections().toList();
   }
 
+  synchronized List<Section> listSuspectSections() {
+    return loads.values().stream()
+        .flatMap(load -> load.corruptBuckets.stream().map(load.sections::get))
+        .toList();
+  }
+
   synchronized List<LoadInventory> listLoads() {
-    List<LoadInventory> inventory = new ArrayList<>();
-    loads.forEach(
-        (loadId, load) -> {
-          IntStream intactBuckets = load.streamIntactSections().mapToInt(Section::bucket);
-          boolean isFromFormat1 =
-              load.streamIntactSections().anyMatch(section -> section.index().isFromFormat1());
-          inventory.add(new LoadInventory(loadId, BucketSet.of(intactBuckets), isFromFormat1));
-        });
-    return inventory;
+    return loads.keySet().stream().map(this::describeLoad).toList();
   }
 
-  /** Keeps an unreadable file until its load changes, since its other disk may come back. */
-  private synchronized void recoverFile(StripedFile file) {
-    List<Section> sections = List.of();
-    try {
-      sections = new SectionDirectory(file, new IoAccount()).readSections();
-    } catch (TrivetException e) {
-      if (!DiskSet.isDiskFailure(e)) {
-        throw e;
+  synchronized LoadInventory describeLoad(long loadId) {
+    return loads.getOrDefault(loadId, new LoadFiles()).createInventory(loadId);
+  }
+
+  private synchronized void addRecoveredFile(StripedFile file, SectionDirectory.Contents contents) {
+    long fileId = file.fileId();
+    if (settledFileIds.contains(fileId)) {
+      return;
+    }
+    LoadFiles load = addFile(file);
+    // A section is added once, so that a later attempt does not undo its deletion.
+    Set<Integer> addedBuckets = recoveredBuckets.computeIfAbsent(fileId, _ -> new HashSet<>());
+    for (Section section : contents.sections()) {
+      Section other = load.sections.get(section.bucket());
+      if (addedBuckets.add(section.bucket()) && (other == null || other.file().fileId() < fileId)) {
+        load.putSection(section);
       }
-      LOG.error("ignoring a file of load {}: {}", file.loadId(), e.getMessage());
     }
-    addFile(file, sections);
+    if (contents.isComplete()) {
+      settledFileIds.add(fileId);
+      recoveredBuckets.remove(fileId);
+      load.retainedFileIds.remove(fileId);
+    } else {
+      load.retainedFileIds.add(fileId);
+    }
+    load.retainedFileIds.addAll(load.findEmptyFileIds());
+    updateMemory(load);
   }
 
-  private LoadFiles addFile(StripedFile file, List<Section> sections) {
+  private LoadFiles addFile(StripedFile file) {
     LoadFiles load = loads.computeIfAbsent(file.loadId(), _ -> new LoadFiles());
-    load.files.add(file);
-    for (Section section : sections) {
-      load.sections.put(section.bucket(), section);
-      load.corruptBuckets.remove(section.bucket());
-    }
-    updateMemory(load);
+    load.files.put(file.fileId(), file);
     return load;
   }
 
   private List<StripedFile> removeUnusedFiles(long loadId, LoadFiles load) {
-    Set<StripedFile> usedFiles =
-        load.sections.values().stream().map(Section::file).collect(Collectors.toSet());
-    List<StripedFile> unusedFiles =
-        load.files.stream().filter(file -> !usedFiles.contains(file)).toList();
-    load.files.removeAll(unusedFiles);
+    Set<Long> unusedIds = load.findEmptyFileIds();
+    unusedIds.removeAll(load.retainedFileIds);
+    List<StripedFile> unusedFiles = unusedIds.stream().map(load.files::remove).toList();
     updateMemory(load);
     if (load.files.isEmpty()) {
       loads.remove(loadId);

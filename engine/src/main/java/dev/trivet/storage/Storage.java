@@ -11,13 +11,16 @@ import dev.trivet.io.IoAccount;
 import dev.trivet.io.Reply;
 import dev.trivet.io.Sizing;
 import dev.trivet.io.Transport;
+import dev.trivet.storage.StorageMessages.BeginRound;
 import dev.trivet.storage.StorageMessages.CompactLoads;
+import dev.trivet.storage.StorageMessages.ConfirmLoad;
 import dev.trivet.storage.StorageMessages.CopySections;
 import dev.trivet.storage.StorageMessages.DeleteLoads;
 import dev.trivet.storage.StorageMessages.DeleteSections;
 import dev.trivet.storage.StorageMessages.DiscardStagedRows;
 import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StorageMessages.ListInventory;
+import dev.trivet.storage.StorageMessages.LoadInventory;
 import dev.trivet.storage.StorageMessages.RecordHistory;
 import dev.trivet.storage.StorageMessages.ReleaseForeignFiles;
 import dev.trivet.storage.StorageMessages.SealLoad;
@@ -31,6 +34,7 @@ import java.util.stream.Stream;
 /** A worker's table data: it serves scans and the requests of {@link StorageMessages}. */
 public final class Storage implements AutoCloseable {
   private final HistoryFile historyFile;
+  private final RoundFence fence = new RoundFence();
   private final SectionStore store;
   private final StagingArea staging;
   private final ScanResources scanResources;
@@ -72,18 +76,18 @@ public final class Storage implements AutoCloseable {
         new LoadCompactor(scanResources, staging, sealer, sizing, maintenanceAccount)::compact);
     SectionCopier copier =
         new SectionCopier(store, replicas, writeMemory, sizing, maintenanceAccount);
-    FileRewriter rewriter = new FileRewriter(store, copier, transport.getNodeId());
+    FileRewriter rewriter = new FileRewriter(store, copier, fence, transport.getNodeId());
     transport.register(CopySections.class, copier::copySections);
     transport.registerAction(
-        DeleteLoads.class, request -> request.loadIds().forEach(this::deleteLoad));
+        DeleteLoads.class,
+        request ->
+            fence.runInRound(request.roundId(), () -> request.loadIds().forEach(this::deleteLoad)));
     transport.registerAction(
         DiscardStagedRows.class, request -> request.loadIds().forEach(staging::closeLoad));
-    transport.registerAction(
-        DeleteSections.class,
-        request -> rewriter.deleteSections(request.loadId(), request.buckets()));
-    transport.register(
-        ListInventory.class,
-        _ -> new Inventory(store.listLoads(), staging.listLoadIds(), historyFile.getHistory()));
+    transport.registerAction(DeleteSections.class, rewriter::deleteSections);
+    transport.register(ListInventory.class, _ -> listInventory());
+    transport.register(BeginRound.class, this::beginRound);
+    transport.register(ConfirmLoad.class, this::confirmLoad);
     transport.registerAction(
         RecordHistory.class, request -> historyFile.addEntries(request.history()));
     transport.registerAction(ReleaseForeignFiles.class, this::releaseForeignFiles);
@@ -124,6 +128,10 @@ public final class Storage implements AutoCloseable {
         .toList();
   }
 
+  public RoundFence getRoundFence() {
+    return fence;
+  }
+
   public HistoryFile getHistoryFile() {
     return historyFile;
   }
@@ -146,6 +154,25 @@ public final class Storage implements AutoCloseable {
     return Reply.ofPayload(Reply.NO_PAYLOAD);
   }
 
+  private Inventory listInventory() {
+    return new Inventory(store.listLoads(), staging.listLoadIds(), historyFile.getHistory());
+  }
+
+  private Inventory beginRound(BeginRound request) {
+    fence.beginRound(request.roundId());
+    return listInventory();
+  }
+
+  private LoadInventory confirmLoad(ConfirmLoad request) {
+    LoadInventory inventory =
+        new SectionVerifier(store, BackgroundAccounts.createForLoads())
+            .confirmLoad(request.loadId());
+    if (request.roundId() != null) {
+      fence.checkRound(request.roundId());
+    }
+    return inventory;
+  }
+
   private void releaseForeignFiles(ReleaseForeignFiles request) {
     request.loadIds().forEach(this::deleteLoad);
     historyFile.replaceHistory(request.history());
@@ -153,7 +180,7 @@ public final class Storage implements AutoCloseable {
 
   private void deleteLoad(long loadId) {
     staging.closeLoad(loadId);
-    store.deleteSections(loadId, _ -> true);
+    store.deleteSections(loadId, _ -> true, true);
     scanResources.cache().removeLoad(loadId);
   }
 }

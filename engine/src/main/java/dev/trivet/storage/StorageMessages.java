@@ -2,6 +2,7 @@ package dev.trivet.storage;
 
 import dev.trivet.io.Request;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The requests by which coordinators manage a worker's sections, and their replies. */
 public final class StorageMessages {
@@ -64,13 +65,20 @@ public final class StorageMessages {
    * Discards the staged rows and all sections of loads that were aborted, dropped or compacted, and
    * refuses later rows for them. Idempotent.
    */
-  public record DeleteLoads(List<Long> loadIds) implements Request<Void> {}
+  public record DeleteLoads(long roundId, List<Long> loadIds) implements Request<Void> {}
 
   /** Discards the unsealed rows of loads that committed without this worker. Sections stay. */
   public record DiscardStagedRows(List<Long> loadIds) implements Request<Void> {}
 
-  /** Deletes a live load's sections in buckets that moved away. */
-  public record DeleteSections(long loadId, BucketSet buckets) implements Request<Void> {}
+  /**
+   * Deletes a live load's sections in buckets that moved away.
+   *
+   * @param releasesRetainedFiles whether every section of the load has two confirmed copies, so
+   *     that the files of {@link LoadInventory#hasRetainedFiles} are no longer needed
+   */
+  public record DeleteSections(
+      long roundId, long loadId, BucketSet buckets, boolean releasesRetainedFiles)
+      implements Request<Void> {}
 
   /** Durably adds committed entries to the worker's {@link HistoryFile}. */
   public record RecordHistory(CatalogHistory history) implements Request<Void> {}
@@ -84,9 +92,19 @@ public final class StorageMessages {
   /** Lists what the worker stores, without disk I/O. */
   public record ListInventory() implements Request<Inventory> {}
 
+  /** Like {@link ListInventory}, after the {@link RoundFence} has ended all other rounds. */
+  public record BeginRound(long roundId) implements Request<Inventory> {}
+
   /**
-   * A worker's sections. One that a read found corrupt or unreadable is left out, so the repair of
-   * missing sections also replaces it.
+   * Lists a load's sections after a test read of their files on each disk.
+   *
+   * @param roundId if not null, the request fails unless this is still the worker's round
+   */
+  public record ConfirmLoad(@Nullable Long roundId, long loadId)
+      implements Request<LoadInventory> {}
+
+  /**
+   * A worker's sections.
    *
    * @param stagedLoadIds the loads with rows that are not sealed yet
    * @param history the catalog entries that the worker knows of
@@ -95,9 +113,19 @@ public final class StorageMessages {
       List<LoadInventory> loads, List<Long> stagedLoadIds, CatalogHistory history) {}
 
   /**
-   * The buckets in which a worker has an intact section of one load; possibly none.
+   * What a worker stores of one load.
    *
+   * @param buckets those with an intact section; possibly none
+   * @param suspectBuckets those whose section has failed a read. Repair replaces it like a missing
+   *     one, and may use its other blocks.
+   * @param hasRetainedFiles whether a file is kept only because it may hold sections that the
+   *     worker cannot list
    * @param isFromFormat1 whether the load must be rewritten to be sorted as a whole
    */
-  public record LoadInventory(long loadId, BucketSet buckets, boolean isFromFormat1) {}
+  public record LoadInventory(
+      long loadId,
+      BucketSet buckets,
+      BucketSet suspectBuckets,
+      boolean hasRetainedFiles,
+      boolean isFromFormat1) {}
 }

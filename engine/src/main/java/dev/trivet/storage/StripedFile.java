@@ -38,6 +38,11 @@ record StripedFile(
         + ".data";
   }
 
+  /** Returns the part that has the byte at {@code offset}. */
+  int getPart(long offset) {
+    return (int) (offset / stripeBytes % partCount);
+  }
+
   long readSize() {
     return parts.entrySet().stream()
         .mapToLong(part -> part.getValue().getFileSize(getPartName(part.getKey())))
@@ -77,7 +82,7 @@ record StripedFile(
       while (offset < range.end()) {
         long stripe = offset / stripeBytes;
         int length = (int) (Math.min((stripe + 1) * stripeBytes, range.end()) - offset);
-        if (stripe % partCount == part) {
+        if (getPart(offset) == part) {
           long partOffset = stripe / partCount * stripeBytes + offset % stripeBytes;
           spans.add(new FileSpan(partOffset, resultOffset, length));
         }

@@ -66,7 +66,9 @@ public final class Worker implements AutoCloseable {
                 fragments.getTemporaryBytes(),
                 memoryPool.getUsedBytes() - cacheMemory.getBytes()));
     // Last, because the first heartbeat invites requests to every other service.
-    node.addService(new MembershipAgent(node, rates, storage.getHistoryFile(), exchanges));
+    node.addService(
+        new MembershipAgent(
+            node, rates, storage.getHistoryFile(), storage.getRoundFence(), exchanges));
   }
 
   /** Runs the worker that the TOML file {@code arguments[0]} configures. */

@@ -10,7 +10,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.trivet.columnar.Batch;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
+import dev.trivet.io.Request;
+import dev.trivet.io.Sizing;
+import dev.trivet.storage.StorageMessages.ConfirmLoad;
 import dev.trivet.storage.StorageMessages.CopySections;
+import dev.trivet.storage.StorageMessages.DeleteLoads;
 import dev.trivet.storage.StorageMessages.DeleteSections;
 import dev.trivet.storage.StorageMessages.SectionSource;
 import java.io.File;
@@ -19,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -101,7 +106,76 @@ class DiskFailureTest {
     copySections("a", "c", "b");
     cluster.stopNode("b");
     assertExactScan("a");
+    releaseRetainedFiles("a");
+    assertExactScan("a");
     assertThat(cluster.listFiles("a")).hasSize(2);
+  }
+
+  @Test
+  void aCopyKeepsTheRemainingPartOfAnUnreadableFile() throws IOException {
+    loadRows(10_000);
+    Path part = cluster.listFiles("a").getLast();
+    Path hiddenPart = Files.move(part, part.resolveSibling("unmounted"));
+    cluster.restartNode("a");
+    cluster.call("a", new CopySections(load.loadId(), List.of(new SectionSource(0, List.of("b")))));
+    cluster.deleteSections("a", load, 0);
+    cluster.stopNode("b");
+
+    Files.move(hiddenPart, part);
+    cluster.restartNode("a");
+    assertExactScan("a");
+  }
+
+  @Test
+  void aDamagedIndexCostsOnlyItsOwnSection() throws IOException {
+    loadRows(100);
+    Path path = cluster.listFiles("a").getFirst();
+    flipByte(path, (int) Files.size(path) - 100);
+    cluster.restartNode("a");
+    assertThat(listIntactBuckets("a")).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void aFileIsNotReadUnderTheNameOfAnotherLoad() throws IOException {
+    loadRows(10);
+    Path first = cluster.listFiles("a").getFirst();
+    loadRows(100);
+    Files.copy(first, cluster.listFiles("a").getFirst(), StandardCopyOption.REPLACE_EXISTING);
+    cluster.restartNode("a");
+    assertExactScan("a");
+  }
+
+  @Test
+  void aCopyCombinesTheIntactBlocksOfOneChunk() throws IOException {
+    loadRows(40_000);
+    Sizing sizing = new Sizing(1 << 20, 1);
+    for (String nodeId : List.of("a", "b")) {
+      DiskSet disks = new DiskSet(cluster.getNode(nodeId).disks(), sizing);
+      Section section =
+          new SectionStore(disks, new StorageMemory(sizing, _ -> true))
+              .findSection(load.loadId(), 0);
+      Slice page =
+          new Slice(
+              section.index().readRowGroups().getFirst(),
+              0,
+              new int[] {nodeId.equals("a") ? 1 : 2});
+      flipByte(nodeId, (int) page.getEnclosingRange(section).start());
+    }
+
+    copySections("c", "a", "b");
+    cluster.stopNode("a");
+    cluster.stopNode("b");
+    assertExactScan("c");
+  }
+
+  @Test
+  void aSupersededRoundDeletesAndConfirmsNothing() {
+    loadRows(100);
+    long supersededId = cluster.beginRound("a");
+    long roundId = cluster.beginRound("a");
+    assertRoundIsRefused(supersededId);
+    cluster.restartNode("a");
+    assertRoundIsRefused(roundId);
   }
 
   @Test
@@ -120,10 +194,10 @@ class DiskFailureTest {
   void aCopiedFileIsDeletedWithItsLastSection() throws IOException {
     loadRows(1000);
     copySections("c", "a");
-    cluster.call("c", new DeleteSections(load.loadId(), BucketSet.of(IntStream.of(0, 2))));
+    cluster.deleteSections("c", load, 0, 2);
     assertThat(listIntactBuckets("c")).containsExactly(1, 3);
     assertExactScan("c");
-    cluster.call("c", new DeleteSections(load.loadId(), BucketSet.of(IntStream.of(1, 3))));
+    cluster.deleteSections("c", load, 1, 3);
     assertThat(cluster.listFiles("c")).isEmpty();
   }
 
@@ -134,12 +208,12 @@ class DiskFailureTest {
     File original = cluster.listFiles("a").getFirst().toFile();
     List<Disk> disks = cluster.getNode("a").disks();
     disks.forEach(disk -> disk.getThrottle().setRate(original.length()));
-    cluster.call("a", new DeleteSections(load.loadId(), BucketSet.of(IntStream.of(0))));
+    cluster.deleteSections("a", load, 0);
     // The rewrite has read its sections before it writes a byte, and then waits for the disk.
     while (original.exists() && disks.stream().noneMatch(StorageCluster::hasUncommittedBytes)) {
       Clock.getSystemClock().sleep(Duration.ofMillis(1));
     }
-    cluster.call("a", new DeleteSections(load.loadId(), BucketSet.of(IntStream.of(1))));
+    cluster.deleteSections("a", load, 1);
     while (original.exists()) {
       Clock.getSystemClock().sleep(Duration.ofMillis(1));
     }
@@ -170,7 +244,7 @@ class DiskFailureTest {
         checksumPosition, Checksums.compute(bytes, directory, checksumPosition - directory));
     Files.write(path, bytes);
     assertThatThrownBy(() -> cluster.restartNode("a"))
-        .hasMessageContainingAll(path.getFileName().toString(), "has format version 3");
+        .hasMessageContainingAll(path.getFileName().toString(), "has format version 4");
   }
 
   /** Damages one replica anywhere, with a bias toward the directory and the trailer. */
@@ -200,6 +274,24 @@ class DiskFailureTest {
       default -> bytes[position] ^= (byte) (1 << random.nextInt(8));
     }
     return bytes;
+  }
+
+  private void assertRoundIsRefused(long roundId) {
+    List<Request<?>> requests =
+        List.of(
+            new DeleteSections(roundId, load.loadId(), load.buckets(), true),
+            new DeleteLoads(roundId, List.of(load.loadId())),
+            new ConfirmLoad(roundId, load.loadId()));
+    for (Request<?> request : requests) {
+      assertThatThrownBy(() -> cluster.call("a", request)).hasMessageContaining("has superseded");
+    }
+    assertThat(listIntactBuckets("a")).hasSize(4);
+  }
+
+  private void releaseRetainedFiles(String nodeId) {
+    BucketSet noBuckets = BucketSet.of(IntStream.empty());
+    cluster.call(
+        nodeId, new DeleteSections(cluster.beginRound(nodeId), load.loadId(), noBuckets, true));
   }
 
   private void loadRows(int rowCount) {

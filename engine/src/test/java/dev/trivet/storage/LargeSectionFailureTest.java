@@ -19,7 +19,6 @@ import dev.trivet.io.Request;
 import dev.trivet.io.Sizing;
 import dev.trivet.storage.StorageMessages.CompactLoads;
 import dev.trivet.storage.StorageMessages.CopySections;
-import dev.trivet.storage.StorageMessages.DeleteSections;
 import dev.trivet.storage.StorageMessages.SealLoad;
 import dev.trivet.storage.StorageMessages.SectionSource;
 import java.io.IOException;
@@ -32,7 +31,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -133,8 +131,8 @@ class LargeSectionFailureTest {
   void aScanSurvivesARewriteAndAFailedDisk() {
     List<BatchReader> readers = openScan("a", new CompletableFuture<>());
     // The second request waits if the rewrite of the first is running.
-    cluster.call("a", new DeleteSections(load.loadId(), BucketSet.of(IntStream.of(0))));
-    cluster.call("a", new DeleteSections(load.loadId(), BucketSet.of(IntStream.of(1))));
+    cluster.deleteSections("a", load, 0);
+    cluster.deleteSections("a", load, 1);
     assertExactScan("a");
     assertThat(hashScan(readers)).isEqualTo(expectedHash);
     assertThat(countIntactBuckets("a")).isEqualTo(2);

@@ -198,7 +198,8 @@ class LoadTest {
     LoadTarget staged = cluster.createTarget(LAYOUT);
     cluster.writeRows(staged, EventTable.createRows(0, 50_000));
     assertThat(cluster.listInventory("a").stagedLoadIds()).containsExactly(staged.loadId());
-    cluster.call("a", new DeleteLoads(List.of(sealed.loadId(), staged.loadId())));
+    cluster.call(
+        "a", new DeleteLoads(cluster.beginRound("a"), List.of(sealed.loadId(), staged.loadId())));
     assertThat(cluster.writeRows(staged, EventTable.createRows(0, 10)).failedNodes().get("a"))
         .contains("was sealed or aborted");
     assertThat(cluster.listFiles("a")).isEmpty();
@@ -231,7 +232,7 @@ class LoadTest {
           .isFalse();
       assertThat(node.reservedBytes()).hasValueLessThan(1 << 20);
 
-      cluster.call("a", new DeleteLoads(List.of(target.loadId())));
+      cluster.call("a", new DeleteLoads(cluster.beginRound("a"), List.of(target.loadId())));
 
       assertThat(node.reservedBytes()).hasValue(0);
     } finally {
@@ -286,7 +287,8 @@ class LoadTest {
             IntStream.of(1, 300, 9000)
                 .mapToObj(count -> cluster.loadRows(LAYOUT, EventTable.createRows(count, count)))
                 .toArray(StoredLoad[]::new));
-    cluster.call("b", new DeleteLoads(List.of(source.loads().get(1).loadId())));
+    cluster.call(
+        "b", new DeleteLoads(cluster.beginRound("b"), List.of(source.loads().get(1).loadId())));
     int[] buckets = IntStream.range(0, StorageCluster.BUCKET_COUNT).toArray();
     CompactLoads request = new CompactLoads(99, LAYOUT, source, buckets, buckets.length, 1e9);
     List<Integer> checksums = getChecksums(cluster.call("a", request));

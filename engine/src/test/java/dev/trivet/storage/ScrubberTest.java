@@ -7,6 +7,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.ManualClock;
 import dev.trivet.io.Sizing;
+import dev.trivet.storage.StorageMessages.LoadInventory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScrubberTest {
   private final ManualClock clock = new ManualClock();
@@ -31,10 +34,44 @@ class ScrubberTest {
       cluster.loadRows(EventTable.LAYOUT, EventTable.createRows(0, 20_000));
       files = cluster.listFiles("a");
       disks = cluster.getNode("a").disks();
-      Sizing sizing = new Sizing(1 << 20, 1);
-      store = new SectionStore(new DiskSet(disks, sizing), new StorageMemory(sizing, _ -> true));
-      scrubber = new Scrubber(store, disks, clock);
+      openStore();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30, 200})
+  void findsAFlippedByteInTheTrailerTheDirectoryOrAnIndex(int distanceFromEnd) throws IOException {
+    StripedFile file = store.listIntactSections().getFirst().file();
+    long offset = file.readSize() - distanceFromEnd;
+    int part = file.getPart(offset);
+    Path path = file.parts().get(part).getRoot().resolve(file.getPartName(part));
+    byte[] bytes = Files.readAllBytes(path);
+    bytes[bytes.length - distanceFromEnd] ^= 1;
+    Files.write(path, bytes);
+
+    runPass();
+
+    List<Integer> intactBuckets = store.listIntactSections().stream().map(Section::bucket).toList();
+    assertThat(intactBuckets).hasSizeLessThan(StorageCluster.BUCKET_COUNT);
+    openStore();
+    assertThat(store.listIntactSections()).map(Section::bucket).isEqualTo(intactBuckets);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sectionsCountAgainOnceTheirReadErrorHasEnded(boolean failsAtStart) throws IOException {
+    Path hiddenPart = Files.move(files.getLast(), files.getLast().resolveSibling("hidden"));
+    if (failsAtStart) {
+      openStore();
+    }
+    scrubber.probeFiles();
+    scrubber.retryFailedReads();
+    assertThat(store.listIntactSections()).isEmpty();
+
+    Files.move(hiddenPart, files.getLast());
+    scrubber.retryFailedReads();
+    assertThat(store.listIntactSections()).hasSize(StorageCluster.BUCKET_COUNT);
+    assertThat(store.listLoads()).noneMatch(LoadInventory::hasRetainedFiles);
   }
 
   @Test
@@ -67,6 +104,12 @@ class ScrubberTest {
     Files.delete(files.getLast());
     scrubber.probeFiles();
     assertThat(store.listIntactSections()).isEmpty();
+  }
+
+  private void openStore() {
+    Sizing sizing = new Sizing(1 << 20, 1);
+    store = new SectionStore(new DiskSet(disks, sizing), new StorageMemory(sizing, _ -> true));
+    scrubber = new Scrubber(store, disks, clock);
   }
 
   private void runPass() {

@@ -13,6 +13,8 @@ import dev.trivet.io.Sizing;
 import dev.trivet.io.TokenBucket;
 import dev.trivet.io.Transport;
 import dev.trivet.io.TransportConfig;
+import dev.trivet.storage.StorageMessages.BeginRound;
+import dev.trivet.storage.StorageMessages.DeleteSections;
 import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StorageMessages.ListInventory;
 import dev.trivet.storage.StorageMessages.SealLoad;
@@ -52,6 +54,7 @@ final class StorageCluster implements AutoCloseable {
   private final Map<String, Sizing> sizings;
   private final Map<String, Node> nodes = new HashMap<>();
   private long lastLoadId;
+  private long lastRoundId;
 
   StorageCluster(Path directory) {
     this(directory, Map.of());
@@ -216,6 +219,19 @@ final class StorageCluster implements AutoCloseable {
       }
     }
     return rows;
+  }
+
+  /** Begins a maintenance round on a node, and returns its id. */
+  long beginRound(String nodeId) {
+    call(nodeId, new BeginRound(++lastRoundId));
+    return lastRoundId;
+  }
+
+  void deleteSections(String nodeId, StoredLoad load, int... buckets) {
+    call(
+        nodeId,
+        new DeleteSections(
+            beginRound(nodeId), load.loadId(), BucketSet.of(IntStream.of(buckets)), false));
   }
 
   Inventory listInventory(String nodeId) {

@@ -17,6 +17,9 @@ import java.util.stream.Stream;
  * <p>Slow workers (those with fewer disks than the best) are paired first, each time with the least
  * loaded fast worker. Every fast worker thus gets the same number of slow partners, and can take an
  * equal part of their scan work.
+ *
+ * <p>With more than one host, a bucket's homes are always on different ones, even where that rules
+ * out an even spread.
  */
 final class HomeAssigner {
   private static final int BUCKETS_PER_WORKER = 8;
@@ -27,6 +30,7 @@ final class HomeAssigner {
   private final List<Node> nodes;
   private final int bucketCount;
   private final int maxDiskCount;
+  private final boolean hasSeveralHosts;
   private final int[][] homes;
   private final int[] replicaCounts;
   private final int[][] sharedCounts;
@@ -38,8 +42,13 @@ final class HomeAssigner {
     this.bucketCount = bucketCount;
     homes = new int[bucketCount][0];
     maxDiskCount = getMaxDiskCount(nodes);
+    hasSeveralHosts = hasSeveralHosts(nodes);
     replicaCounts = new int[nodes.size()];
     sharedCounts = new int[nodes.size()][nodes.size()];
+  }
+
+  static boolean hasSeveralHosts(List<Node> nodes) {
+    return nodes.stream().anyMatch(node -> !node.host().equals(nodes.getFirst().host()));
   }
 
   static int getMaxDiskCount(List<Node> nodes) {
@@ -82,25 +91,72 @@ final class HomeAssigner {
     for (int bucket = 0; bucket < bucketCount; bucket++) {
       if (homes[bucket].length < 2) {
         int first = homes[bucket].length == 0 ? chooseFirst() : homes[bucket][0];
-        setHomes(bucket, first, choosePartner(first));
+        setHomes(bucket, first, chooseBest(getPartnerOrder(first)));
         changedBuckets.set(bucket);
       }
     }
-    while (evensOut && getCountSpread() > 1) {
-      moveReplica(changedBuckets);
+    if (separateHosts(changedBuckets) || evensOut) {
+      balanceReplicas(changedBuckets);
     }
     return Stream.of(homes)
         .map(pair -> List.of(nodeIds.get(pair[0]), nodeIds.get(pair[1])))
         .toList();
   }
 
+  /** Moves one home of each bucket whose homes share a host, and returns whether there was one. */
+  private boolean separateHosts(BitSet changedBuckets) {
+    boolean hasMoved = false;
+    for (int bucket = 0; bucket < bucketCount; bucket++) {
+      int[] pair = homes[bucket];
+      if (!mayPair(pair[0], pair[1])) {
+        int kept = replicaCounts[pair[0]] <= replicaCounts[pair[1]] ? pair[0] : pair[1];
+        int partner =
+            chooseBest(
+                Comparator.<Integer, Boolean>comparing(node -> !mayPair(kept, node))
+                    .thenComparing(getPartnerOrder(kept)));
+        setHomes(bucket, kept, partner);
+        changedBuckets.set(bucket);
+        hasMoved = true;
+      }
+    }
+    return hasMoved;
+  }
+
+  private boolean mayPair(int first, int second) {
+    return hasSeveralHosts
+        ? !nodes.get(first).host().equals(nodes.get(second).host())
+        : first != second;
+  }
+
+  /** Moves replicas to the workers with the fewest, for as long as the hosts permit a move. */
+  private void balanceReplicas(BitSet changedBuckets) {
+    BitSet blockedNodes = new BitSet();
+    boolean hasMoved = false;
+    while (getCountSpread() > 1) {
+      int target =
+          chooseBest(
+              Comparator.<Integer, Boolean>comparing(blockedNodes::get)
+                  .thenComparingInt(node -> replicaCounts[node]));
+      if (blockedNodes.get(target)) {
+        if (!hasMoved) {
+          return;
+        }
+        blockedNodes.clear();
+        hasMoved = false;
+      } else if (moveReplica(target, changedBuckets)) {
+        hasMoved = true;
+      } else {
+        blockedNodes.set(target);
+      }
+    }
+  }
+
   /**
-   * Moves one replica to the worker with the fewest, from one with more than its share. It prefers
-   * a bucket whose other home stays, so that the bucket remains local to one worker during the
-   * move.
+   * Moves one replica to {@code target}, preferably from a worker with more than its share, or
+   * returns false. It prefers a bucket whose other home stays, so that the bucket remains local to
+   * one worker during the move.
    */
-  private void moveReplica(BitSet changedBuckets) {
-    int target = chooseBest(Comparator.comparingInt(node -> replicaCounts[node]));
+  private boolean moveReplica(int target, BitSet changedBuckets) {
     int keptCount = Math.max(2 * bucketCount / nodes.size(), replicaCounts[target] + 1);
     Move move =
         IntStream.range(0, 2 * bucketCount)
@@ -109,18 +165,25 @@ final class HomeAssigner {
                     new Move(slot / 2, homes[slot / 2][slot % 2], homes[slot / 2][1 - slot % 2]))
             .filter(
                 candidate ->
-                    replicaCounts[candidate.source] > keptCount && candidate.partner != target)
+                    replicaCounts[candidate.source] > replicaCounts[target] + 1
+                        && mayPair(target, candidate.partner))
             .min(
-                Comparator.<Move>comparingInt(
+                Comparator.<Move, Boolean>comparing(
+                        candidate -> replicaCounts[candidate.source] <= keptCount)
+                    .thenComparingInt(
                         candidate ->
                             getPairPenalty(
                                 nodes.get(target), nodes.get(candidate.partner), maxDiskCount))
                     .thenComparing(candidate -> changedBuckets.get(candidate.bucket))
                     .thenComparingInt(candidate -> -replicaCounts[candidate.source])
                     .thenComparingInt(candidate -> sharedCounts[target][candidate.partner]))
-            .orElseThrow();
+            .orElse(null);
+    if (move == null) {
+      return false;
+    }
     setHomes(move.bucket, move.partner, target);
     changedBuckets.set(move.bucket);
+    return true;
   }
 
   private int getCountSpread() {
@@ -151,15 +214,13 @@ final class HomeAssigner {
             .thenComparingInt(node -> replicaCounts[node]));
   }
 
-  private int choosePartner(int first) {
+  private Comparator<Integer> getPartnerOrder(int first) {
     int capacity = Math.ceilDiv(2 * bucketCount, nodes.size());
-    return chooseBest(
-        Comparator.<Integer, Boolean>comparing(node -> node == first)
-            .thenComparing(node -> replicaCounts[node] >= capacity)
-            .thenComparingInt(
-                node -> getPairPenalty(nodes.get(first), nodes.get(node), maxDiskCount))
-            .thenComparingInt(node -> replicaCounts[node])
-            .thenComparingInt(node -> sharedCounts[first][node]));
+    return Comparator.<Integer, Boolean>comparing(node -> node == first)
+        .thenComparing(node -> replicaCounts[node] >= capacity)
+        .thenComparingInt(node -> getPairPenalty(nodes.get(first), nodes.get(node), maxDiskCount))
+        .thenComparingInt(node -> replicaCounts[node])
+        .thenComparingInt(node -> sharedCounts[first][node]);
   }
 
   /** Returns the minimum node index. Ties are random, which keeps partner groups from closing. */

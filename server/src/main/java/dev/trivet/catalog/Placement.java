@@ -7,9 +7,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The workers that should store each bucket, the same for every table. Repair moves the replicas of
@@ -56,7 +59,12 @@ public record Placement(
   }
 
   public boolean isMember(String nodeId) {
-    return Collections.binarySearch(nodes, new Node(nodeId, "", 0), NODE_ORDER) >= 0;
+    return findIndex(nodeId) >= 0;
+  }
+
+  /** Returns whether both homes of a bucket are on one host, although there is another. */
+  public boolean hasHomesOnOneHost() {
+    return HomeAssigner.hasSeveralHosts(nodes) && homes.stream().anyMatch(this::isOnOneHost);
   }
 
   /** Returns whether a load has this bucket count, and its rows are on these replicas. */
@@ -113,7 +121,7 @@ public record Placement(
     List<String> sorted = nodeIds.stream().sorted().toList();
     List<List<String>> newReplicas = new ArrayList<>();
     for (int bucket = 0; bucket < homes.size(); bucket++) {
-      newReplicas.add(chooseReplicas(bucket, homes.get(bucket), nodeIds));
+      newReplicas.add(fillReplicas(bucket, homes.get(bucket), nodeIds));
     }
     return new Placement(epoch + 1, hashVersion, nodes, homes, sorted, List.copyOf(newReplicas));
   }
@@ -122,9 +130,43 @@ public record Placement(
    * Returns the members among {@code preferred} that are not {@code excluded}, filled up with
    * substitutes. The result is short if too few workers remain. Substitutes are chosen by
    * rendezvous hashing, so a lost worker's buckets spread over the cluster, and loads and repair
-   * agree on them.
+   * agree on them. A worker of another host displaces a preferred one that shares the first's.
    */
   public List<String> chooseReplicas(
+      int bucket, List<String> preferred, Collection<String> excluded) {
+    List<String> chosen = fillReplicas(bucket, preferred, excluded);
+    // The homes share a host only if the cluster has no other.
+    if (chosen.equals(homes.get(bucket)) || !isOnOneHost(chosen)) {
+      return chosen;
+    }
+    String firstId = chosen.getFirst();
+    String host = getHost(firstId);
+    Set<String> excludedWithHost = new HashSet<>(excluded);
+    nodes.stream()
+        .filter(node -> node.host.equals(host) && !node.nodeId.equals(firstId))
+        .forEach(node -> excludedWithHost.add(node.nodeId));
+    List<String> separated =
+        fillReplicas(
+            bucket,
+            Stream.concat(Stream.of(firstId), preferred.stream()).toList(),
+            excludedWithHost);
+    return separated.size() == chosen.size() ? separated : chosen;
+  }
+
+  private int findIndex(String nodeId) {
+    return Collections.binarySearch(nodes, new Node(nodeId, "", 0), NODE_ORDER);
+  }
+
+  private String getHost(String nodeId) {
+    return nodes.get(findIndex(nodeId)).host;
+  }
+
+  private boolean isOnOneHost(List<String> nodeIds) {
+    return nodeIds.size() > 1 && getHost(nodeIds.getFirst()).equals(getHost(nodeIds.getLast()));
+  }
+
+  /** Stored log entries are replayed through this, so its result must never change. */
+  private List<String> fillReplicas(
       int bucket, List<String> preferred, Collection<String> excluded) {
     List<String> chosen = new ArrayList<>(getReplicaCount());
     for (String nodeId : preferred) {

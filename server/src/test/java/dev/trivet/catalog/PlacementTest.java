@@ -55,6 +55,38 @@ class PlacementTest {
                     .isNotEqualTo(getIndex(homes.get(1)) % hostCount));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5, 7})
+  void noBucketDependsOnOneHostAtAnyWorkerCount(int hostCount) {
+    IntFunction<String> getHost = index -> "host" + index % hostCount;
+    Placement initial = Placement.create(createNodes(20, getHost));
+    for (int count :
+        IntStream.concat(IntStream.rangeClosed(hostCount, 40), IntStream.of(240)).toArray()) {
+      List<Node> nodes = createNodes(count, getHost);
+      for (Placement placement : List.of(Placement.create(nodes), initial.withNodes(nodes))) {
+        assertThat(placement.replicas())
+            .as("%d workers in epoch %d", count, placement.epoch())
+            .noneMatch(ids -> getIndex(ids.get(0)) % hostCount == getIndex(ids.get(1)) % hostCount);
+        if (2 * Math.ceilDiv(count, hostCount) <= count) {
+          int evenCount = 2 * placement.getBucketCount() / count;
+          assertThat(getPartners(placement.homes()).values())
+              .hasSize(count)
+              .allSatisfy(
+                  partners -> assertThat(partners).hasSizeBetween(evenCount - 1, evenCount + 1));
+        }
+      }
+    }
+  }
+
+  @Test
+  void aWorkerOfAnotherHostDisplacesAPreferredOne() {
+    Placement placement = Placement.create(createNodes(4, index -> "host" + index % 2));
+    assertThat(placement.chooseReplicas(0, List.of("0", "1", "2"), Set.of("1")))
+        .containsExactly("0", "3");
+    assertThat(placement.chooseReplicas(0, List.of("0", "1", "2"), Set.of("1", "3")))
+        .containsExactly("0", "2");
+  }
+
   @Test
   void registrationOrderDoesNotMatter() {
     assertThat(Placement.create(SILTMARK.nodes().reversed())).isEqualTo(SILTMARK);

@@ -3,6 +3,7 @@ package dev.trivet.coordinator.maintenance;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.BucketSet;
 import dev.trivet.storage.CatalogHistory;
@@ -23,28 +24,47 @@ import java.util.stream.IntStream;
  *
  * @param loadsByNode by node id and then by load id; an unsealed load has no buckets
  * @param replies by node id
+ * @param damagedLoads by load id and then by node id, those with suspect sections or retained files
  */
 record ClusterInventory(
-    Map<String, Map<Long, BucketSet>> loadsByNode, Map<String, Inventory> replies) {
+    Map<String, Map<Long, BucketSet>> loadsByNode,
+    Map<String, Inventory> replies,
+    Map<Long, Map<String, LoadInventory>> damagedLoads) {
   private static final BucketSet NO_BUCKETS = BucketSet.of(IntStream.empty());
 
   static ClusterInventory fetch(
       Transport transport, Membership membership, List<WorkerStatus> workers) {
-    Map<String, ListInventory> requests =
-        workers.stream()
-            .collect(Collectors.toMap(WorkerStatus::getNodeId, _ -> new ListInventory()));
+    return fetch(transport, membership, workers, new ListInventory());
+  }
+
+  static ClusterInventory fetch(
+      Transport transport,
+      Membership membership,
+      List<WorkerStatus> workers,
+      Request<Inventory> request) {
+    Map<String, Request<Inventory>> requests =
+        workers.stream().collect(Collectors.toMap(WorkerStatus::getNodeId, _ -> request));
     Map<String, Map<Long, BucketSet>> loadsByNode = new TreeMap<>();
     Map<String, Inventory> replies =
         WorkerReplies.callWorkers(transport, membership, requests).responses();
     replies.forEach((nodeId, inventory) -> loadsByNode.put(nodeId, indexLoads(inventory)));
-    return new ClusterInventory(loadsByNode, replies);
+    Map<Long, Map<String, LoadInventory>> damagedLoads = new HashMap<>();
+    replies.forEach(
+        (nodeId, inventory) -> {
+          for (LoadInventory load : inventory.loads()) {
+            if (load.hasRetainedFiles() || load.suspectBuckets().size() > 0) {
+              damagedLoads.computeIfAbsent(load.loadId(), _ -> new TreeMap<>()).put(nodeId, load);
+            }
+          }
+        });
+    return new ClusterInventory(loadsByNode, replies, damagedLoads);
   }
 
   /** Returns this inventory without the sections of {@code nodeIds}. */
   ClusterInventory excludeSections(List<String> nodeIds) {
     Map<String, Map<Long, BucketSet>> remaining = new TreeMap<>(loadsByNode);
     nodeIds.forEach(remaining::remove);
-    return new ClusterInventory(remaining, replies);
+    return new ClusterInventory(remaining, replies, damagedLoads);
   }
 
   Set<String> getNodeIds() {
@@ -53,6 +73,19 @@ record ClusterInventory(
 
   BucketSet getBuckets(String nodeId, long loadId) {
     return loadsByNode.getOrDefault(nodeId, Map.of()).getOrDefault(loadId, NO_BUCKETS);
+  }
+
+  /** Returns the replies of the workers that have suspect sections or retained files of a load. */
+  Map<String, LoadInventory> getDamagedCopies(long loadId) {
+    return damagedLoads.getOrDefault(loadId, Map.of());
+  }
+
+  /** Returns the workers whose copy of a section has failed a read. */
+  List<String> getSuspectHolders(long loadId, int bucket) {
+    return getDamagedCopies(loadId).entrySet().stream()
+        .filter(copy -> copy.getValue().suspectBuckets().contains(bucket))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns the workers that store each of the load's sections, by bucket. */

@@ -7,26 +7,21 @@ import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.SnapshotLeases.LeasedLoad;
 import dev.trivet.catalog.SnapshotLeases.Summary;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.coordinator.membership.Membership;
-import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeConfig;
-import dev.trivet.storage.BucketSet;
-import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StorageMessages.DeleteLoads;
-import dev.trivet.storage.StorageMessages.DeleteSections;
 import dev.trivet.storage.StorageMessages.DiscardStagedRows;
 import dev.trivet.storage.StoredLoad;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,37 +36,56 @@ final class Collector {
   /** Asks a coordinator about its snapshots before {@code version}, and about its running loads. */
   record GetActivity(long version, List<Long> runningLoadIds) implements Request<Activity> {}
 
-  record Activity(Summary leases, List<Long> abandonedLoadIds) {}
+  record Activity(Summary leases, List<Long> abandonedLoadIds, PinnedLoads pinnedLoads) {}
 
   private final Node node;
   private final Transport transport;
   private final Catalog catalog;
-  private final Membership membership;
-  private final Map<String, Long> silentSinceNanos = new HashMap<>();
+  private final Duration pollTimeout;
+  private final SilenceTimer silences;
 
   /** By load id, a version since which repair has not touched the load. */
   private final Map<Long, Long> settledVersions = new HashMap<>();
 
   private @Nullable CatalogState pendingHorizon;
 
-  Collector(Node node, Catalog catalog, Membership membership) {
+  Collector(Node node, Catalog catalog) {
     this.node = node;
     this.catalog = catalog;
-    this.membership = membership;
     transport = node.getTransport();
+    NodeConfig.Timing timing = node.getConfig().timing();
+    pollTimeout = timing.failureTimeout().dividedBy(3);
+    silences =
+        new SilenceTimer(
+            node.getClock()::getNanoTime,
+            timing.maintenanceInterval().plus(pollTimeout.multipliedBy(2)),
+            timing.leaseTimeout());
+  }
+
+  void abortLoads(Activity activity) {
+    if (!activity.abandonedLoadIds.isEmpty()) {
+      catalog.commitChanges(List.of(new Change.AbortLoads(activity.abandonedLoadIds)));
+    }
   }
 
   /**
    * Returns whether the workers hold nothing that {@code current} has given up.
    *
+   * @param activity from {@link #pollCoordinators} for {@code current}
    * @param repairingIds the loads whose replicas repair may have moved since {@code current}
    */
-  boolean collectGarbage(CatalogState current, ClusterInventory inventory, Set<Long> repairingIds) {
+  boolean collectGarbage(
+      MaintenanceRound round,
+      CatalogState current,
+      Activity activity,
+      ClusterInventory inventory,
+      Set<Long> repairingIds) {
+
     Set<Long> loadIds = current.getStoredLoads().keySet();
     loadIds.forEach(loadId -> settledVersions.putIfAbsent(loadId, current.version()));
     settledVersions.keySet().removeIf(id -> repairingIds.contains(id) || !loadIds.contains(id));
-    discardStagedRows(current, inventory);
-    Summary leases = pollCoordinators(current);
+    discardStagedRows(round, current, inventory);
+    Summary leases = activity.leases;
     CatalogState horizon =
         leases.oldestUnlistedVersion() >= current.version() || pendingHorizon == null
             ? current
@@ -83,8 +97,8 @@ final class Collector {
     }
     pendingHorizon = null;
     Set<Long> leasedIds = findOutdatedLoads(leases, horizon);
-    deleteLoads(horizon, inventory, leasedIds);
-    deleteSurplusSections(horizon, current, inventory, leasedIds);
+    deleteLoads(round, horizon, inventory, leasedIds);
+    deleteSurplusSections(round, horizon, current, inventory, leasedIds);
     return horizon.version() == current.version() && leasedIds.isEmpty();
   }
 
@@ -101,8 +115,9 @@ final class Collector {
     return loadIds;
   }
 
-  /** Aborts abandoned loads, and returns the leases of all coordinators. */
-  private Summary pollCoordinators(CatalogState current) {
+  /** Returns the combined activity of all coordinators. */
+  Activity pollCoordinators(CatalogState current) {
+    PinnedLoads pinned = PinnedLoads.createEmpty();
     NodeConfig config = node.getConfig();
     Summary leases = Summary.NONE;
     List<Long> abandonedIds = new ArrayList<>();
@@ -116,33 +131,28 @@ final class Collector {
           fetchActivity(coordinatorId, new GetActivity(current.version(), runningIds));
       leases = leases.merge(activity.leases);
       abandonedIds.addAll(activity.abandonedLoadIds);
+      pinned.addAll(activity.pinnedLoads);
     }
-    if (!abandonedIds.isEmpty()) {
-      catalog.commitChanges(List.of(new Change.AbortLoads(abandonedIds)));
-    }
-    return leases;
+    return new Activity(leases, abandonedIds, pinned);
   }
 
   /** A silent coordinator may hold any lease until the lease timeout, and none after it. */
   private Activity fetchActivity(String coordinatorId, GetActivity request) {
-    NodeConfig.Timing timing = node.getConfig().timing();
-    CompletableFuture<Activity> reply = transport.call(coordinatorId, request);
     try {
-      Activity activity = Futures.await(reply, timing.failureTimeout().dividedBy(3));
-      silentSinceNanos.remove(coordinatorId);
+      Activity activity = Futures.await(transport.call(coordinatorId, request), pollTimeout);
+      silences.recordReply(coordinatorId);
       return activity;
     } catch (TrivetException _) {
       Futures.checkInterrupted();
-      long nowNanos = node.getClock().getNanoTime();
-      long silentNanos = nowNanos - silentSinceNanos.computeIfAbsent(coordinatorId, _ -> nowNanos);
-      return silentNanos < timing.leaseTimeout().toNanos()
-          ? new Activity(Summary.UNKNOWN, List.of())
-          : new Activity(Summary.NONE, request.runningLoadIds);
+      return silences.recordFailure(coordinatorId)
+          ? new Activity(Summary.NONE, request.runningLoadIds, PinnedLoads.createEmpty())
+          : new Activity(Summary.UNKNOWN, List.of(), PinnedLoads.createEmpty());
     }
   }
 
   /** No snapshot reads unsealed rows, so those of a load that has ended need no horizon. */
-  private void discardStagedRows(CatalogState current, ClusterInventory inventory) {
+  private static void discardStagedRows(
+      MaintenanceRound round, CatalogState current, ClusterInventory inventory) {
     Map<String, DiscardStagedRows> requests = new HashMap<>();
     inventory
         .replies()
@@ -154,14 +164,18 @@ final class Collector {
                 requests.put(nodeId, new DiscardStagedRows(endedIds));
               }
             });
-    WorkerReplies.callWorkers(transport, membership, requests);
+    round.callWorkers(requests);
   }
 
   private static boolean hasEnded(CatalogState state, long loadId) {
     return state.history().containsEntry(loadId) && !state.runningLoads().containsKey(loadId);
   }
 
-  private void deleteLoads(CatalogState horizon, ClusterInventory inventory, Set<Long> leasedIds) {
+  private static void deleteLoads(
+      MaintenanceRound round,
+      CatalogState horizon,
+      ClusterInventory inventory,
+      Set<Long> leasedIds) {
     Map<Long, StoredLoad> liveLoads = horizon.getStoredLoads();
     Map<String, DeleteLoads> requests = new HashMap<>();
     inventory
@@ -174,46 +188,26 @@ final class Collector {
                       .filter(id -> !leasedIds.contains(id))
                       .toList();
               if (!deadIds.isEmpty()) {
-                requests.put(nodeId, new DeleteLoads(deadIds));
+                requests.put(nodeId, new DeleteLoads(round.id(), deadIds));
               }
             });
-    WorkerReplies.callWorkers(transport, membership, requests);
+    round.callWorkers(requests);
   }
 
-  /** Deletes a third copy only while both recorded copies are known to be intact. */
   private void deleteSurplusSections(
-      CatalogState horizon, CatalogState current, ClusterInventory inventory, Set<Long> leasedIds) {
+      MaintenanceRound round,
+      CatalogState horizon,
+      CatalogState current,
+      ClusterInventory inventory,
+      Set<Long> leasedIds) {
     Map<Long, StoredLoad> currentLoads = current.getStoredLoads();
     for (StoredLoad load : horizon.getStoredLoads().values()) {
       // A load may have moved away and back since the horizon, and a snapshot may lie in between.
       if (load.equals(currentLoads.get(load.loadId()))
           && !leasedIds.contains(load.loadId())
           && settledVersions.getOrDefault(load.loadId(), Long.MAX_VALUE) <= horizon.version()) {
-        Map<String, DeleteSections> requests = new HashMap<>();
-        for (String nodeId : inventory.getNodeIds()) {
-          BucketSet surplus = findSurplus(nodeId, load, current, inventory);
-          if (surplus.stream().findAny().isPresent()) {
-            requests.put(nodeId, new DeleteSections(load.loadId(), surplus));
-          }
-        }
-        WorkerReplies.callWorkers(transport, membership, requests);
+        new SurplusCopies(load, current.getReplicaMap(load), inventory).deleteCopies(round);
       }
     }
-  }
-
-  private static BucketSet findSurplus(
-      String nodeId, StoredLoad load, CatalogState current, ClusterInventory inventory) {
-    ReplicaMap map = current.getReplicaMap(load);
-    return BucketSet.of(
-        inventory.getBuckets(nodeId, load.loadId()).stream()
-            .filter(
-                bucket ->
-                    map.getReplicas(bucket).stream()
-                        .allMatch(
-                            replica ->
-                                !replica.equals(nodeId)
-                                    && inventory
-                                        .getBuckets(replica, load.loadId())
-                                        .contains(bucket))));
   }
 }

@@ -148,7 +148,7 @@ record LoadMerger(
 
     /** Returns true, or throws. */
     boolean commit(StoredColumns columns, List<Precondition> preconditions) {
-      replicas.restoreCopies(placement);
+      replicas.confirmCopies(placement);
       StoredLoad merged = replicas.getStoredLoad().withColumns(columns);
       List<Long> sourceIds = source.loads().stream().map(StoredLoad::loadId).toList();
       long version =

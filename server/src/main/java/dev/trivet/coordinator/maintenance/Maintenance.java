@@ -18,10 +18,12 @@ import dev.trivet.node.NodeState;
 import dev.trivet.node.PeriodicTask;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.StorageMessages.RecordHistory;
+import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +78,9 @@ public final class Maintenance implements AutoCloseable {
             request ->
                 new Activity(
                     catalog.getLeases().summarizeBefore(request.version()),
-                    transactions.findAbandonedLoads(request.runningLoadIds())));
+                    transactions.findAbandonedLoads(request.runningLoadIds()),
+                    PinnedLoads.collectLocal(
+                        catalog.getLeases(), transactions, request.version())));
     for (CompactionTier tier : CompactionTier.values()) {
       Compactor compactor =
           new Compactor(
@@ -177,12 +181,21 @@ public final class Maintenance implements AutoCloseable {
     var _ = node.getTransport().callAll(nodeIds, new RecordHistory(state.history()));
   }
 
+  private static boolean hasMovedReplicas(CatalogState earlier, CatalogState later) {
+    Map<Long, StoredLoad> laterLoads = later.getStoredLoads();
+    return !Objects.equals(earlier.placement(), later.placement())
+        || earlier.getStoredLoads().values().stream()
+            .anyMatch(
+                load ->
+                    laterLoads.getOrDefault(load.loadId(), load).replicaMapId()
+                        != load.replicaMapId());
+  }
+
   /** The timers of one term of leadership. A later term starts them again. */
   private final class Leadership {
     private final Repairer repairer =
-        new Repairer(
-            catalog, membership, node.getTransport(), node.getClock(), node.getConfig().timing());
-    private final Collector collector = new Collector(node, catalog, membership);
+        new Repairer(catalog, node.getClock(), node.getConfig().timing());
+    private final Collector collector = new Collector(node, catalog);
     private final ForeignFiles foreignFiles =
         new ForeignFiles(catalog, membership, node.getTransport());
     private @Nullable Inputs settledInputs;
@@ -199,7 +212,9 @@ public final class Maintenance implements AutoCloseable {
         // Any entry gives a catalog of an older format its cluster id.
         catalog.commitChanges(List.of());
       }
-      repairer.updatePlacement(placement, workers);
+      if (!repairer.separateHosts(placement, workers)) {
+        repairer.updatePlacement(placement, workers);
+      }
       Inputs inputs =
           new Inputs(
               catalog.getLocalState().version(),
@@ -213,21 +228,36 @@ public final class Maintenance implements AutoCloseable {
       }
     }
 
-    /** The inventory follows the snapshot, so it shows every committed section that is intact. */
+    /**
+     * The inventory follows the snapshot and the poll, so it shows every intact section of their
+     * loads.
+     */
     private boolean reconcileWorkers(List<WorkerStatus> workers) {
       try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
-        ClusterInventory inventory = fetchInventory(workers);
+        Activity activity = collector.pollCoordinators(snapshot.getState());
+        MaintenanceRound round = new MaintenanceRound(node.getTransport(), membership);
+        ClusterInventory inventory = round.fetchInventory(workers);
         CatalogState checked = foreignFiles.recordWorkers(inventory);
-        Set<Long> repairingIds = repairer.repairLoads(snapshot, inventory, workers);
+        // The workers' fences cover a pause after the inventory, and this covers one before it.
+        if (!catalog.isLeader() || hasMovedReplicas(snapshot.getState(), checked)) {
+          return false;
+        }
+        Repairer.PlannedRepairs repairs =
+            repairer.planRepairs(round, snapshot, activity.pinnedLoads(), inventory, workers);
         if (checked.isBehind()) {
+          repairer.runRepairs(round, repairs);
           return false;
         }
         distributeHistory(checked, inventory);
+        collector.abortLoads(activity);
+        repairer.runRepairs(round, repairs);
         boolean isCollected =
             collector.collectGarbage(
+                round,
                 snapshot.getState(),
+                activity,
                 inventory.excludeSections(checked.foreignNodeIds()),
-                repairingIds);
+                repairs.loadIds());
         // Also during repair: a merge goes straight to the homes, and replaces many small copies.
         // With two workers away, a source may be unreadable.
         if (snapshot.getPlacement().replicas().stream()
@@ -239,7 +269,7 @@ public final class Maintenance implements AutoCloseable {
           format1LoadIds = inventory.findFormat1Loads();
           compactions.forEach(PeriodicTask::trigger);
         }
-        return repairingIds.isEmpty()
+        return repairs.loadIds().isEmpty()
             && isCollected
             && checked.foreignNodeIds().isEmpty()
             && inventory.getNodeIds().size() == workers.size();

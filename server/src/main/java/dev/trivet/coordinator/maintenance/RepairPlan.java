@@ -3,8 +3,6 @@ package dev.trivet.coordinator.maintenance;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.ReplicaMaps;
 import dev.trivet.storage.ReplicaMap;
-import dev.trivet.storage.StorageMessages.CopySections;
-import dev.trivet.storage.StorageMessages.SectionSource;
 import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -26,7 +25,8 @@ final class RepairPlan {
   private final Placement placement;
   private final List<List<String>> currentReplicas;
   private final Map<Integer, List<String>> movedReplicas = new TreeMap<>();
-  private final Map<String, CopySections> copies = new TreeMap<>();
+  private final ClusterInventory inventory;
+  private final CopyPlan copies;
   private final Set<String> laggingNodeIds = new HashSet<>();
   private boolean hasDeferredMoves;
 
@@ -41,6 +41,8 @@ final class RepairPlan {
     this.load = load;
     this.replicaMap = replicaMap;
     this.throttle = throttle;
+    this.inventory = inventory;
+    copies = new CopyPlan(load.loadId(), inventory);
     this.placement = placement.withCoarserBuckets(replicaMap.getBucketCount());
     currentReplicas = ReplicaMaps.listReplicas(replicaMap);
     Set<String> noCopyIds = new HashSet<>(placement.getNodeIds());
@@ -58,7 +60,7 @@ final class RepairPlan {
                     noCopyIds));
   }
 
-  Map<String, CopySections> getCopies() {
+  CopyPlan getCopies() {
     return copies;
   }
 
@@ -78,17 +80,29 @@ final class RepairPlan {
         && movedReplicas.isEmpty()
         && !hasDeferredMoves
         && (replicaMap.nodeIds().stream().allMatch(placement::isMember)
-            || getRepairedMap(Set.of()).id() == replicaMap.id());
+            || getRepairedMap((_, _) -> true).id() == replicaMap.id());
   }
 
-  /** Returns the load's map once all copies but those to {@code failedIds} have been made. */
-  ReplicaMap getRepairedMap(Set<String> failedIds) {
+  /** Returns the workers whose copies {@link #getRepairedMap} tests. */
+  Stream<String> streamMoveTargets() {
+    return movedReplicas.values().stream()
+        .flatMap(List::stream)
+        .filter(inventory.getNodeIds()::contains);
+  }
+
+  /**
+   * Returns the load's map with the moves whose copies satisfy {@code isConfirmed}. A worker that
+   * is down cannot confirm one, and is chosen only for buckets that the map already gives it.
+   */
+  ReplicaMap getRepairedMap(BiPredicate<String, Integer> isConfirmed) {
     // Buckets without rows follow the placement, so that repaired loads share one map.
     List<List<String>> replicas = new ArrayList<>(placement.replicas());
     load.buckets().stream().forEach(bucket -> replicas.set(bucket, currentReplicas.get(bucket)));
     movedReplicas.forEach(
         (bucket, nodeIds) -> {
-          if (nodeIds.stream().noneMatch(failedIds::contains)) {
+          if (nodeIds.stream()
+              .filter(inventory.getNodeIds()::contains)
+              .allMatch(nodeId -> isConfirmed.test(nodeId, bucket))) {
             replicas.set(bucket, nodeIds);
           }
         });
@@ -104,7 +118,7 @@ final class RepairPlan {
     }
     List<String> preferred = Stream.concat(placed.stream(), current.stream()).toList();
     preferred.stream().filter(nodeId -> !holders.contains(nodeId)).forEach(laggingNodeIds::add);
-    if (holders.isEmpty()) {
+    if (holders.isEmpty() && inventory.getSuspectHolders(load.loadId(), bucket).isEmpty()) {
       return;
     }
     Set<String> excluded = new HashSet<>(noCopyIds);
@@ -130,12 +144,7 @@ final class RepairPlan {
       hasDeferredMoves = true;
       return;
     }
-    for (String nodeId : targets) {
-      copies
-          .computeIfAbsent(nodeId, _ -> new CopySections(load.loadId(), new ArrayList<>()))
-          .sections()
-          .add(new SectionSource(bucket, sources));
-    }
+    targets.forEach(nodeId -> copies.addCopy(nodeId, bucket, sources));
     if (!chosen.equals(current)) {
       movedReplicas.put(bucket, chosen);
     }

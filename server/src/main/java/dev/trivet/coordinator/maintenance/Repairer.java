@@ -6,17 +6,15 @@ import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
-import dev.trivet.coordinator.membership.Membership;
-import dev.trivet.coordinator.membership.WorkerReplies;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Transport;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.SetCaughtUp;
 import dev.trivet.node.NodeState;
 import dev.trivet.storage.ReplicaMap;
-import dev.trivet.storage.StorageMessages.SealedSections;
+import dev.trivet.storage.StorageMessages.CopySections;
 import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -31,6 +29,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,30 +49,71 @@ final class Repairer {
   /** Covers a round with its copies and pauses, so that moves reach their rate. */
   private static final int MOVE_WINDOW_ROUNDS = 3;
 
-  private record Repair(Table table, StoredLoad load, RepairPlan plan) {}
+  /** The errors of a copy that its target's disks cause. Its sources cause other ones. */
+  private static final Set<SqlState> WRITE_FAILURES =
+      Set.of(SqlState.DISK_FULL, SqlState.IO_ERROR, SqlState.UNDEFINED_FILE);
+
+  /** Attempts on sections that are beyond repair take at most a tenth of the time. */
+  private static final int RETRY_DELAY_RATIO = 9;
+
+  /** {@code confirmMove} runs after the copies, and returns the change that records them. */
+  record Repair(CopyPlan copies, long storedBytes, Supplier<Optional<Change>> confirmMove) {}
+
+  /**
+   * The work of one round.
+   *
+   * @param epoch that of the placement toward which the repairs move
+   * @param loadIds all loads that have something to do, also those that only wait for the throttle
+   */
+  record PlannedRepairs(long epoch, List<Repair> repairs, Set<Long> loadIds) {}
 
   private final Catalog catalog;
-  private final Membership membership;
-  private final Transport transport;
   private final Clock clock;
   private final NodeConfig.Timing timing;
   private final MoveThrottle throttle;
   private final Map<String, Long> absentSinceNanos = new HashMap<>();
   private final Map<String, Long> unwritableSinceNanos = new ConcurrentHashMap<>();
 
-  Repairer(
-      Catalog catalog,
-      Membership membership,
-      Transport transport,
-      Clock clock,
-      NodeConfig.Timing timing) {
+  /** By load id, the time before which no failed reconstruction is repeated. */
+  private final Map<Long, Long> retryNanosByLoad = new ConcurrentHashMap<>();
+
+  Repairer(Catalog catalog, Clock clock, NodeConfig.Timing timing) {
+
     this.catalog = catalog;
-    this.membership = membership;
-    this.transport = transport;
     this.clock = clock;
     this.timing = timing;
     throttle =
         new MoveThrottle(clock, timing.maintenanceInterval().multipliedBy(MOVE_WINDOW_ROUNDS));
+  }
+
+  /**
+   * Gives the buckets new homes if workers have changed their hosts, or if an earlier release has
+   * put both homes of a bucket on one host. Returns whether it did.
+   */
+  boolean separateHosts(Placement placement, List<WorkerStatus> upWorkers) {
+    Map<String, String> hosts =
+        upWorkers.stream()
+            .collect(Collectors.toMap(WorkerStatus::getNodeId, worker -> worker.address().host()));
+    // While a cluster starts on other machines, a mix of old and new names would move data in vain.
+    if (!placement.getNodeIds().stream()
+        .allMatch(id -> hosts.containsKey(id) || placement.replacedNodeIds().contains(id))) {
+      return false;
+    }
+    List<Placement.Node> nodes =
+        placement.nodes().stream()
+            .map(
+                node ->
+                    new Placement.Node(
+                        node.nodeId(),
+                        hosts.getOrDefault(node.nodeId(), node.host()),
+                        node.diskCount()))
+            .toList();
+    if (nodes.equals(placement.nodes()) && !placement.hasHomesOnOneHost()) {
+      return false;
+    }
+    LOG.info("placement epoch {} follows the workers' hosts", placement.epoch() + 1);
+    catalog.commitChanges(List.of(new Change.SetPlacement(placement.withNodes(nodes))));
+    return true;
   }
 
   /** Replaces the workers that have stayed away, and reinstates those that have returned. */
@@ -103,14 +143,20 @@ final class Repairer {
     }
   }
 
-  /** Repairs some loads. Returns the ids of all that had something to do. */
-  Set<Long> repairLoads(
-      CatalogSnapshot snapshot, ClusterInventory inventory, List<WorkerStatus> workers) {
+  /** Plans the repair of all loads, and tells each worker whether it lacks a section. */
+  PlannedRepairs planRepairs(
+      MaintenanceRound round,
+      CatalogSnapshot snapshot,
+      PinnedLoads pinned,
+      ClusterInventory inventory,
+      List<WorkerStatus> workers) {
+    retryNanosByLoad.values().removeIf(retryNanos -> hasElapsed(retryNanos, Duration.ZERO));
     unwritableSinceNanos
         .values()
         .removeIf(since -> hasElapsed(since, timing.failureTimeout().multipliedBy(2)));
     throttle.updateRates(workers);
     List<Repair> repairs = new ArrayList<>();
+    Set<Long> loadIds = new HashSet<>();
     Set<String> laggingIds = new HashSet<>();
     for (Table table : snapshot.getTables()) {
       for (StoredLoad load : table.streamStoredLoads().toList()) {
@@ -124,23 +170,38 @@ final class Repairer {
                 throttle);
         laggingIds.addAll(plan.getLaggingNodeIds());
         if (!plan.isEmpty()) {
-          repairs.add(new Repair(table, load, plan));
+          loadIds.add(load.loadId());
+          if (!plan.isDeferred()) {
+            repairs.add(
+                new Repair(
+                    plan.getCopies(),
+                    load.storedBytes(),
+                    () -> confirmMove(round, table, load, plan)));
+          }
         }
       }
     }
-    reportProgress(workers, inventory, laggingIds);
-    runRepairs(repairs.stream().filter(repair -> !repair.plan.isDeferred()).toList());
-    return repairs.stream().map(repair -> repair.load.loadId()).collect(Collectors.toSet());
+    for (PinnedLoads.PinnedLoad load : pinned.findUnrecordedLoads(snapshot.getState())) {
+      CopyPlan copies =
+          pinned.planCopies(
+              load, snapshot.getPlacement(), inventory, unwritableSinceNanos.keySet(), laggingIds);
+      if (!copies.isEmpty()) {
+        loadIds.add(load.loadId());
+        repairs.add(new Repair(copies, load.storedBytes(), Optional::empty));
+      }
+    }
+    reportProgress(round, workers, inventory, laggingIds);
+    return new PlannedRepairs(snapshot.getPlacement().epoch(), repairs, loadIds);
   }
 
   /**
    * Copies first and records afterwards, so the catalog never names a copy that is not synced. It
    * starts no copy after the failure timeout, by when the plans may be out of date.
    */
-  private void runRepairs(List<Repair> repairs) {
+  void runRepairs(MaintenanceRound round, PlannedRepairs planned) {
     long startNanos = clock.getNanoTime();
     List<Change> moves = new ArrayList<>();
-    Deque<Repair> remaining = new ArrayDeque<>(repairs);
+    Deque<Repair> remaining = new ArrayDeque<>(planned.repairs);
     while (!remaining.isEmpty()
         && moves.size() < MAX_MOVES_PER_ROUND
         && !hasElapsed(startNanos, timing.failureTimeout())) {
@@ -150,64 +211,84 @@ final class Repairer {
           && batch.size() < MAX_BATCH_SIZE
           && batchBytes < MAX_BATCH_BYTES) {
         Repair repair = remaining.remove();
-        batchBytes += repair.load.storedBytes();
-        batch.add(Futures.supplyAsync(() -> runRepair(repair)));
+        batchBytes += repair.storedBytes;
+        batch.add(Futures.supplyAsync(() -> runRepair(round, repair)));
       }
       Futures.awaitAll(batch).forEach(move -> move.ifPresent(moves::add));
     }
     if (!moves.isEmpty()) {
+      moves.addFirst(new Change.RequireEpoch(planned.epoch));
       catalog.commitChanges(moves);
     }
   }
 
-  private Optional<Change> runRepair(Repair repair) {
-    StoredLoad load = repair.load;
-    ReplicaMap repaired = repair.plan.getRepairedMap(copySections(repair));
+  private Optional<Change> runRepair(MaintenanceRound round, Repair repair) {
+    long startNanos = clock.getNanoTime();
+    if (copySections(round, repair.copies.getCopies()) && repair.storedBytes >= MAX_BATCH_BYTES) {
+      // Repair takes at most half of any disk's or link's time. The time of a small copy is mostly
+      // its wait behind queries, which is no reason to pause.
+      clock.sleep(Duration.ofNanos(clock.getNanoTime() - startNanos));
+    }
+    if (!retryNanosByLoad.containsKey(repair.copies.getLoadId())) {
+      reconstructSections(round, repair.copies);
+    }
+    return repair.confirmMove.get();
+  }
+
+  private void reconstructSections(MaintenanceRound round, CopyPlan copies) {
+    long failedNanos = 0;
+    for (Map<String, CopySections> requests : copies.getReconstructions()) {
+      long startNanos = clock.getNanoTime();
+      if (!copySections(round, requests)) {
+        failedNanos += clock.getNanoTime() - startNanos;
+        long delayNanos =
+            Math.max(RETRY_DELAY_RATIO * failedNanos, timing.failureTimeout().toNanos());
+        retryNanosByLoad.put(copies.getLoadId(), clock.getNanoTime() + delayNanos);
+      }
+    }
+  }
+
+  private static Optional<Change> confirmMove(
+      MaintenanceRound round, Table table, StoredLoad load, RepairPlan plan) {
+    ReplicaMap repaired =
+        plan.getRepairedMap(round.confirmCopies(load.loadId(), plan.streamMoveTargets()));
     return repaired.id() == load.replicaMapId()
         ? Optional.empty()
         : Optional.of(
-            new Change.MoveReplicas(
-                repair.table.id(), load.loadId(), load.replicaMapId(), repaired));
+            new Change.MoveReplicas(table.id(), load.loadId(), load.replicaMapId(), repaired));
   }
 
-  private void reportProgress(
-      List<WorkerStatus> workers, ClusterInventory inventory, Set<String> laggingIds) {
+  private static void reportProgress(
+      MaintenanceRound round,
+      List<WorkerStatus> workers,
+      ClusterInventory inventory,
+      Set<String> laggingIds) {
     Map<String, SetCaughtUp> verdicts = new HashMap<>();
     for (WorkerStatus worker : workers) {
       boolean caughtUp = !laggingIds.contains(worker.getNodeId());
       if (inventory.getNodeIds().contains(worker.getNodeId())
           && caughtUp != (worker.state() == NodeState.READY)) {
-        verdicts.put(worker.getNodeId(), new SetCaughtUp(worker.incarnation(), caughtUp));
+        verdicts.put(worker.getNodeId(), new SetCaughtUp(round.id(), caughtUp));
       }
     }
-    WorkerReplies.callWorkers(transport, membership, verdicts);
+    round.callWorkers(verdicts);
   }
 
-  /** Returns the workers whose copies failed. */
-  private Set<String> copySections(Repair repair) {
-    long startNanos = clock.getNanoTime();
-    WorkerReplies<SealedSections> replies =
-        WorkerReplies.callWorkers(transport, membership, repair.plan.getCopies());
-    replies
-        .errors()
-        .forEach(
-            (nodeId, error) -> {
-              LOG.warn(
-                  "could not copy load {} to {}: {}",
-                  repair.load.loadId(),
-                  nodeId,
-                  error.getMessage());
-              if (error.getSqlState() == SqlState.DISK_FULL
-                  || error.getSqlState() == SqlState.IO_ERROR) {
-                unwritableSinceNanos.put(nodeId, clock.getNanoTime());
-              }
-            });
-    if (replies.errors().isEmpty() && repair.load.storedBytes() >= MAX_BATCH_BYTES) {
-      // Repair takes at most half of any disk's or link's time. The time of a small copy is mostly
-      // its wait behind queries, which is no reason to pause.
-      clock.sleep(Duration.ofNanos(clock.getNanoTime() - startNanos));
-    }
-    return replies.errors().keySet();
+  /** Returns whether all copies succeeded. */
+  private boolean copySections(MaintenanceRound round, Map<String, CopySections> requests) {
+    Map<String, TrivetException> errors = round.callWorkers(requests).errors();
+    requests.forEach(
+        (nodeId, request) -> {
+          TrivetException error = errors.get(nodeId);
+          if (error != null) {
+            LOG.warn(
+                "could not copy load {} to {}: {}", request.loadId(), nodeId, error.getMessage());
+            if (WRITE_FAILURES.contains(error.getSqlState())) {
+              unwritableSinceNanos.put(nodeId, clock.getNanoTime());
+            }
+          }
+        });
+    return errors.isEmpty();
   }
 
   private boolean hasElapsed(long startNanos, Duration duration) {

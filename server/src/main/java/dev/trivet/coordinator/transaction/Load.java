@@ -1,8 +1,11 @@
 package dev.trivet.coordinator.transaction;
 
+import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.FailureDiagnoser;
 import dev.trivet.storage.LoadTarget;
 import dev.trivet.storage.ReplicaMap;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * that is not finished is aborted when its transaction ends.
  */
 public final class Load {
+  private final Catalog catalog;
   private final Placement placement;
   private final LoadDefinition definition;
   private final FailureDiagnoser diagnoser;
@@ -29,6 +33,7 @@ public final class Load {
     Table table = definition.table();
     this.placement = placement;
     this.definition = definition;
+    catalog = transactions.getCatalog();
     diagnoser = transactions.getDiagnoser();
     List<List<String>> nodeIds =
         diagnoser.callWithConfirmedView(
@@ -41,6 +46,7 @@ public final class Load {
             table,
             record.loadId(),
             nodeIds);
+    transactions.trackReplicas(record.loadId(), replicas);
   }
 
   public LoadTarget getTarget() {
@@ -57,16 +63,27 @@ public final class Load {
       throw new IllegalStateException("load " + record.loadId() + " is already finished");
     }
     replicas.sealRows(summary);
-    restoreCopies(placement);
+    updateCopies(() -> replicas.restoreCopies(placement));
     definition.onFinish().accept(this, summary.statistics().withSections(replicas.getSections()));
   }
 
-  /** Replaces the copies on workers that have failed. */
+  /** Replaces the copies that their workers do not confirm. */
   void restoreCopies(Placement currentPlacement) {
+    try {
+      updateCopies(() -> replicas.confirmCopies(currentPlacement));
+    } catch (TrivetException e) {
+      // If the leader has aborted the load and deleted its files, this throws the real cause.
+      var _ =
+          catalog.getLocalState().applyChanges(List.of(new Change.RequireRunning(record.loadId())));
+      throw e;
+    }
+  }
+
+  private void updateCopies(Runnable update) {
     storedLoad =
         diagnoser.callWithConfirmedView(
             () -> {
-              replicas.restoreCopies(currentPlacement);
+              update.run();
               return replicas.getStoredLoad().withColumns(definition.columns());
             });
   }

@@ -16,7 +16,9 @@ import dev.trivet.storage.LoadWriter;
 import dev.trivet.storage.ObservedDomain;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StorageMessages.CompactLoads;
+import dev.trivet.storage.StorageMessages.ConfirmLoad;
 import dev.trivet.storage.StorageMessages.CopySections;
+import dev.trivet.storage.StorageMessages.LoadInventory;
 import dev.trivet.storage.StorageMessages.SealLoad;
 import dev.trivet.storage.StorageMessages.SealedSections;
 import dev.trivet.storage.StorageMessages.SectionSource;
@@ -31,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -42,11 +45,19 @@ import java.util.stream.Stream;
 
 /**
  * Brings each section of an uncommitted load onto two disks. A copy counts only while the
- * incarnation that reported it as synced is up.
+ * incarnation that reported it as synced is up, and must be confirmed again before the commit.
  */
 public final class LoadReplicas {
   /** Bounds the substitutes that are tried when, for example, every disk is full. */
   private static final int MAX_COPY_ROUNDS = 4;
+
+  /**
+   * In place of an incarnation: the worker may be a source of the section, but is no copy of it.
+   */
+  private static final long UNCONFIRMED = 0;
+
+  /** An uncommitted load on its replicas. It has no rows until it is sealed. */
+  public record OpenLoad(StoredLoad load, ReplicaMap replicaMap) {}
 
   private final Transport transport;
   private final Membership membership;
@@ -59,10 +70,12 @@ public final class LoadReplicas {
   /** For each bucket with rows, the incarnation of each worker that has synced its section. */
   private final Map<Integer, Map<String, Long>> holders = new TreeMap<>();
 
-  private final Map<String, TrivetException> failures = new LinkedHashMap<>();
+  private final SequencedMap<String, TrivetException> failures = new LinkedHashMap<>();
 
-  /** Each worker's incarnation when the load began, or before the latest copy that it failed. */
-  private final Map<String, Long> failedIncarnations;
+  /** The incarnations that get no copy, because they have failed a seal or a copy. */
+  private final Map<String, Long> failedIncarnations = new HashMap<>();
+
+  private volatile OpenLoad openLoad;
 
   /** Creates a load that is written to {@code nodeIds.get(bucket)}. */
   public LoadReplicas(
@@ -73,10 +86,10 @@ public final class LoadReplicas {
       List<List<String>> nodeIds) {
     this.transport = transport;
     this.membership = membership;
-    failedIncarnations = new HashMap<>(getIncarnations(membership));
     replicas = new ArrayList<>(nodeIds);
     replicaMap = ReplicaMaps.createMap(replicas);
     target = new LoadTarget(loadId, table.id(), table.name(), table.layout(), replicaMap);
+    openLoad = new OpenLoad(getStoredLoad(), replicaMap);
   }
 
   /** Returns the placement's replicas, with a substitute for each worker that is not up. */
@@ -97,6 +110,11 @@ public final class LoadReplicas {
 
   LoadTarget getTarget() {
     return target;
+  }
+
+  /** Returns the load as of the last {@link #restoreCopies}. Any thread may call this. */
+  OpenLoad getOpenLoad() {
+    return openLoad;
   }
 
   public ReplicaMap getReplicaMap() {
@@ -139,7 +157,7 @@ public final class LoadReplicas {
         .failedNodes()
         .forEach(
             (nodeId, message) ->
-                failures.put(nodeId, new TrivetException(SqlState.IO_ERROR, message)));
+                failures.put(nodeId, new TrivetException(SqlState.CONNECTION_FAILURE, message)));
     writeSections(
         summary.getBuckets(),
         buckets ->
@@ -186,14 +204,55 @@ public final class LoadReplicas {
     }
   }
 
+  /**
+   * Like {@link #restoreCopies}, but counts only the copies that their holders confirm now. A disk
+   * may have failed since the seal, while its worker kept running.
+   */
+  public void confirmCopies(Placement currentPlacement) {
+    Map<String, Long> incarnations = getIncarnations(membership);
+    Map<String, ConfirmLoad> requests =
+        holders.keySet().stream()
+            .flatMap(bucket -> getSources(bucket, incarnations).stream())
+            .distinct()
+            .collect(
+                Collectors.toMap(nodeId -> nodeId, _ -> new ConfirmLoad(null, target.loadId())));
+    Map<String, LoadInventory> replies =
+        WorkerReplies.callWorkers(transport, membership, requests).responses();
+    holders.values().forEach(bucketHolders -> bucketHolders.replaceAll((_, _) -> UNCONFIRMED));
+    replies.forEach(
+        (nodeId, reply) ->
+            recordInventory(nodeId, incarnations.getOrDefault(nodeId, UNCONFIRMED), reply));
+    failures.clear();
+    failedIncarnations.clear();
+    restoreCopies(currentPlacement);
+  }
+
+  private void recordInventory(String nodeId, long incarnation, LoadInventory inventory) {
+    holders.forEach(
+        (bucket, bucketHolders) -> {
+          if (inventory.buckets().contains(bucket)) {
+            bucketHolders.replace(nodeId, incarnation);
+          } else if (!inventory.suspectBuckets().contains(bucket)) {
+            bucketHolders.remove(nodeId);
+          }
+        });
+  }
+
   /** Copies sections to substitutes until each is on two members that are up, or throws. */
-  public void restoreCopies(Placement currentPlacement) {
+  void restoreCopies(Placement currentPlacement) {
     Placement placement = currentPlacement.withCoarserBuckets(replicas.size());
+    // A worker that a writer or this coordinator could not reach may well reach its peers by now.
+    failures.forEach(
+        (nodeId, failure) -> {
+          if (LoadWriter.isTransient(failure)) {
+            failedIncarnations.remove(nodeId);
+          }
+        });
     for (int round = 0; ; round++) {
       Map<String, Long> incarnations = getIncarnations(membership);
       Set<String> excluded = getUnusableNodes(placement, incarnations);
       // A worker that failed and has restarted since is a usable target again.
-      failures.keySet().stream()
+      failedIncarnations.keySet().stream()
           .filter(
               nodeId -> Objects.equals(incarnations.get(nodeId), failedIncarnations.get(nodeId)))
           .forEach(excluded::add);
@@ -212,11 +271,10 @@ public final class LoadReplicas {
       }
       if (requests.isEmpty()) {
         replicaMap = ReplicaMaps.createMap(replicas);
+        openLoad = new OpenLoad(getStoredLoad(), replicaMap);
         return;
       }
-      for (String nodeId : callWorkers(requests, incarnations)) {
-        failedIncarnations.put(nodeId, incarnations.getOrDefault(nodeId, 0L));
-      }
+      callWorkers(requests, incarnations);
     }
   }
 
@@ -260,25 +318,27 @@ public final class LoadReplicas {
     callWorkers(requests, getIncarnations(membership));
   }
 
-  /**
-   * Returns the workers that failed. The incarnations predate the calls, so a restart in between
-   * can only cause another check.
-   */
-  private Set<String> callWorkers(
+  /** The incarnations predate the calls, so a restart in between can only cause another check. */
+  private void callWorkers(
       Map<String, ? extends Request<SealedSections>> requests, Map<String, Long> incarnations) {
     WorkerReplies<SealedSections> replies =
         WorkerReplies.callWorkers(transport, membership, requests);
-    failures.putAll(replies.errors());
+    replies
+        .errors()
+        .forEach(
+            (nodeId, error) -> {
+              failures.putLast(nodeId, error);
+              failedIncarnations.put(nodeId, incarnations.getOrDefault(nodeId, UNCONFIRMED));
+            });
     replies
         .responses()
         .forEach(
             (nodeId, reply) -> {
               domains = ObservedDomain.mergeColumns(domains, reply.domains());
               for (SectionSummary section : reply.sections()) {
-                recordSection(nodeId, incarnations.getOrDefault(nodeId, 0L), section);
+                recordSection(nodeId, incarnations.getOrDefault(nodeId, UNCONFIRMED), section);
               }
             });
-    return replies.errors().keySet();
   }
 
   private void recordSection(String nodeId, long incarnation, SectionSummary section) {

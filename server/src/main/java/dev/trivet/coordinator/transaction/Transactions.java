@@ -43,6 +43,7 @@ public final class Transactions {
   private final Transport transport;
   private final Clock clock;
   private final Set<Long> activeLoadIds = ConcurrentHashMap.newKeySet();
+  private final Map<Long, LoadReplicas> openLoads = new ConcurrentHashMap<>();
   private final AtomicInteger registeringCount = new AtomicInteger();
 
   public Transactions(
@@ -122,6 +123,17 @@ public final class Transactions {
   /** Leaves the load to the leader, which aborts it unless it has committed. */
   public void releaseLoad(long loadId) {
     activeLoadIds.remove(loadId);
+    openLoads.remove(loadId);
+  }
+
+  /** Returns the loads of this coordinator's open transactions. */
+  public List<LoadReplicas.OpenLoad> listOpenLoads() {
+    return openLoads.values().stream().map(LoadReplicas::getOpenLoad).toList();
+  }
+
+  /** Lists the load in {@link #listOpenLoads} until it is released. */
+  void trackReplicas(long loadId, LoadReplicas replicas) {
+    openLoads.put(loadId, replicas);
   }
 
   /**

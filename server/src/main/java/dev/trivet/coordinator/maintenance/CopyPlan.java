@@ -1,0 +1,57 @@
+package dev.trivet.coordinator.maintenance;
+
+import dev.trivet.storage.StorageMessages.CopySections;
+import dev.trivet.storage.StorageMessages.SectionSource;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The copies of one load's sections that a round orders. */
+final class CopyPlan {
+  private final long loadId;
+  private final ClusterInventory inventory;
+  private final Map<String, CopySections> copies = new TreeMap<>();
+  private final Map<Integer, Map<String, CopySections>> reconstructions = new TreeMap<>();
+
+  CopyPlan(long loadId, ClusterInventory inventory) {
+    this.loadId = loadId;
+    this.inventory = inventory;
+  }
+
+  long getLoadId() {
+    return loadId;
+  }
+
+  /** Has {@code targetId} copy a section from its intact {@code holders}, or from suspect ones. */
+  void addCopy(String targetId, int bucket, List<String> holders) {
+    List<String> sources =
+        Stream.concat(holders.stream(), inventory.getSuspectHolders(loadId, bucket).stream())
+            .toList();
+    Map<String, CopySections> requests =
+        holders.isEmpty() ? reconstructions.computeIfAbsent(bucket, _ -> new TreeMap<>()) : copies;
+    requests
+        .computeIfAbsent(targetId, _ -> new CopySections(loadId, new ArrayList<>()))
+        .sections()
+        .add(new SectionSource(bucket, sources));
+  }
+
+  /** Returns the requests for the sections that have an intact copy, by target. */
+  Map<String, CopySections> getCopies() {
+    return copies;
+  }
+
+  /**
+   * Returns the requests for each section that has only suspect copies. It may be beyond repair,
+   * which would fail all other sections of the same request.
+   */
+  Collection<Map<String, CopySections>> getReconstructions() {
+    return reconstructions.values();
+  }
+
+  boolean isEmpty() {
+    return copies.isEmpty() && reconstructions.isEmpty();
+  }
+}
