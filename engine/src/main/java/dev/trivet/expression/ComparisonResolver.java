@@ -94,7 +94,9 @@ public final class ComparisonResolver {
    */
   private static List<Expression> unifyList(
       Expression argument, List<Expression> values, ZoneId zone) {
-    Predicate<Expression> isUnified = value -> Expressions.findColumns(value).isEmpty();
+    // A column with a negative id is a parameter of a statement that is being described.
+    Predicate<Expression> isUnified =
+        value -> Expressions.findColumns(value).stream().allMatch(column -> column.id() < 0);
     List<Expression> operands =
         Stream.concat(Stream.of(argument), values.stream().filter(isUnified)).toList();
     if (operands.size() < 3 || !Casts.haveCommonType(operands)) {

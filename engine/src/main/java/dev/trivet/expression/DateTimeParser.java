@@ -45,6 +45,10 @@ final class DateTimeParser {
       Pattern.compile("^(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?[ ,]+");
   private static final Pattern TIME_BEFORE_YEAR =
       Pattern.compile("^([a-z]{3,9} +[0-9]{1,2})( +[0-9]+:[0-9:.]+(?: +[a-z]+)?)( +[0-9]{4})$");
+
+  /** pgjdbc writes a date as {@code 0044-03-15 BC +01}. */
+  private static final Pattern ERA_BEFORE_ZONE = Pattern.compile("( (?:bc|ad))( [+-][0-9:]{1,8})$");
+
   private static final Pattern COMPACT_TIME =
       Pattern.compile("^([0-9]{8}|[0-9]{4}-[0-9]{2}-[0-9]{2})[t ]([0-9]{2})([0-9]{2})([0-9]{2})");
 
@@ -105,7 +109,8 @@ final class DateTimeParser {
   private static String normalizeLayout(String input) {
     String withoutWeekday = LEADING_WEEKDAY.matcher(input).replaceFirst("");
     String dateFirst = TIME_BEFORE_YEAR.matcher(withoutWeekday).replaceFirst("$1$3$2");
-    return COMPACT_TIME.matcher(dateFirst).replaceFirst("$1 $2:$3:$4");
+    String eraLast = ERA_BEFORE_ZONE.matcher(dateFirst).replaceFirst("$2$1");
+    return COMPACT_TIME.matcher(eraLast).replaceFirst("$1 $2:$3:$4");
   }
 
   private static LocalDate parseDate(Matcher fields, DataType type, String text) {

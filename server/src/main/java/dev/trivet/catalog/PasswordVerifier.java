@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.StringPreparation;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -16,6 +18,9 @@ import java.util.regex.Pattern;
 /** What the server keeps of a password: enough to check a SCRAM-SHA-256 proof, not to make one. */
 public record PasswordVerifier(
     int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
+  /** Normalizing a password takes time that is quadratic in its length. */
+  public static final int MAX_PASSWORD_LENGTH = 1024;
+
   private static final int ITERATION_COUNT = 4096;
   private static final int SALT_BYTES = 16;
   private static final Pattern STORED_FORM =
@@ -26,6 +31,11 @@ public record PasswordVerifier(
   private static final byte[] PROCESS_KEY = ScramFunctions.salt(32, RANDOM);
 
   public static PasswordVerifier create(String password) {
+    if (password.length() > MAX_PASSWORD_LENGTH) {
+      throw new TrivetException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the password exceeds the limit of " + MAX_PASSWORD_LENGTH + " characters");
+    }
     return derive(password, ScramFunctions.salt(SALT_BYTES, RANDOM), ITERATION_COUNT);
   }
 
@@ -69,6 +79,7 @@ public record PasswordVerifier(
 
   public boolean matchesPassword(String password) {
     return !password.isEmpty()
+        && password.length() <= MAX_PASSWORD_LENGTH
         && MessageDigest.isEqual(derive(password, salt, iterationCount).storedKey, storedKey);
   }
 

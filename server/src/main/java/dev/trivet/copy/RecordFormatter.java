@@ -46,7 +46,7 @@ final class RecordFormatter implements RecordWriter {
         if (vector.isNull(row)) {
           line.writeBytes(nullText);
         } else {
-          writeValue(columns.get(column).formatBytes(vector, row));
+          writeValue(ValueCodec.formatText(columns.get(column), vector, row));
         }
         line.writeByte(format.delimiter());
       }

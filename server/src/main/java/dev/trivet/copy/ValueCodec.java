@@ -13,6 +13,7 @@ import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.expression.Constants;
 import dev.trivet.expression.TextFormat;
 import dev.trivet.expression.TypeRanges;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Expression.Constant;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -25,6 +26,8 @@ public record ValueCodec(TextFormat textFormat, boolean binary) {
   private static final long EPOCH_DAYS = LocalDate.of(2000, 1, 1).toEpochDay();
 
   private static final long EPOCH_MICROSECONDS = EPOCH_DAYS * Interval.MICROSECONDS_PER_DAY;
+
+  private static final int MIN_CHECKPOINT_BYTES = 4096;
 
   /** Writes the column count, then each value after its length, which is -1 for NULL. */
   public static void writeRow(List<ValueCodec> codecs, Batch batch, int row, ByteBuf output) {
@@ -40,9 +43,18 @@ public record ValueCodec(TextFormat textFormat, boolean binary) {
     }
   }
 
+  /** Returns a value's text. A row of long values can be canceled between them. */
+  static byte[] formatText(TextFormat format, Vector vector, int row) {
+    byte[] text = format.formatBytes(vector, row);
+    if (text.length >= MIN_CHECKPOINT_BYTES) {
+      TimeSlice.checkpoint();
+    }
+    return text;
+  }
+
   private void writeValue(Vector vector, int row, ByteBuf output) {
     if (usesText()) {
-      output.writeBytes(textFormat.formatBytes(vector, row));
+      output.writeBytes(formatText(textFormat, vector, row));
       return;
     }
     DataType type = textFormat.type();

@@ -97,6 +97,7 @@ final class Connection {
       case FrontendMessage.Flush _ -> writer.flush();
       // The rest of a COPY that has already failed.
       case FrontendMessage.CopyData _, FrontendMessage.CopyDone _, FrontendMessage.CopyFail _ -> {}
+      case FrontendMessage.Invalid invalid when "dcf".indexOf(invalid.type()) >= 0 -> {}
       case FrontendMessage.Invalid invalid -> throw invalid.error();
       default ->
           throw new TrivetException(
@@ -118,7 +119,7 @@ final class Connection {
     List<Constant> values = new ArrayList<>();
     for (int i = 0; i < types.size(); i++) {
       values.add(
-          new ParameterDecoder(i + 1, session.getZone())
+          new ParameterDecoder(i + 1, session.getZone(), session.getMemory())
               .decode(types.get(i), binary[i], bind.parameters().get(i)));
     }
     session.bindPortal(bind.portalName(), statement, values, bind.resultFormats()::expand);

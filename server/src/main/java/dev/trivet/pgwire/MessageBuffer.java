@@ -3,6 +3,7 @@ package dev.trivet.pgwire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.trivet.io.Futures;
+import dev.trivet.io.TimeSlice;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -34,6 +35,7 @@ final class MessageBuffer {
   /** Starts a message, and returns the buffer to which its body is written. */
   ByteBuf beginMessage(char type) {
     if (completeBytes >= FLUSH_BYTES) {
+      TimeSlice.checkpoint();
       flush();
     }
     return buffer.writerIndex(completeBytes).writeByte(type).writeInt(0);

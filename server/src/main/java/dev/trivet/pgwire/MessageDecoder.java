@@ -65,6 +65,16 @@ final class MessageDecoder extends ByteToMessageDecoder {
     }
   }
 
+  /**
+   * The inherited method requests another read whenever {@link #decode} has added nothing to its
+   * list, which would override the queue's pause.
+   */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+    context.fireChannelReadComplete();
+  }
+
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);

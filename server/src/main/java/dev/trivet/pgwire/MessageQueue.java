@@ -24,6 +24,7 @@ final class MessageQueue {
   private final Queue<Entry> entries = new ArrayDeque<>();
   private Runnable takenReleaser = () -> {};
   private long queuedBytes;
+  private long takenCount;
   private boolean terminated;
   private Runnable disconnectListener = () -> {};
 
@@ -66,6 +67,10 @@ final class MessageQueue {
     }
   }
 
+  synchronized long getTakenCount() {
+    return takenCount;
+  }
+
   /** Returns whether a message is queued within {@code timeout}. */
   synchronized boolean awaitMessage(Duration timeout) {
     takenReleaser.run();
@@ -95,6 +100,7 @@ final class MessageQueue {
         || message instanceof FrontendMessage.Fatal)) {
       takenReleaser = entries.element().releaser();
       queuedBytes -= entries.remove().sizeBytes();
+      takenCount++;
     }
     if (queuedBytes <= CAPACITY_BYTES / 2) {
       channel.config().setAutoRead(true);

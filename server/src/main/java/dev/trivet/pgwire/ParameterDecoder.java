@@ -4,17 +4,22 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.copy.ValueCodec;
+import dev.trivet.execution.MemoryReservation;
 import dev.trivet.expression.Constants;
 import dev.trivet.expression.TextFormat;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.pgcatalog.ParameterType;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.session.SessionMemory;
 import io.netty.buffer.Unpooled;
 import java.time.ZoneId;
-import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the value of parameter {@code $number} of a Bind message. */
-record ParameterDecoder(int number, ZoneId zone) {
+record ParameterDecoder(int number, ZoneId zone, SessionMemory memory) {
+  /** Two bytes a character, in a builder that doubles, its string and its encoding. */
+  private static final long BYTES_PER_ARRAY_CHARACTER = 8;
+
   Constant decode(ParameterType type, boolean binary, byte @Nullable [] data) {
     if (data == null) {
       return Constant.ofNull(type.getDataType());
@@ -30,7 +35,7 @@ record ParameterDecoder(int number, ZoneId zone) {
   }
 
   /** Returns the text form of a binary array. */
-  private static Constant decodeArray(TextFormat elementFormat, byte[] data) {
+  private Constant decodeArray(TextFormat elementFormat, byte[] data) {
     MessageParser input = new MessageParser(Unpooled.wrappedBuffer(data));
     int dimensionCount = input.readInt();
     if (dimensionCount != 0 && dimensionCount != 1) {
@@ -41,15 +46,24 @@ record ParameterDecoder(int number, ZoneId zone) {
     int length = dimensionCount == 0 ? 0 : input.readInt();
     input.readBytes(dimensionCount * Integer.BYTES); // The lower bound.
     ValueCodec codec = new ValueCodec(elementFormat, true);
-    StringJoiner text = new StringJoiner(",", "{", "}");
-    for (int i = 0; i < length; i++) {
-      byte[] element = input.readValue();
-      text.add(
-          element == null
-              ? "NULL"
-              : quoteElement(elementFormat.format(Constants.toVector(codec.read(element)), 0)));
+    StringBuilder text = new StringBuilder("{");
+    try (MemoryReservation reservation = memory.reserveBytes(0, "an array")) {
+      for (int i = 0; i < length; i++) {
+        TimeSlice.checkpoint();
+        byte[] element = input.readValue();
+        text.append(i == 0 ? "" : ",")
+            .append(
+                element == null
+                    ? "NULL"
+                    : quoteElement(
+                        elementFormat.format(Constants.toVector(codec.read(element)), 0)));
+        long bytes = BYTES_PER_ARRAY_CHARACTER * text.length();
+        if (bytes > reservation.getBytes()) {
+          reservation.resize(bytes + bytes / 8);
+        }
+      }
+      return Constant.ofString(DataType.UNKNOWN, text.append('}').toString());
     }
-    return Constant.ofString(DataType.UNKNOWN, text.toString());
   }
 
   private static String quoteElement(String text) {

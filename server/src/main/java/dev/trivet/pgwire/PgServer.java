@@ -20,8 +20,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,13 +32,16 @@ import org.slf4j.LoggerFactory;
 public final class PgServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PgServer.class);
   private static final int EVENT_LOOP_COUNT = 2;
-  private static final int MAX_HANDSHAKE_COUNT = 1000;
+  static final int MAX_HANDSHAKE_COUNT = 1000;
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(30);
 
   private final SessionManager sessions;
   private final @Nullable SslContext sslContext;
   private final LoginThrottle loginThrottle = new LoginThrottle();
-  private final Semaphore handshakePermits = new Semaphore(MAX_HANDSHAKE_COUNT);
+
+  /** The connections that have not logged in yet, oldest first. */
+  private final Queue<Channel> handshakes = new ArrayBlockingQueue<>(MAX_HANDSHAKE_COUNT);
+
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(
           EVENT_LOOP_COUNT, new DefaultThreadFactory("pgwire", true), NioIoHandler.newFactory());
@@ -87,9 +91,9 @@ public final class PgServer implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows a failed close.
   private void acceptConnection(Channel channel) {
-    if (!handshakePermits.tryAcquire()) {
-      channel.close();
-      return;
+    // The oldest one gives way, so that idle connections without an account lock nobody out.
+    while (!handshakes.offer(channel)) {
+      Optional.ofNullable(handshakes.poll()).ifPresent(Channel::close);
     }
     MessageQueue queue = new MessageQueue(channel);
     MessageDecoder decoder = new MessageDecoder(queue, sslContext);
@@ -111,11 +115,12 @@ public final class PgServer implements AutoCloseable {
         InetAddress clientAddress = ((InetSocketAddress) channel.remoteAddress()).getAddress();
         login = new Handshake(queue, writer, sessions, loginThrottle, clientAddress).run();
       } finally {
-        handshakePermits.release();
+        handshakes.remove(channel);
         handshakeTimeout.cancel(false);
       }
       if (login.isPresent()) {
-        try (Session session = login.get()) {
+        try (Session session = login.get();
+            DisconnectProbe _ = new DisconnectProbe(channel, queue)) {
           decoder.allowLargeMessages(session.getMemory());
           queue.setDisconnectListener(session::terminate);
           new Connection(queue, writer, session).run();
@@ -124,7 +129,10 @@ public final class PgServer implements AutoCloseable {
     } catch (RuntimeException failure) {
       TrivetException error = TrivetException.from(failure);
       if (channel.isActive()) {
-        LOG.info("Closing the connection from {}: {}", channel.remoteAddress(), error.getMessage());
+        LOG.info(
+            "Closing the connection from {}: {}",
+            channel.remoteAddress(),
+            error.getMessage().replaceAll("[\\p{Cc}\\v]", " "));
         writer.sendError("FATAL", error);
       }
     } finally {

@@ -30,8 +30,9 @@ final class ScramExchange {
 
   ScramExchange(PasswordVerifier verifier, String clientFirstText) {
     this.verifier = verifier;
-    // libpq leaves the user name empty, because the startup message has it; the parser needs one.
-    ClientFirstMessage clientFirst = parseClientFirst(clientFirstText.replace(",n=,", ",n=*,"));
+    // The startup message has the user name. The parser needs one, which libpq leaves empty.
+    ClientFirstMessage clientFirst =
+        parseClientFirst(clientFirstText.replaceFirst(",n=[^,]*,", ",n=*,"));
     int bareStart = clientFirstText.indexOf(',', clientFirstText.indexOf(',') + 1) + 1;
     gs2Header = clientFirstText.substring(0, bareStart);
     clientFirstBare = clientFirstText.substring(bareStart);

@@ -49,6 +49,9 @@ final class Cancellation {
    */
   void runStatement(Duration timeout, Duration usedTime, Runnable action) {
     Run run = beginRun();
+    if (!timeout.isZero() && usedTime.compareTo(timeout) >= 0) {
+      interruptRun(run, Reason.TIMEOUT);
+    }
     Future<?> deadline =
         timeout.isZero()
             ? null

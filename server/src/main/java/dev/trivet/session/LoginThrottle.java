@@ -6,52 +6,96 @@ import dev.trivet.io.Clock;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.function.LongSupplier;
 
 /**
- * Limits password guesses with a leaky bucket of failures for each client address and user name, so
- * that a client locks out neither other users nor other hosts. Thread-safe.
+ * Limits password guesses with leaky buckets of failures: one for each client address and user
+ * name, and a larger one for each address. The latter spares users who have logged in from that
+ * address, so that a client locks out neither them nor other hosts. Thread-safe.
  */
 public final class LoginThrottle {
   static final int MAX_FAILURE_COUNT = 20;
+  static final int MAX_ADDRESS_FAILURE_COUNT = 60;
 
-  private static final Duration LEAK_INTERVAL = Duration.ofSeconds(5);
-  private static final int MAX_BUCKET_COUNT = 100_000;
+  private static final int MAX_ENTRY_COUNT = 100_000;
 
   /** Holds a hash, because the client chooses the length of the name. */
   private record Key(InetAddress address, int userNameHash) {}
 
-  private final Clock clock = Clock.getSystemClock();
+  private record KnownLogin(InetAddress address, String userName) {}
 
-  /** When each bucket becomes empty, in order of the last failure. */
-  private final SequencedMap<Key, Long> emptyTimesNanos = new LinkedHashMap<>();
+  private final class Buckets<K> {
+    private final int capacity;
+    private final Duration leakInterval;
+
+    /** When each bucket becomes empty, in order of the last failure. */
+    private final SequencedMap<K, Long> emptyTimesNanos = new LinkedHashMap<>();
+
+    Buckets(int capacity, Duration leakInterval) {
+      this.capacity = capacity;
+      this.leakInterval = leakInterval;
+    }
+
+    void checkCapacity(K key, String description) {
+      if (getBacklogNanos(key) > (capacity - 1) * leakInterval.toNanos()) {
+        throw new TrivetException(
+            SqlState.TOO_MANY_CONNECTIONS,
+            "too many failed logins %s: retry in %d s"
+                .formatted(description, leakInterval.toSeconds()));
+      }
+    }
+
+    void addFailure(K key) {
+      emptyTimesNanos.putLast(
+          key, nanoClock.getAsLong() + getBacklogNanos(key) + leakInterval.toNanos());
+      if (emptyTimesNanos.size() > MAX_ENTRY_COUNT) {
+        emptyTimesNanos.pollFirstEntry();
+      }
+    }
+
+    private long getBacklogNanos(K key) {
+      long nowNanos = nanoClock.getAsLong();
+      return Math.max(0, emptyTimesNanos.getOrDefault(key, nowNanos) - nowNanos);
+    }
+  }
+
+  private final LongSupplier nanoClock;
+  private final Buckets<Key> userBuckets = new Buckets<>(MAX_FAILURE_COUNT, Duration.ofSeconds(5));
+  private final Buckets<InetAddress> addressBuckets =
+      new Buckets<>(MAX_ADDRESS_FAILURE_COUNT, Duration.ofSeconds(1));
+  private final SequencedSet<KnownLogin> knownLogins = new LinkedHashSet<>();
+
+  public LoginThrottle() {
+    this(Clock.getSystemClock()::getNanoTime);
+  }
+
+  LoginThrottle(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
 
   /** Throws {@code TOO_MANY_CONNECTIONS} if the client must wait before its next attempt. */
   public synchronized void checkLimit(InetAddress address, String userName) {
-    if (getBacklogNanos(new Key(address, userName.hashCode()))
-        > (MAX_FAILURE_COUNT - 1) * LEAK_INTERVAL.toNanos()) {
-      throw new TrivetException(
-          SqlState.TOO_MANY_CONNECTIONS,
-          "too many failed logins of this user from %s: retry in %d s"
-              .formatted(address.getHostAddress(), LEAK_INTERVAL.toSeconds()));
+    String origin = "from " + address.getHostAddress();
+    userBuckets.checkCapacity(new Key(address, userName.hashCode()), "of this user " + origin);
+    if (!knownLogins.contains(new KnownLogin(address, userName))) {
+      addressBuckets.checkCapacity(address, origin);
     }
   }
 
   /** Over the limit, throws for a correct password too, so that parallel guesses reveal nothing. */
   public synchronized void recordAttempt(InetAddress address, String userName, boolean succeeded) {
     checkLimit(address, userName);
-    if (!succeeded) {
-      Key key = new Key(address, userName.hashCode());
-      emptyTimesNanos.putLast(
-          key, clock.getNanoTime() + getBacklogNanos(key) + LEAK_INTERVAL.toNanos());
-      if (emptyTimesNanos.size() > MAX_BUCKET_COUNT) {
-        emptyTimesNanos.pollFirstEntry();
+    if (succeeded) {
+      knownLogins.addLast(new KnownLogin(address, userName));
+      if (knownLogins.size() > MAX_ENTRY_COUNT) {
+        knownLogins.removeFirst();
       }
+    } else {
+      userBuckets.addFailure(new Key(address, userName.hashCode()));
+      addressBuckets.addFailure(address);
     }
-  }
-
-  private long getBacklogNanos(Key key) {
-    long nowNanos = clock.getNanoTime();
-    return Math.max(0, emptyTimesNanos.getOrDefault(key, nowNanos) - nowNanos);
   }
 }

@@ -10,6 +10,7 @@ import dev.trivet.coordinator.query.QueryRunner;
 import dev.trivet.coordinator.query.ResultLoad;
 import dev.trivet.copy.CopyFormat;
 import dev.trivet.copy.RecordWriter;
+import dev.trivet.execution.MemoryReservation;
 import dev.trivet.expression.TextFormat;
 import dev.trivet.node.ExecutionOptions;
 import dev.trivet.optimizer.OptimizedPlan;
@@ -120,7 +121,9 @@ record QueryCommands(StatementContext context, QueryRecord record) {
     CopyFormat format = CopyFormat.parse(copy.options());
     Client client = context.getSession().client();
     ZoneId zone = context.getSession().settings().getZone();
-    try (RowCursor rows = openCursor(copy.query())) {
+    try (RowCursor rows = openCursor(copy.query());
+        MemoryReservation _ =
+            context.getSession().memory().reserveBytes(rows.getBufferBytes(), "a result")) {
       List<ResultColumn> columns = rows.getColumns();
       client.beginCopyOut(columns.size(), format.binary());
       RecordWriter writer =
@@ -128,7 +131,9 @@ record QueryCommands(StatementContext context, QueryRecord record) {
               columns.stream().map(ResultColumn::name).toList(),
               columns.stream().map(column -> new TextFormat(column.type(), zone)).toList(),
               client::sendCopyData);
-      long rowCount = rows.transferRows(Long.MAX_VALUE, writer::writeRows);
+      long rowCount =
+          rows.transferRows(
+              Long.MAX_VALUE, context.getSession().accessLease().guardSender(writer::writeRows));
       writer.finish();
       client.endCopyOut();
       return Result.ofTag("COPY " + rowCount);

@@ -19,7 +19,9 @@ public final class QueryRecord {
 
   /** What can precede a password, even in a statement with a syntax error. */
   private static final Pattern PASSWORD_PREFIX =
-      Pattern.compile("\\b(password|(create|alter)\\s+(user|role))\\b", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "(password|\\bidentified|\\b(create|alter|replace)\\s++(user|role|login))\\b",
+          Pattern.CASE_INSENSITIVE);
 
   /** The stages of a query. It ends in one of the last three. */
   public enum State {
@@ -44,6 +46,10 @@ public final class QueryRecord {
   private final Instant startTime = Instant.now();
   private volatile QueryProgress progress = new QueryProgress();
   private volatile String text;
+
+  /** The untruncated text, until the outcome: an error can quote any part of it. */
+  private String fullText;
+
   private volatile Runnable canceller = () -> {};
   private volatile long id;
   private volatile long rowCount;
@@ -54,6 +60,7 @@ public final class QueryRecord {
     coordinatorId = session.getServices().transport().getNodeId();
     processId = session.processId();
     login = session.login();
+    fullText = sql;
     text = truncateText(sql);
   }
 
@@ -141,14 +148,15 @@ public final class QueryRecord {
     } else {
       State state = error.getSqlState() == SqlState.QUERY_CANCELED ? State.CANCELED : State.FAILED;
       String message = truncateText(error.getMessage());
-      Matcher prefix = PASSWORD_PREFIX.matcher(text);
+      Matcher prefix = PASSWORD_PREFIX.matcher(fullText);
       if (id == 0 && prefix.find()) {
-        text = text.substring(0, prefix.end()) + " [redacted]";
+        text = text.substring(0, Math.min(text.length(), prefix.end())) + " [redacted]";
         message = "SQLSTATE " + error.getSqlState().getCode();
       }
       outcome = new Outcome(Instant.now(), state, message);
       publish();
     }
+    fullText = "";
     // Through its thread, the canceller would keep a closed session reachable.
     canceller = () -> {};
     if (progress.getPlanBytes() > MAX_KEPT_PLAN_BYTES) {

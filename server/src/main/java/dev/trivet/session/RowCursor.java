@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSizes;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.TimeSlice;
@@ -36,6 +37,12 @@ final class RowCursor implements AutoCloseable {
     }
   }
 
+  /**
+   * Only output pads a char(n): in a string, its bytes, a growing line, a growing message, and the
+   * previous message.
+   */
+  private static final int PADDED_ROW_COPY_COUNT = 8;
+
   private final List<ResultColumn> columns;
   private final BatchReader reader;
   private final long readerBytes;
@@ -64,7 +71,13 @@ final class RowCursor implements AutoCloseable {
 
   /** Returns the memory of the current batch, and of its copy on the way to the client. */
   long getBufferBytes() {
-    return 2 * readerBytes;
+    long paddingBytes =
+        columns.stream()
+            .map(ResultColumn::type)
+            .filter(type -> type.kind() == DataType.Kind.CHAR)
+            .mapToLong(DataType::precision)
+            .sum();
+    return 2 * readerBytes + PADDED_ROW_COPY_COUNT * paddingBytes;
   }
 
   /** Passes up to {@code rowLimit} rows to {@code consumer}, and returns how many there were. */

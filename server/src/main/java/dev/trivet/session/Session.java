@@ -156,8 +156,7 @@ public final class Session implements AutoCloseable {
     }
     executor.checkTransactionStatus(statement.statement());
     runExecution(
-        statement.text(),
-        record -> advancePortal(state.objects().beginPortalRun(name), rowLimit, record));
+        statement.text(), record -> advancePortal(executor.beginPortalRun(name), rowLimit, record));
   }
 
   public void closePortal(String name) {
@@ -310,6 +309,7 @@ public final class Session implements AutoCloseable {
       usedTime = Duration.ZERO;
     }
     hasExecuted = true;
+    state.accessLease().beginStatement();
     QueryRecord record = new QueryRecord(state, sql);
     AtomicReference<Completion> outcome = new AtomicReference<>();
     try {
@@ -360,7 +360,8 @@ public final class Session implements AutoCloseable {
   }
 
   private long sendRows(RowCursor rows, RowFormat format, long rowLimit) {
-    return rows.transferRows(rowLimit, batch -> state.client().sendRows(format, batch));
+    return rows.transferRows(
+        rowLimit, state.accessLease().guardSender(batch -> state.client().sendRows(format, batch)));
   }
 
   private void commitUnlessInBlock() {

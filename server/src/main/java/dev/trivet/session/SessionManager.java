@@ -19,6 +19,9 @@ public final class SessionManager implements AutoCloseable {
   public static final String DATABASE_NAME = "trivet";
   public static final int MAX_SESSION_COUNT = 300;
 
+  /** The last of the sessions, which only superusers can open. */
+  public static final int RESERVED_SESSION_COUNT = 3;
+
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(100);
   private static final long REVOCATION_POLL_MILLIS = 500;
@@ -89,7 +92,7 @@ public final class SessionManager implements AutoCloseable {
             SqlState.INVALID_PASSWORD,
             "the password of user \"%s\" changed during the login".formatted(user.name()));
       }
-      return registerSession(login, new Settings(user, settingValues), client);
+      return registerSession(login, user.superuser(), new Settings(user, settingValues), client);
     }
   }
 
@@ -138,14 +141,16 @@ public final class SessionManager implements AutoCloseable {
     sessions.values().forEach(Session::cancelIfRevoked);
   }
 
-  private synchronized Session registerSession(Login login, Settings settings, Client client) {
+  private synchronized Session registerSession(
+      Login login, boolean isSuperuser, Settings settings, Client client) {
     if (draining) {
       throw new TrivetException(SqlState.CANNOT_CONNECT_NOW, "the coordinator is shutting down");
     }
-    if (sessions.size() >= MAX_SESSION_COUNT) {
+    if (sessions.size() >= MAX_SESSION_COUNT - (isSuperuser ? 0 : RESERVED_SESSION_COUNT)) {
       throw new TrivetException(
           SqlState.TOO_MANY_CONNECTIONS,
-          "too many clients: the limit is " + MAX_SESSION_COUNT + " on each coordinator");
+          "too many clients: the limit is %d on each coordinator, and only superusers get the last %d"
+              .formatted(MAX_SESSION_COUNT, RESERVED_SESSION_COUNT));
     }
     int processId = (int) services.createUniqueId(++openedSessionCount);
     Session session =

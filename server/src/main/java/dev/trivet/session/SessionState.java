@@ -10,7 +10,8 @@ record SessionState(
     SessionMemory memory,
     NamedObjects objects,
     TransactionState transaction,
-    LoadLabelGuard labelGuard) {
+    LoadLabelGuard labelGuard,
+    AccessLease accessLease) {
   static SessionState create(
       SessionManager manager, int processId, Login login, Settings settings, Client client) {
     SessionMemory memory = new SessionMemory(manager.getMemoryPool());
@@ -21,7 +22,16 @@ record SessionState(
         new TransactionState(
             manager.getServices().transactions(), settings, memory, objects, labelGuard);
     return new SessionState(
-        manager, processId, login, client, settings, memory, objects, transaction, labelGuard);
+        manager,
+        processId,
+        login,
+        client,
+        settings,
+        memory,
+        objects,
+        transaction,
+        labelGuard,
+        new AccessLease(manager.getServices().catalog(), login));
   }
 
   Services getServices() {

@@ -117,6 +117,14 @@ final class StatementExecutor {
     return left.stream().map(property).toList().equals(right.stream().map(property).toList());
   }
 
+  /** Returns a portal to advance. One that has its rows already needs the session's access anew. */
+  Portal beginPortalRun(String name) {
+    if (session.objects().getPortal(name).getResult() != null) {
+      session.accessLease().renewLease();
+    }
+    return session.objects().beginPortalRun(name);
+  }
+
   RowFormat getCursorFormat(String name) {
     RowFormat format = session.objects().getPortal(name).format;
     if (format == null) {
@@ -350,7 +358,7 @@ final class StatementExecutor {
   }
 
   private Result fetchRows(Statement.Fetch fetch) {
-    Result result = session.objects().beginPortalRun(fetch.name()).getResult();
+    Result result = beginPortalRun(fetch.name()).getResult();
     if (result == null || result.rows() == null) {
       throw createNotCursor(fetch.name());
     }

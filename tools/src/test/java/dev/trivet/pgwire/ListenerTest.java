@@ -2,6 +2,7 @@ package dev.trivet.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.catalog.User;
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.io.Futures;
 import dev.trivet.session.Session;
@@ -10,8 +11,10 @@ import dev.trivet.web.WebServer;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -34,6 +37,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ListenerTest extends SqlClientTestBase {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+  private static final int SSL_REQUEST_CODE = 80877103;
 
   private SessionManager sessions;
 
@@ -83,6 +88,40 @@ class ListenerTest extends SqlClientTestBase {
       SqlClient.assertFailure(() -> connectTo(server, ""), "53300");
       opened.forEach(Session::close);
       connectTo(server, "").close();
+    }
+  }
+
+  @Test
+  void reservesSessionsForSuperusers() throws SQLException {
+    client.execute("CREATE USER many_sessions PASSWORD 'secret' READ ONLY");
+    User user = sessions.findUser("many_sessions").orElseThrow();
+    while (sessions.getSessionCount()
+        < SessionManager.MAX_SESSION_COUNT - SessionManager.RESERVED_SESSION_COUNT) {
+      sessions.openSession(user, "trivet", Map.of(), null);
+    }
+    try (PgServer server = new PgServer(ANY_PORT, sessions, null)) {
+      SqlClient.assertFailure(
+          () -> connectTo(server, "&user=many_sessions&password=secret"), "53300");
+      try (SqlClient superuser = connectTo(server, "")) {
+        superuser.execute("DROP USER many_sessions");
+      }
+    }
+  }
+
+  @Test
+  void admitsALoginBesideTheMaximumOfSilentConnections() throws IOException, SQLException {
+    List<Socket> sockets = new ArrayList<>();
+    try (PgServer server = new PgServer(ANY_PORT, sessions, null)) {
+      while (sockets.size() < PgServer.MAX_HANDSHAKE_COUNT) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
+        sockets.getLast().getOutputStream().write(WireClient.encodeFields(8, SSL_REQUEST_CODE));
+        assertThat(sockets.getLast().getInputStream().read()).isEqualTo('N');
+      }
+      connectTo(server, "").close();
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 

@@ -3,7 +3,9 @@ package dev.trivet.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.cluster.InProcessCluster;
+import dev.trivet.io.Clock;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +76,22 @@ class StatementOutcomeTest extends SqlClientTestBase {
       assertThat(wire.readReplies()).endsWith("E 40001", "Z I");
     }
     assertThat(selectStates(copy)).containsExactly("failed");
+  }
+
+  @Test
+  void givesTheCommitOnlyTheRestOfTheStatementTimeout() throws Exception {
+    client.execute("CREATE TABLE timed_commit (id int)");
+    try (WireClient wire = new WireClient(cluster).logIn()) {
+      wire.sendExtended("INSERT INTO timed_commit VALUES (1)");
+      // This statement lowers the timeout for its own commit, and exceeds it before that.
+      String query =
+          "SELECT set_config('statement_timeout', '1s', true), * FROM (" + LARGE_QUERY + ") t";
+      sendStatement(wire, query, true);
+      waitForState(query.replace("'", "''"), "running");
+      Clock.getSystemClock().sleep(Duration.ofSeconds(1));
+      assertThat(wire.readReplies()).endsWith("C SELECT 10000", "E 57014", "Z I");
+    }
+    client.assertRows("TABLE timed_commit");
   }
 
   private static void sendStatement(WireClient wire, String sql, boolean isExtended)

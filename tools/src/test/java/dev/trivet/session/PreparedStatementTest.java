@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.math.BigDecimal;
+import java.sql.Date;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Calendar;
+import java.util.GregorianCalendar;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Parameters and prepared statements give what they give in PostgreSQL 15. */
 class PreparedStatementTest extends SqlClientTestBase {
@@ -98,5 +102,32 @@ class PreparedStatementTest extends SqlClientTestBase {
         "BEGIN; DECLARE kept CURSOR FOR SELECT 1; SAVEPOINT s; DECLARE later CURSOR FOR SELECT 2; ROLLBACK TO s");
     client.assertRows("FETCH kept", "1");
     client.assertError("FETCH later", "34000");
+  }
+
+  @Test
+  void infersTheCommonTypeOfAnInList() throws SQLException {
+    client.execute("PREPARE listed AS SELECT DATE '2024-01-01' IN ($1, TIMESTAMP '2020-01-01')");
+    client.assertRows("EXECUTE listed('2024-01-01 10:00')", "f");
+  }
+
+  @Test
+  void readsTheDriversDatesBeforeTheCommonEra() throws SQLException {
+    try (PreparedStatement statement = client.connection().prepareStatement("SELECT ?::date")) {
+      Calendar calendar = new GregorianCalendar(44, Calendar.MARCH, 15);
+      calendar.set(Calendar.ERA, GregorianCalendar.BC);
+      statement.setDate(1, new Date(calendar.getTimeInMillis()));
+      assertThat(SqlClient.readRows(statement.executeQuery())).containsExactly("0044-03-15 BC");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MOVE ABSOLUTE 2 IN c",
+        "MOVE BACKWARD ALL FROM c",
+        "SET TIME ZONE INTERVAL '+02:00' HOUR TO MINUTE"
+      })
+  void namesUnsupportedSessionStatements(String sql) {
+    client.assertError(sql, "0A000");
   }
 }

@@ -11,6 +11,7 @@ import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.storage.StorageMessages.DiscardStagedRows;
 import dev.trivet.storage.StoredColumns;
 import dev.trivet.storage.TableLayout;
 import dev.trivet.storage.TableStatistics;
@@ -274,6 +275,18 @@ public final class Transaction implements AutoCloseable {
     transactions.abortLoads(List.of(load.getRecord().loadId()));
   }
 
+  /** Ends a running seal. The leader's collector repeats this for a worker that misses it. */
+  private void discardUnsealedRows(Load load) {
+    var _ =
+        transactions
+            .getTransport()
+            .callAll(
+                load.getTarget().replicaMap().nodeIds().stream()
+                    .filter(transactions.getMembership()::isUp)
+                    .toList(),
+                new DiscardStagedRows(List.of(load.getRecord().loadId())));
+  }
+
   /** Returns the table as the current statement sees it, but without this transaction's changes. */
   Optional<Table> findCommittedTable(long tableId) {
     return getReadSet().findTable(tableId);
@@ -321,6 +334,7 @@ public final class Transaction implements AutoCloseable {
   public void rollback() {
     ended = true;
     stagedChanges.clear();
+    loads.stream().filter(load -> !load.isStaged()).forEach(this::discardUnsealedRows);
     transactions.abortLoads(loads.stream().map(load -> load.getRecord().loadId()).toList());
     loads.clear();
     if (firstSnapshot != null) {

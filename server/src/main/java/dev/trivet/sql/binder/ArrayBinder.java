@@ -4,8 +4,10 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.ConstantFolder;
+import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.ExpressionSize;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.TypeName;
@@ -25,6 +27,12 @@ final class ArrayBinder {
           "\\G\\s*+(?:\"(?<quoted>(?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|(?<plain>[^\"{},\\\\]++))(?<end>[,}])",
           Pattern.DOTALL);
   private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
+
+  /** An element's constant, its cast, its comparison or row, and their copies in the plan. */
+  private static final long BYTES_PER_ELEMENT = 768;
+
+  /** How many elements one reservation covers. */
+  private static final int RESERVED_ELEMENT_COUNT = 8;
 
   private final BindContext context;
   private final ExpressionBinder expressions;
@@ -101,6 +109,7 @@ final class ArrayBinder {
     List<Expression> elements =
         new ArrayList<>(operand.castElements(type, context.getTyping()::castExplicitly).elements());
     for (int index = 0; index < elements.size(); index++) {
+      TimeSlice.checkpoint();
       if (operand.elements().get(index) instanceof Constant) {
         Expression folded = constantFolder.apply(elements.get(index));
         if (!(folded instanceof Constant)) {
@@ -114,6 +123,10 @@ final class ArrayBinder {
   }
 
   private BoundArray bindLiteral(Constant text, int position) {
+    // Each use of a parameter makes its own copies of the text.
+    context
+        .getSession()
+        .reserveWorkingBytes(2 * ExpressionSize.of(List.of(text)).getConstantBytes());
     return new BoundArray(
         DataType.UNKNOWN,
         text.bytesValue() == null
@@ -126,7 +139,7 @@ final class ArrayBinder {
     return new BoundArray(DataType.UNKNOWN, expressions.bindAll(value.elements()), false);
   }
 
-  private static List<Expression> parseLiteral(String text, int position) {
+  private List<Expression> parseLiteral(String text, int position) {
     List<Expression> elements = new ArrayList<>();
     if (text.matches("\\{\\s*}")) {
       return elements;
@@ -134,6 +147,10 @@ final class ArrayBinder {
     if (text.startsWith("{")) {
       Matcher matcher = ELEMENT.matcher(text).region(1, text.length());
       while (matcher.find()) {
+        TimeSlice.checkpoint();
+        if (elements.size() % RESERVED_ELEMENT_COUNT == RESERVED_ELEMENT_COUNT - 1) {
+          context.getSession().reserveWorkingBytes(RESERVED_ELEMENT_COUNT * BYTES_PER_ELEMENT);
+        }
         elements.add(createElement(matcher));
         if (matcher.group("end").equals("}")) {
           if (matcher.end() == text.length()) {
@@ -145,7 +162,7 @@ final class ArrayBinder {
     }
     throw new SqlException(
         SqlState.INVALID_TEXT_REPRESENTATION,
-        "malformed array literal: \"" + text + "\"",
+        "malformed array literal: \"%.1000s\"".formatted(text),
         position);
   }
 

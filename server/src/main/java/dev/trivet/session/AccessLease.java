@@ -1,0 +1,47 @@
+package dev.trivet.session;
+
+import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.columnar.Batch;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/**
+ * A session's right to receive rows. A coordinator that is cut off misses revocations, so the right
+ * lasts only briefly after a quorum has confirmed it.
+ */
+final class AccessLease {
+  private static final long DURATION_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Catalog catalog;
+  private final Login login;
+  private long startNanos;
+
+  AccessLease(Catalog catalog, Login login) {
+    this.catalog = catalog;
+    this.login = login;
+  }
+
+  /** A new statement needs no other check than that of the snapshot from which it reads. */
+  void beginStatement() {
+    startNanos = System.nanoTime();
+  }
+
+  /** Throws without a quorum, or if the access is revoked. */
+  void renewLease() {
+    try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+      login.checkAccess(snapshot.getState());
+    }
+    startNanos = System.nanoTime();
+  }
+
+  /** Returns a consumer that passes batches on to {@code sender} while the lease can be renewed. */
+  Consumer<Batch> guardSender(Consumer<Batch> sender) {
+    return batch -> {
+      if (System.nanoTime() - startNanos > DURATION_NANOS) {
+        renewLease();
+      }
+      sender.accept(batch);
+    };
+  }
+}
