@@ -12,7 +12,9 @@ public enum NodeState {
   FOREIGN,
   /** It runs, but may lack committed data. A worker in this state can run lanes. */
   CATCHING_UP,
-  READY;
+  READY,
+  /** A coordinator that is shutting down, and only finishes its open transactions. */
+  DRAINING;
 
   public boolean isUp() {
     return this == CATCHING_UP || this == READY;

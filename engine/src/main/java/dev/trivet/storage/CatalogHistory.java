@@ -31,6 +31,11 @@ public record CatalogHistory(long clusterId, Map<Long, Long> lastVersions) {
     return new CatalogHistory(clusterId == NO_ID ? other.clusterId : clusterId, Map.copyOf(merged));
   }
 
+  /** Returns the version of the last entry, or 0. */
+  public long findLastVersion() {
+    return lastVersions.values().stream().reduce(0L, Math::max);
+  }
+
   public boolean containsEntry(long entryId) {
     return lastVersions.entrySet().stream()
         .anyMatch(last -> entryId > last.getKey() && entryId - last.getKey() <= last.getValue());

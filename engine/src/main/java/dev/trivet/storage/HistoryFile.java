@@ -4,10 +4,6 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
-import dev.trivet.io.IoAccount;
-import dev.trivet.io.Serialization;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -19,8 +15,8 @@ import org.slf4j.LoggerFactory;
  * directory has a copy. A disk failure is only logged: the next update writes all of it again.
  */
 public final class HistoryFile {
+  public static final String FILE_NAME = "history";
   private static final Logger LOG = LoggerFactory.getLogger(HistoryFile.class);
-  private static final String FILE_NAME = "history";
 
   private final List<Disk> disks;
   private final AtomicReference<CatalogHistory> history;
@@ -32,7 +28,9 @@ public final class HistoryFile {
     this.disks = disks;
     CatalogHistory merged = CatalogHistory.EMPTY;
     for (Disk disk : disks) {
-      CatalogHistory copy = readCopy(disk);
+      CatalogHistory copy =
+          RecordFiles.readRecord(disk, FILE_NAME, CatalogHistory.class)
+              .orElse(CatalogHistory.EMPTY);
       merged = merged.merge(copy);
       if (copy.clusterId() != CatalogHistory.NO_ID && copy.clusterId() != merged.clusterId()) {
         throw new TrivetException(
@@ -77,16 +75,10 @@ public final class HistoryFile {
   private synchronized void writeCopies() {
     CatalogHistory current = getHistory();
     if (!current.equals(writtenHistory)) {
-      byte[] body = Serialization.toBytes(current);
-      byte[] bytes =
-          ByteBuffer.allocate(body.length + Integer.BYTES)
-              .put(body)
-              .putInt(Checksums.compute(body, 0, body.length))
-              .array();
       List<Boolean> results =
           Futures.awaitAll(
               disks.stream()
-                  .map(disk -> Futures.supplyAsync(() -> writeCopy(disk, bytes)))
+                  .map(disk -> Futures.supplyAsync(() -> writeCopy(disk, current)))
                   .toList());
       if (results.contains(true)) {
         writtenHistory = current;
@@ -94,30 +86,13 @@ public final class HistoryFile {
     }
   }
 
-  private static boolean writeCopy(Disk disk, byte[] bytes) {
+  private static boolean writeCopy(Disk disk, CatalogHistory copy) {
     try {
-      disk.replaceFile(FILE_NAME, bytes, new IoAccount());
+      RecordFiles.writeRecord(disk, FILE_NAME, copy);
       return true;
     } catch (TrivetException e) {
       LOG.warn("could not record the catalog's history in {}: {}", disk.getRoot(), e.getMessage());
       return false;
     }
-  }
-
-  private static CatalogHistory readCopy(Disk disk) {
-    try {
-      if (disk.exists(FILE_NAME)) {
-        byte[] bytes = disk.readFile(FILE_NAME, new IoAccount());
-        int length = bytes.length - Integer.BYTES;
-        if (length < 0
-            || ByteBuffer.wrap(bytes).getInt(length) != Checksums.compute(bytes, 0, length)) {
-          throw new TrivetException(SqlState.DATA_CORRUPTED, "its checksum is wrong");
-        }
-        return Serialization.fromBytes(Arrays.copyOf(bytes, length), CatalogHistory.class);
-      }
-    } catch (TrivetException e) {
-      LOG.error("ignoring {}: {}", disk.getRoot().resolve(FILE_NAME), e.getMessage());
-    }
-    return CatalogHistory.EMPTY;
   }
 }

@@ -2,6 +2,7 @@ package dev.trivet.catalog;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StoredLoad;
@@ -19,11 +20,18 @@ import java.util.stream.Stream;
 public final class CatalogSnapshot implements AutoCloseable {
   private final CatalogState state;
   private final Runnable releaseLease;
+  private final Runnable rollbackCheck;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   public CatalogSnapshot(CatalogState state, Runnable releaseLease) {
+    this(state, releaseLease, () -> {});
+  }
+
+  /** {@code rollbackCheck} throws if the catalog may lack acknowledged commits. */
+  public CatalogSnapshot(CatalogState state, Runnable releaseLease, Runnable rollbackCheck) {
     this.state = state;
     this.releaseLease = releaseLease;
+    this.rollbackCheck = rollbackCheck;
   }
 
   /**
@@ -57,6 +65,28 @@ public final class CatalogSnapshot implements AutoCloseable {
     return state;
   }
 
+  /** Returns a snapshot of {@code newState}, which derives from this one's. */
+  public CatalogSnapshot withState(CatalogState newState, Runnable onClose) {
+    return new CatalogSnapshot(newState, onClose, rollbackCheck);
+  }
+
+  /** Throws if this snapshot may lack acknowledged commits. It may have to ask other nodes. */
+  public void checkNotBehind() {
+    state.checkNotBehind();
+    rollbackCheck.run();
+  }
+
+  /** Returns whether {@link #checkNotBehind} fails. */
+  public boolean mayBeBehind() {
+    try {
+      checkNotBehind();
+      return false;
+    } catch (TrivetException _) {
+      Futures.checkInterrupted();
+      return true;
+    }
+  }
+
   public Optional<Table> findTable(String name) {
     return Optional.ofNullable(state.tables().get(name));
   }
@@ -65,7 +95,9 @@ public final class CatalogSnapshot implements AutoCloseable {
     return Optional.ofNullable(state.views().get(name));
   }
 
+  /** Throws while a new cluster waits for its workers, because it has no users until then. */
   public Optional<User> findUser(String name) {
+    var _ = getPlacement();
     return Optional.ofNullable(state.users().get(name));
   }
 
@@ -107,7 +139,7 @@ public final class CatalogSnapshot implements AutoCloseable {
 
   /** Returns what a scan of the table must read. */
   public TableVersion getTableVersion(long tableId) {
-    state.checkNotBehind();
+    checkNotBehind();
     Table table = getTable(tableId);
     List<ReplicaMap> maps =
         table

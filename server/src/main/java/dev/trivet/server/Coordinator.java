@@ -7,7 +7,9 @@ import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.admission.AdmissionService;
+import dev.trivet.coordinator.maintenance.LeaderIsolationMonitor;
 import dev.trivet.coordinator.maintenance.Maintenance;
+import dev.trivet.coordinator.maintenance.RollbackGuard;
 import dev.trivet.coordinator.membership.FailureDiagnoser;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.MembershipService;
@@ -38,6 +40,7 @@ public final class Coordinator implements AutoCloseable {
   private final Membership membership;
   private final StallDetector stalls;
   private final RaftCatalog catalog;
+  private final RollbackGuard rollbackGuard;
   private final Transactions transactions;
   private final AdmissionService admission;
   private final SessionManager sessions;
@@ -61,6 +64,8 @@ public final class Coordinator implements AutoCloseable {
                 node.getClock(),
                 config.getCoordinatorIds(),
                 config.timing().failureTimeout()));
+    rollbackGuard = node.addService(new RollbackGuard(node, catalog, membership));
+    node.addService(new LeaderIsolationMonitor(node, catalog, membership));
     FailureDiagnoser diagnoser = new FailureDiagnoser(node, membership);
     transactions = new Transactions(catalog, membership, diagnoser, transport, node.getClock());
     node.addService(
@@ -154,9 +159,10 @@ public final class Coordinator implements AutoCloseable {
 
   /** Returns this coordinator's own view. It needs no quorum. */
   public ClusterStatus getStatus() {
-    boolean ready = catalog.isReady() && catalog.getLocalState().placement() != null;
+    NodeState state =
+        catalog.isReady() && rollbackGuard.hasChecked() ? NodeState.READY : NodeState.CATCHING_UP;
     return new ClusterStatus(
-        ready ? NodeState.READY : NodeState.CATCHING_UP,
+        sessions.isDraining() ? NodeState.DRAINING : state,
         catalog.isLeader(),
         sqlPort,
         membership.getWorkers().stream()

@@ -5,6 +5,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
 import dev.trivet.node.NodeConfig;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -48,6 +49,13 @@ final class DeclareGoneCommand implements Runnable {
           SqlState.INVALID_PARAMETER_VALUE,
           "NODE_ID is " + goneNodeId + "; expected one of the other coordinators " + peerIds);
     }
-    RestartGuard.declareGone(new Disk(config.dataDirectories().getFirst()), goneNodeId);
+    Path dataDirectory = config.dataDirectories().getFirst();
+    if (!Files.isDirectory(dataDirectory)) {
+      throw new TrivetException(
+          SqlState.UNDEFINED_FILE,
+          "data directory %s does not exist; start %s first, and run this on its machine"
+              .formatted(dataDirectory, config.getNodeId()));
+    }
+    RestartGuard.declareGone(new Disk(dataDirectory), goneNodeId);
   }
 }

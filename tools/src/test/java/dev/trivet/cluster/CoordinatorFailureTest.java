@@ -23,6 +23,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -199,7 +201,13 @@ class CoordinatorFailureTest extends ClusterFixture {
     createTable(firstFollowerId, "t");
     assertThat(getTableNames(firstFollowerId)).containsExactly("t");
     cluster.killNode(firstFollowerId);
-    flipBytes(firstFollowerId, ".*/log_.*", 300);
+    // A term that ended before its first commit leaves a shorter segment.
+    String segmentPattern =
+        listFiles(firstFollowerId, ".*/log_.*").stream()
+            .filter(segment -> segment.toFile().length() > 300)
+            .map(segment -> Pattern.quote(segment.toString()))
+            .collect(Collectors.joining("|"));
+    flipBytes(firstFollowerId, segmentPattern, 300);
     cluster.startNode(firstFollowerId);
     cluster.waitUntilReady();
     assertThat(getTableNames(firstFollowerId)).containsExactly("t");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.benchmark.Jdbc;
 import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.Change;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Transaction;
 import java.io.IOException;
@@ -63,7 +64,10 @@ class ForeignDirectoryTest extends LoadFixture {
     backUpNodes(List.of(COORDINATOR));
     commitLoad(1);
     List<Path> files = rollBackCatalog();
-    executeSql("DROP TABLE t");
+    cluster
+        .getCoordinator(COORDINATOR)
+        .getCatalog()
+        .commitChanges(List.of(new Change.DropTable(tableId, false)));
     advanceCatalog(cluster);
 
     startWorkersAndAssertKept(files);

@@ -33,16 +33,20 @@ final class CatalogStateMachine extends BaseStateMachine {
 
   private final Disk disk;
   private final LogDirectory logDirectory;
+  private final MemberStateFile stateFile;
   private final SnapshotStore storage;
   private final Runnable onApplied;
   private volatile CatalogImage image = CatalogImage.EMPTY;
   private volatile boolean hasStorageFailed;
+  private volatile boolean needsRewrite;
   private long snapshotRetryIndex;
 
   /** Starts from the newest readable snapshot. */
-  CatalogStateMachine(Disk disk, LogDirectory logDirectory, Runnable onApplied) {
+  CatalogStateMachine(
+      Disk disk, LogDirectory logDirectory, MemberStateFile stateFile, Runnable onApplied) {
     this.disk = disk;
     this.logDirectory = logDirectory;
+    this.stateFile = stateFile;
     this.onApplied = onApplied;
     storage = new SnapshotStore(disk);
     storage.readNewestSnapshot().ifPresent(this::restoreImage);
@@ -56,12 +60,21 @@ final class CatalogStateMachine extends BaseStateMachine {
     return hasStorageFailed;
   }
 
-  /** Fails this member if its latest snapshot is corrupt. It restarts from the previous one. */
-  void verifySnapshot() {
-    if (!hasStorageFailed && storage.isLatestCorrupt()) {
-      LOG.error("the latest catalog snapshot in {} is corrupt", disk.getRoot());
-      hasStorageFailed = true;
+  /**
+   * Has a snapshot of the image replace the earlier snapshots and closed log segments, after the
+   * next entry. A restart would discard the image, which may be the only complete copy.
+   */
+  void requestRewrite(String damagedPart) {
+    if (!needsRewrite) {
+      LOG.error("{} of the catalog in {} is unreadable; replacing it", damagedPart, disk.getRoot());
     }
+    needsRewrite = true;
+  }
+
+  /** Must precede every acknowledgment of an entry, a term or a vote. */
+  void syncMetadata() throws IOException {
+    logDirectory.syncChanges();
+    stateFile.saveState();
   }
 
   /** Returns false if {@code version} has not been applied within {@code timeout}. */
@@ -77,6 +90,7 @@ final class CatalogStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
       throws IOException {
     super.initialize(server, groupId, raftStorage);
+    stateFile.attachStorage(raftStorage);
     getLifeCycle().startAndTransition(() -> storage.init(raftStorage), IOException.class);
   }
 
@@ -130,7 +144,7 @@ final class CatalogStateMachine extends BaseStateMachine {
   public CompletableFuture<Void> flush(long logIndex) {
     try {
       disk.checkWritable(RaftMember.DIRECTORY_NAME);
-      logDirectory.syncChanges();
+      syncMetadata();
       return CompletableFuture.completedFuture(null);
     } catch (IOException | TrivetException e) {
       return CompletableFuture.failedFuture(new IOException(e.getMessage(), e));
@@ -148,19 +162,24 @@ final class CatalogStateMachine extends BaseStateMachine {
   /**
    * Writes a snapshot if one is due. Ratis calls this on the thread that applies entries, and
    * purges the log up to the returned index. That is the <em>previous</em> snapshot's, so that the
-   * catalog does not depend on the new file.
+   * catalog does not depend on the new file, unless the older files are damaged.
    */
   @Override
   public long takeSnapshot() throws IOException {
     TermIndex lastEntry = getLastAppliedTermIndex();
     long previousIndex = storage.getLatestIndex();
-    if (lastEntry.getIndex()
-        < Math.max(previousIndex + RaftSettings.SNAPSHOT_INTERVAL_ENTRIES, snapshotRetryIndex)) {
+    boolean isRewrite = needsRewrite;
+    long dueIndex = previousIndex + (isRewrite ? 1 : RaftSettings.SNAPSHOT_INTERVAL_ENTRIES);
+    if (lastEntry.getIndex() < Math.max(dueIndex, snapshotRetryIndex)) {
       return RaftLog.INVALID_LOG_INDEX;
     }
     try {
       storage.writeSnapshot(new Snapshot(lastEntry, image));
-      return previousIndex;
+      if (!isRewrite) {
+        return previousIndex;
+      }
+      needsRewrite = false;
+      return lastEntry.getIndex();
     } catch (RuntimeException e) {
       snapshotRetryIndex = lastEntry.getIndex() + SNAPSHOT_RETRY_ENTRIES;
       throw new IOException("cannot write the catalog snapshot at " + lastEntry, e);

@@ -1,5 +1,6 @@
 package dev.trivet.catalog.raft;
 
+import dev.trivet.catalog.raft.HistoryGuard.LogSummary;
 import dev.trivet.catalog.raft.RestartGuard.GetLogPosition;
 import dev.trivet.catalog.raft.RestartGuard.LogPosition;
 import dev.trivet.columnar.TrivetException;
@@ -107,7 +108,9 @@ final class Elections {
       return Optional.of(
           Futures.await(
               transport.call(
-                  nodeId, new GetLogPosition(transport.getNodeId(), CatalogHistory.EMPTY)),
+                  nodeId,
+                  new GetLogPosition(
+                      transport.getNodeId(), LogSummary.ofHistory(CatalogHistory.EMPTY))),
               timeout));
     } catch (TrivetException _) {
       return Optional.empty();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -35,10 +36,13 @@ final class FollowerProgress {
 
   LogAppender createAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    LogAppender appender =
-        LogAppender.newLogAppenderDefault(hideMonitor(division), leader, follower);
-    appenders.put(follower.getId().toString(), appender);
-    repliedNextIndexes.remove(follower.getId().toString());
+    return addAppender(LogAppender.newLogAppenderDefault(hideMonitor(division), leader, follower));
+  }
+
+  LogAppender addAppender(LogAppender appender) {
+    String nodeId = appender.getFollowerId().toString();
+    appenders.put(nodeId, appender);
+    repliedNextIndexes.remove(nodeId);
     return appender;
   }
 
@@ -90,22 +94,37 @@ final class FollowerProgress {
 
   /**
    * Ratis never replaces an appender that has died, as one does when an entry that it needs is
-   * purged. Only a new term reaches that follower again, so this starts one once it is reachable.
+   * purged or unreadable. Only a new term reaches that follower again, so this runs {@code
+   * logCheck} and starts one, once the follower is reachable.
    */
-  void replaceDeadAppenders(Predicate<String> isReachable) {
+  void replaceDeadAppenders(Predicate<String> isReachable, Runnable logCheck) {
     for (Map.Entry<String, LogAppender> entry : appenders.entrySet()) {
       LogAppender appender = entry.getValue();
       RaftServer.Division leader = appender.getServer();
       if (leader.getInfo().isLeaderReady()
           && !appender.isRunning()
           && isReachable.test(entry.getKey())) {
-        try {
-          stepDown(leader, appender.getFollower());
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
+        logCheck.run();
+        startNewTerm(entry.getKey());
       }
     }
+  }
+
+  /** Ends this leader's term, in which {@code followerId} cannot catch up. */
+  void startNewTerm(String followerId) {
+    LogAppender appender = Objects.requireNonNull(appenders.get(followerId));
+    try {
+      stepDown(appender.getServer(), appender.getFollower());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns how many followers have stored an entry of this leader after {@code index}. */
+  long countFollowersBeyond(long index) {
+    return appenders.values().stream()
+        .filter(appender -> appender.isRunning() && appender.getFollower().getMatchIndex() > index)
+        .count();
   }
 
   /** Keeps this leader from stepping down for the silence of a follower that is still writing. */
@@ -180,7 +199,7 @@ final class FollowerProgress {
    * snapshot takes it to read the term. The appender is interrupted before the term changes, and
    * {@link RaftRpc} sends nothing from an interrupted thread, so it needs no lock.
    */
-  private static RaftServer.Division hideMonitor(RaftServer.Division division) {
+  static RaftServer.Division hideMonitor(RaftServer.Division division) {
     return Reflection.newProxy(
         RaftServer.Division.class,
         (_, method, arguments) -> {

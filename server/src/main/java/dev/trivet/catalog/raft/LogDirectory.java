@@ -1,70 +1,79 @@
 package dev.trivet.catalog.raft;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
-import dev.trivet.io.IoAccount;
+import dev.trivet.storage.Checksums;
 import java.io.IOException;
-import java.io.StringReader;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Properties;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The directory in which Ratis writes the log's segments, and the member's term and vote. */
+/** The directory in which Ratis writes the log's segments. */
 final class LogDirectory {
-  private static final Logger LOG = LoggerFactory.getLogger(LogDirectory.class);
   private static final String DIRECTORY_NAME = RaftMember.GROUP_DIRECTORY_NAME + "/current";
-  private static final String TERM_FILE_NAME = DIRECTORY_NAME + "/raft-meta";
+  private static final int MAX_LENGTH_BYTES = 4;
+
+  /** The first byte of every entry. Testing it avoids a checksum at most offsets. */
+  private static final int TERM_FIELD_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
 
   private final Disk disk;
   private List<String> syncedNames = List.of();
-  private String syncedTermFile = "";
 
   LogDirectory(Disk disk) {
     this.disk = disk;
   }
 
   /**
-   * Returns the entries of each segment up to its first corrupt one, in order, and truncates none.
-   * Throws if a later release has written one.
+   * Returns the entries that Ratis would keep, in order, and truncates none. Throws if a later
+   * release has written one, or if an intact entry follows a corrupt one: a power loss tears only
+   * the end of the log, so that entry may have been acknowledged.
    */
-  List<TermIndex> listEntries() throws IOException {
-    List<TermIndex> entries = new ArrayList<>();
+  List<EntryChecksum> listEntries() throws IOException {
+    List<EntryChecksum> entries = new ArrayList<>();
     for (String name : disk.list(DIRECTORY_NAME)) {
       readSegment(
           disk.getRoot().resolve(DIRECTORY_NAME, name),
-          entry -> {
-            StoredFormat.checkVersion(entry);
-            entries.add(TermIndex.valueOf(entry));
-          });
+          entry -> entries.add(EntryChecksum.of(entry)));
     }
-    entries.sort(Comparator.comparingLong(TermIndex::getIndex));
+    entries.sort(Comparator.comparingLong(EntryChecksum::index));
+    for (int offset = 1; offset < entries.size(); offset++) {
+      long expectedIndex = entries.getFirst().index() + offset;
+      if (entries.get(offset).index() != expectedIndex) {
+        throw new TrivetException(
+            SqlState.DATA_CORRUPTED,
+            "the log continues at index %d; expected %d"
+                .formatted(entries.get(offset).index(), expectedIndex));
+      }
+    }
+    int intactCount = scanIntactEntries().size();
+    if (intactCount > entries.size()) {
+      throw new TrivetException(
+          SqlState.DATA_CORRUPTED,
+          "%d intact log entries follow a corrupt one".formatted(intactCount - entries.size()));
+    }
     return entries;
   }
 
-  /**
-   * Replaces an unreadable term file, which Ratis installs if its write fails. {@link RestartGuard}
-   * makes the loss of a vote, and of a term after the log's {@code lastTerm}, safe.
-   */
-  void repairTermFile(long lastTerm) throws IOException {
-    if (!disk.exists(TERM_FILE_NAME) || !hasTermAndVote(readTermFile(), lastTerm)) {
-      LOG.error("{} in {} is corrupt; using term {}", TERM_FILE_NAME, disk.getRoot(), lastTerm);
-      String contents = "term=" + lastTerm + "\nvotedFor=\n";
-      disk.replaceFile(TERM_FILE_NAME, contents.getBytes(ISO_8859_1), new IoAccount());
+  /** Returns every entry whose checksum is right, wherever it lies in a segment. */
+  List<TermIndex> scanIntactEntries() throws IOException {
+    List<TermIndex> entries = new ArrayList<>();
+    for (String name : disk.list(DIRECTORY_NAME)) {
+      Path path = disk.getRoot().resolve(DIRECTORY_NAME, name);
+      if (LogSegmentPath.matchLogSegment(path) != null) {
+        scanSegment(Files.readAllBytes(path), entries);
+      }
     }
+    return entries;
   }
 
   /** Makes the directories that Ratis has created at its start durable. */
@@ -75,16 +84,14 @@ final class LogDirectory {
 
   /**
    * Ratis syncs what it appends, but no creation, rename or truncation. This must precede every
-   * acknowledgment of an entry, term or vote. It syncs only after such a change.
+   * acknowledgment of an entry. It syncs only after such a change.
    */
   synchronized void syncChanges() throws IOException {
-    String termFile = readTermFile();
     List<String> names = disk.list(DIRECTORY_NAME);
-    if (!names.equals(syncedNames) || !termFile.equals(syncedTermFile)) {
+    if (!names.equals(syncedNames)) {
       names.stream().filter(name -> !syncedNames.contains(name)).forEach(this::syncFileIfExists);
       disk.syncDirectory(DIRECTORY_NAME);
       syncedNames = names;
-      syncedTermFile = termFile;
     }
   }
 
@@ -99,18 +106,25 @@ final class LogDirectory {
     }
   }
 
-  private String readTermFile() throws IOException {
-    return Files.readString(disk.getRoot().resolve(TERM_FILE_NAME), ISO_8859_1);
-  }
-
-  private static boolean hasTermAndVote(String termFile, long minimumTerm) throws IOException {
-    Properties values = new Properties();
-    try {
-      values.load(new StringReader(termFile));
-      return Long.parseLong(values.getProperty("term", "")) >= minimumTerm
-          && values.containsKey("votedFor");
-    } catch (IllegalArgumentException _) {
-      return false;
+  /** A frame is a varint length, an entry, and the CRC32C of both. */
+  private static void scanSegment(byte[] bytes, List<TermIndex> entries) throws IOException {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    int start = 0;
+    while (start + MAX_LENGTH_BYTES + Integer.BYTES < bytes.length) {
+      int entryStart = start;
+      int length = 0;
+      do {
+        length |= (bytes[entryStart] & 0x7f) << (7 * (entryStart - start));
+      } while (bytes[entryStart++] < 0 && entryStart - start < MAX_LENGTH_BYTES);
+      int end = entryStart + length;
+      if (bytes[entryStart] == TERM_FIELD_TAG
+          && end + Integer.BYTES <= bytes.length
+          && buffer.getInt(end) == Checksums.compute(bytes, start, end - start)) {
+        entries.add(TermIndex.valueOf(LogEntryProto.parseFrom(buffer.slice(entryStart, length))));
+        start = end + Integer.BYTES;
+      } else {
+        start++;
+      }
     }
   }
 

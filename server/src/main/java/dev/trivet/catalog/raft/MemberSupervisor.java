@@ -1,15 +1,18 @@
 package dev.trivet.catalog.raft;
 
+import dev.trivet.catalog.raft.HistoryGuard.LogSummary;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Transport;
 import dev.trivet.node.PeriodicTask;
+import dev.trivet.storage.HistoryFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -71,9 +74,14 @@ final class MemberSupervisor implements AutoCloseable {
     if (findMember().filter(RaftMember::hasFailed).isPresent()) {
       return "it cannot write its catalog log; check its disk";
     }
-    return isAbstaining()
-        ? "it has restarted, and abstains until all other coordinators have answered"
-        : "no leader is elected";
+    String reason =
+        isAbstaining()
+            ? "it has restarted, and abstains until all other coordinators have answered"
+            : "no leader is elected";
+    return findMember()
+        .flatMap(RaftMember::findHistoryConflict)
+        .map(conflict -> reason + ": " + conflict)
+        .orElse(reason);
   }
 
   boolean isAbstaining() {
@@ -110,6 +118,9 @@ final class MemberSupervisor implements AutoCloseable {
     disk.delete(PROBE_FILE_NAME);
     if (current != null) {
       moveCorruptFiles();
+    } else if (findMember().filter(RaftMember::isLogObsolete).isPresent()) {
+      LOG.warn("discarding a log without catalog entries, because a peer has a catalog");
+      disk.deleteDirectory(RaftMember.DIRECTORY_NAME);
     }
     LOG.warn("opening the catalog in {} again after a failure", disk.getRoot());
     startMember();
@@ -137,10 +148,11 @@ final class MemberSupervisor implements AutoCloseable {
   /** Returns null if the log is unreadable, or was cut short before {@code committedIndex}. */
   private @Nullable TermIndex findLastEntry(long committedIndex) {
     try {
-      List<TermIndex> entries = new LogDirectory(disk).listEntries();
-      return entries.isEmpty() || entries.getLast().getIndex() < committedIndex
-          ? null
-          : entries.getLast();
+      return new LogDirectory(disk)
+          .scanIntactEntries().stream()
+              .max(Comparator.naturalOrder())
+              .filter(entry -> entry.getIndex() >= committedIndex)
+              .orElse(null);
     } catch (IOException | RuntimeException _) {
       return null;
     }
@@ -149,7 +161,8 @@ final class MemberSupervisor implements AutoCloseable {
   private boolean hasPeerWithCatalog(Corruption current) {
     List<String> peerIds =
         memberIds.stream().filter(id -> !id.equals(transport.getNodeId())).toList();
-    RestartGuard guard = new RestartGuard(transport, disk, peerIds, electionTimeout);
+    LogSummary log = LogSummary.ofHistory(new HistoryFile(List.of(disk)).getHistory());
+    RestartGuard guard = new RestartGuard(transport, disk, () -> log, peerIds, electionTimeout);
     guard.pollPeers();
     return guard.hasPeerWithCatalog(current.committedIndex, current.lastEntry);
   }

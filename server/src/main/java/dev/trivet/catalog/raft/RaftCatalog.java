@@ -17,12 +17,16 @@ import dev.trivet.io.Transport;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog on one coordinator. It forwards to the leader, and retries across elections. */
 public final class RaftCatalog implements Catalog, AutoCloseable {
@@ -41,7 +45,9 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   private final Duration quorumTimeout;
   private final MemberSupervisor supervisor;
   private final SnapshotLeases leases = new SnapshotLeases();
+  private volatile Consumer<Set<Long>> rollbackCheck = _ -> {};
   private volatile boolean hasCaughtUp;
+  private volatile boolean hasSavedOwnEntry;
 
   /** Starts this node's member of the group {@code memberIds}, with its log on {@code disk}. */
   public RaftCatalog(
@@ -60,10 +66,13 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
   @Override
   public CatalogSnapshot openSnapshot() {
-    CatalogSnapshot snapshot =
-        leases.openSnapshot(getLocalState(), () -> retryOnLeader(this::readState));
+    Set<Long> incarnations = new HashSet<>();
+    CatalogSnapshot leased =
+        leases.openSnapshot(
+            getLocalState(), () -> retryOnLeader(attempt -> readState(attempt, incarnations)));
     hasCaughtUp = true;
-    return snapshot;
+    return new CatalogSnapshot(
+        leased.getState(), leased::close, () -> rollbackCheck.accept(incarnations));
   }
 
   @Override
@@ -117,8 +126,18 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     return leases;
   }
 
-  /** Makes this member fail every read and write that it would serve as leader, from now on. */
-  public void refuseRequests(String reason) {
+  /** Sets the check of a snapshot, by the incarnations of the quorum that has confirmed it. */
+  public void setRollbackCheck(Consumer<Set<Long>> check) {
+    rollbackCheck = check;
+  }
+
+  /** Lets the other coordinators elect a leader among themselves. */
+  public void resignLeadership(String reason) {
+    supervisor.findMember().ifPresent(member -> member.resignLeadership(reason));
+  }
+
+  /** Sets or clears the error with which this leader fails reads while the catalog is empty. */
+  public void refuseRequests(@Nullable String reason) {
     supervisor.findMember().ifPresent(member -> member.refuseRequests(reason));
   }
 
@@ -145,8 +164,38 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     return entry;
   }
 
-  private CatalogState readState(Attempt attempt) {
-    long version = callLeader(attempt, new ReadVersion());
+  /**
+   * A process serves only states that contain an entry of its own, and commits an empty one if
+   * needed. A restored catalog has thereby diverged from the one that it replaces before anyone
+   * reads it. As a mere prefix, it would look like an old copy that must catch up.
+   */
+  private CatalogState readState(Attempt attempt, Set<Long> incarnations) {
+    CatalogState state = awaitLeaderVersion(attempt, incarnations);
+    if (hasSavedOwnEntry || state.version() == 0) {
+      return state;
+    }
+    if (!hasOwnEntry(state)) {
+      var _ = callLeader(attempt, new SubmitEntry(encodeEntry(List.of())));
+      state = awaitLeaderVersion(attempt, incarnations);
+    }
+    if (!hasOwnEntry(state)) {
+      throw new TrivetException(
+          SqlState.CANNOT_CONNECT_NOW, "its copy of the catalog lacks its own first entry");
+    }
+    supervisor.findMember().ifPresent(RaftMember::saveHistory);
+    hasSavedOwnEntry = true;
+    return state;
+  }
+
+  private boolean hasOwnEntry(CatalogState state) {
+    return state.history().lastVersions().containsKey(idOffset);
+  }
+
+  /** Adds the confirming quorum to {@code incarnations}. */
+  private CatalogState awaitLeaderVersion(Attempt attempt, Set<Long> incarnations) {
+    RaftMember.ConfirmedVersion confirmed = callLeader(attempt, new ReadVersion());
+    incarnations.addAll(confirmed.incarnations());
+    long version = confirmed.version();
     // Asking again would name a newer version, which a copy that lags might never reach in time.
     do {
       CatalogStateMachine machine = findStateMachine().orElseThrow(this::createNoLeaderError);

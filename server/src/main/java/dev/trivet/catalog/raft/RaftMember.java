@@ -17,11 +17,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -35,24 +34,34 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One member of the Raft group, and the requests that it serves as leader or follower. */
 final class RaftMember implements AutoCloseable {
   static final String DIRECTORY_NAME = "catalog";
-  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
   static final String GROUP_DIRECTORY_NAME = DIRECTORY_NAME + "/" + GROUP_ID.getUuid();
+  private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
+  private static final int POLLS_PER_ELECTION_TIMEOUT = 10;
+  private static final int MAX_STALLED_POLL_COUNT = 6 * POLLS_PER_ELECTION_TIMEOUT;
 
   /** To the leader. CANNOT_CONNECT_NOW means that the entry was not appended. */
   record SubmitEntry(byte[] entry) implements Request<Outcome> {}
 
   /** To the leader: returns a version that contains every entry committed before the request. */
-  record ReadVersion() implements Request<Long> {}
+  record ReadVersion() implements Request<ConfirmedVersion> {}
 
-  /** To a follower: fails if it knows of a later term. */
-  record ConfirmLeader(long term) implements Request<Void> {}
+  /** A version, and the incarnations of the quorum that has confirmed it. */
+  record ConfirmedVersion(long version, Set<Long> incarnations) {}
+
+  /** To a follower: returns its incarnation, or fails if it knows of a later term. */
+  record ConfirmLeader(long term) implements Request<Long> {}
 
   /** Returns a member's leader, or else its own id. Fails unless the member takes part in Raft. */
   record GetLeader() implements Request<String> {}
@@ -61,6 +70,7 @@ final class RaftMember implements AutoCloseable {
   private final List<String> peerIds;
   private final Duration requestTimeout;
   private final RestartGuard guard;
+  private final HistoryGuard history;
   private final FollowerProgress followers = new FollowerProgress();
   private final RaftRpc rpc;
   private final CatalogStateMachine stateMachine;
@@ -71,43 +81,62 @@ final class RaftMember implements AutoCloseable {
   private final PeriodicTask historyWrites;
   private final ClientId clientId = ClientId.randomId();
   private volatile @Nullable String refusal;
+  private volatile boolean isLogObsolete;
+
+  // Used only by the thread of peerPolls.
+  private long lastFlushIndex;
+  private int stalledPollCount;
 
   RaftMember(Transport transport, Disk disk, List<String> memberIds, Duration electionTimeout)
       throws IOException {
     this.transport = transport;
     peerIds = memberIds.stream().filter(id -> !id.equals(transport.getNodeId())).toList();
     requestTimeout = electionTimeout.multipliedBy(2);
-    guard = new RestartGuard(transport, disk, peerIds, electionTimeout);
     LogDirectory logDirectory = new LogDirectory(disk);
-    stateMachine = new CatalogStateMachine(disk, logDirectory, followers::triggerHeartbeats);
-    List<TermIndex> entries = logDirectory.listEntries();
+    MemberStateFile stateFile = new MemberStateFile(disk, memberIds);
+    stateMachine =
+        new CatalogStateMachine(disk, logDirectory, stateFile, followers::triggerHeartbeats);
+    List<EntryChecksum> entries = logDirectory.listEntries();
     checkLogRange(entries, stateMachine.getStateMachineStorage());
-    if (!entries.isEmpty()) {
-      logDirectory.repairTermFile(entries.getLast().getTerm());
-    }
-    rpc = new RaftRpc(transport, guard, followers, logDirectory, stateMachine, requestTimeout);
+    history = new HistoryGuard(transport.getNodeId(), disk, stateMachine, entries);
+    guard = new RestartGuard(transport, disk, history::summarizeLog, peerIds, electionTimeout);
+    stateFile.restoreRatisFiles(
+        entries.isEmpty()
+            ? stateMachine.getLastAppliedTermIndex().getTerm()
+            : entries.getLast().term());
+    rpc = new RaftRpc(transport, guard, followers, history, stateMachine, requestTimeout);
     server = buildServer(disk, memberIds, electionTimeout);
     try {
       server.start();
       division = server.getDivision(GROUP_ID);
-      checkMembers(memberIds);
+      stateFile.checkMembers(
+          division.getRaftConf().getCurrentPeers().stream()
+              .map(peer -> peer.getId().toString())
+              .toList());
       logDirectory.syncParentDirectories();
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
     }
     elections = new Elections(transport, division, peerIds, electionTimeout);
-    peerPolls = new PeriodicTask("restart-guard", electionTimeout.dividedBy(10), this::pollPeers);
+    peerPolls =
+        new PeriodicTask(
+            "restart-guard",
+            electionTimeout.dividedBy(POLLS_PER_ELECTION_TIMEOUT),
+            this::pollPeers);
     historyWrites =
         new PeriodicTask(
             "catalog-history",
             electionTimeout,
-            () -> guard.recordHistory(stateMachine.getState().history()));
+            () -> {
+              history.saveHistory();
+              guard.pollGonePeers();
+            });
     rpc.serveMessages(server);
     transport.register(GetLogPosition.class, this::getLogPosition);
     transport.register(SubmitEntry.class, this::submitEntry);
     transport.register(ReadVersion.class, _ -> readVersion());
-    transport.registerAction(ConfirmLeader.class, this::confirmLeader);
+    transport.register(ConfirmLeader.class, this::confirmLeader);
     transport.registerOnEventLoop(GetLeader.class, _ -> getLeaderOrOwnId());
     peerPolls.start();
     historyWrites.start();
@@ -121,9 +150,30 @@ final class RaftMember implements AutoCloseable {
     return division.getInfo().isLeaderReady() && !hasFailed();
   }
 
-  /** Returns whether the storage has failed, or Ratis has shut this member down. Both are final. */
+  /**
+   * Returns whether the storage has failed or is obsolete, or Ratis has shut down. All are final.
+   */
   boolean hasFailed() {
-    return stateMachine.hasStorageFailed() || !division.getInfo().isAlive();
+    return stateMachine.hasStorageFailed() || isLogObsolete || !division.getInfo().isAlive();
+  }
+
+  /** Returns whether a peer has a catalog, while this member's log has only elections. */
+  boolean isLogObsolete() {
+    return isLogObsolete;
+  }
+
+  Optional<String> findHistoryConflict() {
+    return guard.findConflict();
+  }
+
+  void saveHistory() {
+    history.saveHistory();
+  }
+
+  /** Lets the other members elect a leader among themselves. */
+  void resignLeadership(String reason) {
+    LOG.warn("resigning as leader: {}", reason);
+    rpc.suspendRequests(requestTimeout.multipliedBy(3));
   }
 
   void acceptDisconnect(String nodeId) {
@@ -142,7 +192,7 @@ final class RaftMember implements AutoCloseable {
         .map(RaftPeerId::toString);
   }
 
-  void refuseRequests(String reason) {
+  void refuseRequests(@Nullable String reason) {
     refusal = reason;
   }
 
@@ -164,8 +214,7 @@ final class RaftMember implements AutoCloseable {
         .setGroup(RaftGroup.valueOf(GROUP_ID, members))
         .setStateMachine(stateMachine)
         .setProperties(
-            RaftSettings.createProperties(
-                disk.getRoot().resolve(DIRECTORY_NAME), electionTimeout, memberIds.size()))
+            RaftSettings.createProperties(disk.getRoot().resolve(DIRECTORY_NAME), electionTimeout))
         .setParameters(parameters)
         .setOption(RaftStorage.StartupOption.RECOVER)
         .build();
@@ -173,7 +222,37 @@ final class RaftMember implements AutoCloseable {
 
   private void pollPeers() {
     guard.pollPeers();
-    followers.replaceDeadAppenders(this::confirmsTerm);
+    followers.replaceDeadAppenders(this::confirmsTerm, this::verifyLog);
+    resignIfStalled();
+  }
+
+  /**
+   * Ratis commits nothing that the leader has not synced. Only a lag behind a whole quorum counts,
+   * so disks that are all slow cause no election.
+   */
+  private void resignIfStalled() {
+    long flushIndex = division.getRaftLog().getFlushIndex();
+    boolean isStalled =
+        flushIndex == lastFlushIndex
+            && 2 * followers.countFollowersBeyond(flushIndex) > peerIds.size() + 1;
+    lastFlushIndex = flushIndex;
+    stalledPollCount = isStalled ? stalledPollCount + 1 : 0;
+    if (stalledPollCount == MAX_STALLED_POLL_COUNT) {
+      stalledPollCount = 0;
+      resignLeadership("its disk has not synced log entry " + (flushIndex + 1));
+    }
+  }
+
+  private void verifyLog() {
+    RaftLog log = division.getRaftLog();
+    for (long index = log.getStartIndex(); index < log.getNextIndex(); index++) {
+      try {
+        var _ = log.get(index);
+      } catch (RaftLogIOException _) {
+        stateMachine.requestRewrite("log entry " + index);
+        return;
+      }
+    }
   }
 
   private boolean confirmsTerm(String peerId) {
@@ -187,28 +266,15 @@ final class RaftMember implements AutoCloseable {
     }
   }
 
-  private void checkMembers(List<String> memberIds) {
-    Set<String> storedIds =
-        division.getRaftConf().getCurrentPeers().stream()
-            .map(peer -> peer.getId().toString())
-            .collect(Collectors.toCollection(TreeSet::new));
-    if (!storedIds.equals(Set.copyOf(memberIds))) {
-      throw new TrivetException(
-          SqlState.CONFIG_FILE_ERROR,
-          "coordinators = %s; expected %s, with which the catalog was created"
-              .formatted(memberIds, storedIds));
-    }
-  }
-
   /**
    * Ratis opens a log that does not adjoin its snapshot, because the log was cut short or the
    * snapshot is unreadable, but can never append to it or apply it.
    */
-  private static void checkLogRange(List<TermIndex> entries, SnapshotStore snapshots) {
+  private static void checkLogRange(List<EntryChecksum> entries, SnapshotStore snapshots) {
     long snapshotIndex = snapshots.getLatestIndex();
     long committedIndex = snapshots.findCommittedIndex();
-    long firstIndex = entries.isEmpty() ? snapshotIndex + 1 : entries.getFirst().getIndex();
-    long lastIndex = entries.isEmpty() ? snapshotIndex : entries.getLast().getIndex();
+    long firstIndex = entries.isEmpty() ? snapshotIndex + 1 : entries.getFirst().index();
+    long lastIndex = entries.isEmpty() ? snapshotIndex : entries.getLast().index();
     if (firstIndex > snapshotIndex + 1 || lastIndex < committedIndex) {
       throw new TrivetException(
           SqlState.DATA_CORRUPTED,
@@ -219,12 +285,17 @@ final class RaftMember implements AutoCloseable {
   }
 
   private LogPosition getLogPosition(GetLogPosition request) {
+    if (!hasFailed()
+        && request.log().startedWithCatalog()
+        && history.hasOnlyElections(division.getRaftLog())) {
+      isLogObsolete = true;
+    }
     if (hasFailed()) {
       throw new TrivetException(
           SqlState.CANNOT_CONNECT_NOW,
           "the catalog log of " + transport.getNodeId() + " is closed");
     }
-    guard.checkHistory(request);
+    history.checkPeer(request.nodeId(), request.log(), division.getRaftLog());
     guard.markPresent(request.nodeId());
 
     TermIndex logEnd = division.getRaftLog().getLastEntryTermIndex();
@@ -268,46 +339,54 @@ final class RaftMember implements AutoCloseable {
    * Raft's read index. Ratis's own skips the quorum while the commit index stays the same, so a
    * leader that has been cut off and replaced would answer with an old version.
    */
-  private long readVersion() {
+  private ConfirmedVersion readVersion() {
     DivisionInfo info = division.getInfo();
     long term = info.getCurrentTerm();
     checkLeadership();
     long commitIndex = division.getRaftLog().getLastCommittedIndex();
-    awaitMajority(transport.callAll(peerIds, new ConfirmLeader(term)).values());
+    Set<Long> incarnations =
+        awaitMajority(transport.callAll(peerIds, new ConfirmLeader(term)).values());
     if (info.getCurrentTerm() != term || !stateMachine.awaitLogIndex(commitIndex, requestTimeout)) {
       throw new TrivetException(SqlState.CANNOT_CONNECT_NOW, "leader of term " + term + " ended");
     }
-    return stateMachine.getState().version();
+    long version = stateMachine.getState().version();
+    String reason = refusal;
+    if (version == 0 && reason != null) {
+      throw new TrivetException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason);
+    }
+    return new ConfirmedVersion(version, incarnations);
   }
 
-  private void awaitMajority(Collection<CompletableFuture<Void>> confirmations) {
+  private Set<Long> awaitMajority(Collection<CompletableFuture<Long>> confirmations) {
     AtomicInteger missingCount = new AtomicInteger((peerIds.size() + 1) / 2);
+    Set<Long> incarnations = ConcurrentHashMap.newKeySet();
+    incarnations.add(transport.getIncarnation());
     CompletableFuture<Boolean> majority = new CompletableFuture<>();
-    for (CompletableFuture<Void> confirmation : confirmations) {
+    for (CompletableFuture<Long> confirmation : confirmations) {
       var _ =
-          confirmation.thenApply(
-              _ -> missingCount.decrementAndGet() == 0 && majority.complete(true));
+          confirmation
+              .thenApply(incarnations::add)
+              .thenApply(_ -> missingCount.decrementAndGet() == 0 && majority.complete(true));
     }
     try {
       if (!peerIds.isEmpty()) {
         Futures.await(majority, requestTimeout);
       }
+      return Set.copyOf(incarnations);
     } finally {
       confirmations.forEach(confirmation -> confirmation.cancel(false));
     }
   }
 
-  private void confirmLeader(ConfirmLeader request) {
+  private long confirmLeader(ConfirmLeader request) {
     guard.checkLeader(request.term);
     if (division.getInfo().getCurrentTerm() > request.term) {
       throw new TrivetException(SqlState.CANNOT_CONNECT_NOW, "term " + request.term + " has ended");
     }
+    return transport.getIncarnation();
   }
 
   private void checkLeadership() {
-    if (refusal != null) {
-      throw new TrivetException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, refusal);
-    }
     if (!isLeader()) {
       throw new TrivetException(
           SqlState.CANNOT_CONNECT_NOW, transport.getNodeId() + " is not the leader");

@@ -14,11 +14,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -36,7 +39,8 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /**
- * Carries Ratis's messages over the transport, through the {@link RestartGuard}.
+ * Carries Ratis's messages over the transport, through the {@link RestartGuard} and the {@link
+ * HistoryGuard}.
  *
  * <p>Ratis sends no heartbeat while a follower syncs entries, so a slow disk would end the term,
  * and the election needs that disk too. {@link CheckWrite} replaces the heartbeats meanwhile. It
@@ -55,26 +59,34 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   /** From the leader: returns whether the follower is still handling a leader's message. */
   record CheckWrite() implements Request<Boolean> {}
 
+  /** From a candidate: returns whether the voter is still handling a request for its vote. */
+  record CheckVote() implements Request<Boolean> {}
+
   private static final int CHECKS_PER_TIMEOUT = 8;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(10);
 
   private final Transport transport;
   private final RestartGuard guard;
   private final Duration timeout;
   private final FollowerProgress followers;
-  private final LogDirectory logDirectory;
+  private final HistoryGuard history;
   private final CatalogStateMachine stateMachine;
   private final Object appendLock = new Object();
   private final AtomicInteger writeCount = new AtomicInteger();
+  private final AtomicInteger voteCount = new AtomicInteger();
+  private final AdvanceVotes votes = new AdvanceVotes(this::sendVoteRequest);
   private volatile long votesAllowedNanos = System.nanoTime();
+  private volatile long sendsAllowedNanos = System.nanoTime();
+  private final CandidacyDelay candidacy = new CandidacyDelay();
 
   RaftRpc(
       Transport transport,
       RestartGuard guard,
       FollowerProgress followers,
-      LogDirectory logDirectory,
+      HistoryGuard history,
       CatalogStateMachine stateMachine,
       Duration timeout) {
-    this.logDirectory = logDirectory;
+    this.history = history;
     this.stateMachine = stateMachine;
     this.followers = followers;
     this.transport = transport;
@@ -86,6 +98,15 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   void serveMessages(RaftServer server) {
     transport.register(RaftMessage.class, message -> handleMessage(server, message));
     transport.registerOnEventLoop(CheckWrite.class, _ -> checkWrite());
+    transport.registerOnEventLoop(CheckVote.class, _ -> voteCount.get() > 0);
+  }
+
+  /**
+   * Sends no request for {@code duration}, so that the others elect a leader among themselves.
+   * Unlike a step-down in Ratis, this needs no lock that a stalled write may hold.
+   */
+  void suspendRequests(Duration duration) {
+    sendsAllowedNanos = System.nanoTime() + duration.toNanos();
   }
 
   @Override
@@ -103,17 +124,12 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     try {
       checkCandidate(request);
-      logDirectory.syncChanges();
+      // Ratis discards the vote of an empty log, so a survivor could never lead two replacements.
+      // The guard has made such a vote safe, and Ratis counts a reply that names no last entry.
+      return votes.requestVote(request).toBuilder().clearLastEntry().build();
     } catch (TrivetException e) {
       throw toIoException(e);
     }
-    // Ratis discards the vote of an empty log, so a survivor could never lead two replacements. The
-    // guard has made such a vote safe, and Ratis counts a reply that names no last entry.
-    return RequestVoteReplyProto.parseFrom(
-            sendMessage(request.getServerRequest(), Operation.VOTE, request))
-        .toBuilder()
-        .clearLastEntry()
-        .build();
   }
 
   @Override
@@ -131,17 +147,24 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    try {
-      return InstallSnapshotReplyProto.parseFrom(
-          sendMessage(request.getServerRequest(), Operation.INSTALL_SNAPSHOT, request));
-    } catch (IOException e) {
-      // Ratis would send the same corrupt file until the next snapshot.
-      if (e.getCause() instanceof TrivetException refusal
-          && refusal.getSqlState() == SqlState.DATA_CORRUPTED) {
-        stateMachine.verifySnapshot();
-      }
-      throw e;
+    return InstallSnapshotReplyProto.parseFrom(
+        sendMessage(request.getServerRequest(), Operation.INSTALL_SNAPSHOT, request));
+  }
+
+  /**
+   * Ratis repeats a failed transfer of a snapshot without a pause, even if it cannot read the file
+   * or the follower finds it corrupt. A new term's first entry causes the rewrite.
+   */
+  @Override
+  public void handleException(RaftPeerId peerId, Exception error, boolean reconnect) {
+    boolean isPeerFailure =
+        error.getCause() instanceof TrivetException cause
+            && cause.getSqlState() != SqlState.DATA_CORRUPTED;
+    if (!isPeerFailure && stateMachine.getStateMachineStorage().isLatestCorrupt()) {
+      stateMachine.requestRewrite("the latest snapshot");
+      followers.startNewTerm(peerId.toString());
     }
+    LockSupport.parkNanos(RETRY_DELAY.toNanos());
   }
 
   @Override
@@ -171,8 +194,14 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   @Override
   public void addRaftPeers(Collection<RaftPeer> peers) {}
 
-  @Override
-  public void handleException(RaftPeerId peerId, Exception error, boolean reconnect) {}
+  private RequestVoteReplyProto sendVoteRequest(RequestVoteRequestProto request) {
+    try {
+      return RequestVoteReplyProto.parseFrom(
+          sendMessage(request.getServerRequest(), Operation.VOTE, request));
+    } catch (IOException e) {
+      throw new TrivetException(SqlState.CONNECTION_FAILURE, String.valueOf(e.getMessage()), e);
+    }
+  }
 
   private byte[] sendMessage(RaftRpcRequestProto header, Operation operation, MessageLite request)
       throws IOException {
@@ -181,12 +210,16 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
       throw new InterruptedIOException(
           "the sender of " + operation + " to " + nodeId + " has stopped");
     }
+    if (System.nanoTime() - sendsAllowedNanos < 0) {
+      throw toIoException(
+          new TrivetException(
+              SqlState.CANNOT_CONNECT_NOW, transport.getNodeId() + " has resigned"));
+    }
     CompletableFuture<byte[]> reply =
         transport.call(nodeId, new RaftMessage(operation, request.toByteArray()));
     try {
-      return operation == Operation.VOTE
-          ? Futures.await(reply, timeout)
-          : awaitFollower(nodeId, reply);
+      return awaitReply(
+          nodeId, reply, operation == Operation.VOTE ? new CheckVote() : new CheckWrite());
     } catch (TrivetException e) {
       throw toIoException(e);
     } finally {
@@ -194,8 +227,9 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
     }
   }
 
-  /** Waits until the follower has neither replied nor confirmed its write for {@link #timeout}. */
-  private byte[] awaitFollower(String nodeId, CompletableFuture<byte[]> reply) {
+  /** Waits until the peer has neither replied nor confirmed its write for {@link #timeout}. */
+  private byte[] awaitReply(
+      String nodeId, CompletableFuture<byte[]> reply, Request<Boolean> check) {
     Duration interval = timeout.dividedBy(CHECKS_PER_TIMEOUT);
     AtomicInteger unconfirmedCount = new AtomicInteger();
     while (!Futures.awaitQuietly(List.of(reply), interval)) {
@@ -206,7 +240,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
       }
       var _ =
           transport
-              .call(nodeId, new CheckWrite())
+              .call(nodeId, check)
               .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
               .thenAccept(
                   isWriting -> {
@@ -230,6 +264,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   /** An election that skips the pre-vote follows a leader's exit, so it is never delayed. */
   private void checkCandidate(RequestVoteRequestProto request) {
     guard.checkCandidate(request);
+    candidacy.checkElapsed(request);
     if (request.getPreVote() && System.nanoTime() - votesAllowedNanos < 0) {
       throw new TrivetException(
           SqlState.CANNOT_CONNECT_NOW, transport.getNodeId() + " still has a leader");
@@ -241,18 +276,18 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
       throw new TrivetException(
           SqlState.CANNOT_CONNECT_NOW, transport.getNodeId() + " is stopping");
     }
-    int addedWriteCount = message.operation == Operation.VOTE ? 0 : 1;
-    writeCount.addAndGet(addedWriteCount);
+    AtomicInteger pendingCount = message.operation == Operation.VOTE ? voteCount : writeCount;
+    pendingCount.incrementAndGet();
     try {
       byte[] reply = dispatchMessage(server, message).toByteArray();
-      logDirectory.syncChanges();
+      stateMachine.syncMetadata();
       return reply;
     } catch (CorruptedFileException e) {
       throw new TrivetException(SqlState.DATA_CORRUPTED, e.toString(), e);
     } catch (IOException e) {
       throw new TrivetException(SqlState.CANNOT_CONNECT_NOW, e.toString(), e);
     } finally {
-      writeCount.addAndGet(-addedWriteCount);
+      pendingCount.decrementAndGet();
     }
   }
 
@@ -261,11 +296,14 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
       case VOTE -> {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message.protobuf);
         checkCandidate(request);
-        yield server.requestVote(request);
+        guard.checkSender(request.getServerRequest(), request.getCandidateTerm());
+        yield request.getPreVote() ? server.requestVote(request) : storeVote(server, request);
       }
       case APPEND -> {
         AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.protobuf);
         guard.checkLeader(request.getLeaderTerm());
+        guard.checkSender(request.getServerRequest(), request.getLeaderTerm());
+        history.checkAppend(request, server.getDivision(RaftMember.GROUP_ID).getRaftLog());
         // A repeat must not be acknowledged while the first copy is still being synced.
         synchronized (appendLock) {
           yield server.appendEntries(request);
@@ -275,16 +313,47 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
         InstallSnapshotRequestProto request =
             InstallSnapshotRequestProto.parseFrom(message.protobuf);
         guard.checkLeader(request.getLeaderTerm());
+        guard.checkSender(request.getServerRequest(), request.getLeaderTerm());
         // No later entry may be acknowledged before the snapshot is durable.
         synchronized (appendLock) {
-          InstallSnapshotReplyProto reply = server.installSnapshot(request);
-          if (request.getSnapshotChunk().getDone()) {
-            stateMachine.getStateMachineStorage().syncReceivedSnapshot();
-          }
-          yield reply;
+          yield request.getSnapshotChunk().getDone()
+              ? installLastChunk(server, request)
+              : server.installSnapshot(request);
         }
       }
     };
+  }
+
+  private RequestVoteReplyProto storeVote(RaftServer server, RequestVoteRequestProto request)
+      throws IOException {
+    long startNanos = candidacy.beginVote(request);
+    try {
+      RequestVoteReplyProto reply = server.requestVote(request);
+      stateMachine.syncMetadata();
+      return reply;
+    } finally {
+      candidacy.endVote(startNanos);
+    }
+  }
+
+  /**
+   * With the last chunk, Ratis deletes the old snapshots and the log, and syncs nothing first. So
+   * it gets the chunk's bytes and the end of the transfer as two requests, with a sync between.
+   */
+  private InstallSnapshotReplyProto installLastChunk(
+      RaftServer server, InstallSnapshotRequestProto request) throws IOException {
+    SnapshotChunkProto chunk = request.getSnapshotChunk();
+    InstallSnapshotReplyProto reply =
+        server.installSnapshot(
+            request.toBuilder().setSnapshotChunk(chunk.toBuilder().setDone(false)).build());
+    if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
+      stateMachine.getStateMachineStorage().syncReceivedChunks();
+      SnapshotChunkProto.Builder end =
+          chunk.toBuilder().clearFileChunks().setRequestIndex(chunk.getRequestIndex() + 1);
+      reply = server.installSnapshot(request.toBuilder().setSnapshotChunk(end).build());
+    }
+    stateMachine.getStateMachineStorage().syncReceivedSnapshot();
+    return reply;
   }
 
   private static IOException toIoException(TrivetException error) {

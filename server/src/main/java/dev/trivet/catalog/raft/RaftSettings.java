@@ -24,18 +24,15 @@ final class RaftSettings {
 
   private RaftSettings() {}
 
-  static RaftProperties createProperties(
-      Path directory, Duration electionTimeout, int memberCount) {
+  static RaftProperties createProperties(Path directory, Duration electionTimeout) {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new TransportRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
     setTimeouts(properties, electionTimeout);
     setLogLimits(properties);
-    if (memberCount > 1) {
-      // A power loss can tear the last entry of every member at once, so the entries before a bad
-      // one must be kept. A log that is cut short is an old disk, which RestartGuard makes safe.
-      RaftServerConfigKeys.Log.setCorruptionPolicy(properties, CorruptionPolicy.WARN_AND_RETURN);
-    }
+    // A power loss can tear the last entry. RaftMember refuses any other damage before Ratis
+    // starts.
+    RaftServerConfigKeys.Log.setCorruptionPolicy(properties, CorruptionPolicy.WARN_AND_RETURN);
     return properties;
   }
 

@@ -1,5 +1,6 @@
 package dev.trivet.catalog.raft;
 
+import dev.trivet.catalog.raft.HistoryGuard.LogSummary;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
@@ -7,15 +8,20 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
-import dev.trivet.storage.CatalogHistory;
-import dev.trivet.storage.HistoryFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.attribute.FileOwnerAttributeView;
+import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +37,8 @@ import org.slf4j.LoggerFactory;
  * floor's term and stored the floor's entry: it follows no older leader, and supports no candidate,
  * itself included, whose log is behind. That is at least as strict as its lost state would be.
  *
- * <p>Raft takes two entries with one term and index to be equal, which holds only within one
- * history. Members whose histories have diverged therefore do not answer each other, and both logs
- * stay intact.
+ * <p>Members of different {@linkplain HistoryGuard histories} do not answer each other, so both
+ * logs stay intact.
  */
 public final class RestartGuard {
   private static final Logger LOG = LoggerFactory.getLogger(RestartGuard.class);
@@ -53,23 +58,32 @@ public final class RestartGuard {
     }
   }
 
-  /** From a member that has just started. */
-  record GetLogPosition(String nodeId, CatalogHistory history) implements Request<LogPosition> {}
+  /** Fails if the receiver has another history than {@code log}. */
+  record GetLogPosition(String nodeId, LogSummary log) implements Request<LogPosition> {}
+
+  /** One term of one process. */
+  private record SenderTerm(long incarnation, long term) {}
 
   private final Transport transport;
   private final Disk disk;
-  private final HistoryFile historyFile;
+  private final Supplier<LogSummary> summaries;
   private final List<String> peerIds;
   private final Duration timeout;
   private final Map<String, LogPosition> positions = new HashMap<>();
   private final CompletableFuture<LogPosition> floor = new CompletableFuture<>();
-  private final Set<String> reportedForeignIds = new HashSet<>();
+  private final Map<String, SenderTerm> checkedSenders = new ConcurrentHashMap<>();
+  private final Map<String, String> conflictsByPeerId = new ConcurrentHashMap<>();
   private List<String> reportedMissingIds = List.of();
 
-  RestartGuard(Transport transport, Disk disk, List<String> peerIds, Duration timeout) {
+  RestartGuard(
+      Transport transport,
+      Disk disk,
+      Supplier<LogSummary> summaries,
+      List<String> peerIds,
+      Duration timeout) {
     this.transport = transport;
     this.disk = disk;
-    historyFile = new HistoryFile(List.of(disk));
+    this.summaries = summaries;
     this.peerIds = peerIds;
     this.timeout = timeout;
   }
@@ -80,7 +94,19 @@ public final class RestartGuard {
    * of this disk held is then lost.
    */
   public static void declareGone(Disk disk, String nodeId) {
-    disk.replaceFile(GONE_FILE_PREFIX + nodeId, new byte[0], new IoAccount());
+    try {
+      // The coordinator must be able to find and delete the file, whichever user runs this.
+      UserPrincipal owner = Files.getOwner(disk.getRoot());
+      disk.replaceFile(GONE_FILE_PREFIX + nodeId, new byte[0], new IoAccount());
+      Files.getFileAttributeView(
+              disk.getRoot().resolve(GONE_FILE_PREFIX),
+              FileOwnerAttributeView.class,
+              LinkOption.NOFOLLOW_LINKS)
+          .setOwner(owner);
+    } catch (IOException e) {
+      throw new TrivetException(
+          SqlState.IO_ERROR, "cannot write the declaration in " + disk.getRoot() + ": " + e, e);
+    }
   }
 
   /** Asks the peers that have not answered yet. One thread calls it until the floor is known. */
@@ -89,9 +115,7 @@ public final class RestartGuard {
       return;
     }
     List<String> askedIds = peerIds.stream().filter(id -> !positions.containsKey(id)).toList();
-    transport
-        .callAll(askedIds, new GetLogPosition(transport.getNodeId(), historyFile.getHistory()))
-        .forEach(this::awaitPosition);
+    positions.putAll(fetchPositions(askedIds, timeout));
     List<String> missingIds =
         askedIds.stream()
             .filter(id -> !positions.containsKey(id) && !disk.exists(GONE_FILE_PREFIX + id))
@@ -102,6 +126,18 @@ public final class RestartGuard {
       reportedMissingIds = missingIds;
       LOG.info("abstaining until coordinators {} answer", missingIds);
     }
+  }
+
+  /** Withdraws the declarations for peers that are back, which need not have restarted. */
+  void pollGonePeers() {
+    var _ =
+        fetchPositions(
+            peerIds.stream().filter(id -> disk.exists(GONE_FILE_PREFIX + id)).toList(), timeout);
+  }
+
+  /** Returns the error of a peer that has another history. */
+  Optional<String> findConflict() {
+    return conflictsByPeerId.values().stream().findAny();
   }
 
   boolean isAbstaining() {
@@ -124,33 +160,31 @@ public final class RestartGuard {
                     || (lastEntry != null && peer.getLastEntry().compareTo(lastEntry) >= 0));
   }
 
-  /** Saves the applied history, which a restarted member cannot derive without a leader. */
-  void recordHistory(CatalogHistory applied) {
-    if (!historyFile.getHistory().containsAll(applied)) {
-      historyFile.replaceHistory(applied);
-    }
-  }
-
-  /** Throws unless the history of one of the two members continues that of the other. */
-  void checkHistory(GetLogPosition request) {
-    CatalogHistory history = historyFile.getHistory();
-    if (!history.containsAll(request.history) && !request.history.containsAll(history)) {
-      throw new TrivetException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          ("the data directories of %s (cluster %d) and %s (cluster %d) have different catalog"
-                  + " histories; restore or empty the wrong one")
-              .formatted(
-                  request.nodeId,
-                  request.history.clusterId(),
-                  transport.getNodeId(),
-                  history.clusterId()));
-    }
-  }
-
-  /** Withdraws a declaration that {@code nodeId} is gone. */
+  /** Withdraws a declaration that {@code nodeId} is gone. A failure must not lock that node out. */
   void markPresent(String nodeId) {
-    if (disk.exists(GONE_FILE_PREFIX + nodeId)) {
-      disk.delete(GONE_FILE_PREFIX + nodeId);
+    conflictsByPeerId.remove(nodeId);
+    try {
+      if (disk.exists(GONE_FILE_PREFIX + nodeId)) {
+        disk.delete(GONE_FILE_PREFIX + nodeId);
+        disk.syncDirectory(GONE_FILE_PREFIX);
+      }
+    } catch (TrivetException e) {
+      LOG.error("{} is back, but is still declared gone: {}", nodeId, e.getMessage());
+    }
+  }
+
+  /**
+   * Throws unless the sender of a message has this member's history. The comparison at the start
+   * omits peers that are declared gone, so it is repeated once for each term.
+   */
+  void checkSender(RaftRpcRequestProto header, long term) {
+    String peerId = header.getRequestorId().toStringUtf8();
+    SenderTerm sender = new SenderTerm(transport.getPeerIncarnation(peerId), term);
+    if (!sender.equals(checkedSenders.get(peerId))) {
+      if (fetchPositions(List.of(peerId), timeout.multipliedBy(2)).isEmpty()) {
+        throw createRefusal(peerId + " has not confirmed that it has the same catalog history");
+      }
+      checkedSenders.put(peerId, sender);
     }
   }
 
@@ -173,18 +207,30 @@ public final class RestartGuard {
     }
   }
 
-  private void awaitPosition(String peerId, CompletableFuture<LogPosition> reply) {
-    try {
-      positions.put(peerId, Futures.await(reply, timeout));
-      markPresent(peerId);
-    } catch (TrivetException e) {
-      Futures.checkInterrupted();
-      if (e.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
-          && reportedForeignIds.add(peerId)) {
-        LOG.error(e.getMessage());
-      }
-      LOG.debug("coordinator {} did not answer: {}", peerId, e.getMessage());
+  private Map<String, LogPosition> fetchPositions(List<String> nodeIds, Duration replyTimeout) {
+    Map<String, LogPosition> answers = new HashMap<>();
+    transport
+        .callAll(nodeIds, new GetLogPosition(transport.getNodeId(), summaries.get()))
+        .forEach(
+            (peerId, reply) -> {
+              try {
+                answers.put(peerId, Futures.await(reply, replyTimeout));
+                markPresent(peerId);
+              } catch (TrivetException e) {
+                Futures.checkInterrupted();
+                recordFailure(peerId, e);
+              }
+            });
+    return answers;
+  }
+
+  private void recordFailure(String peerId, TrivetException error) {
+    String message = String.valueOf(error.getMessage());
+    if (error.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
+        && conflictsByPeerId.put(peerId, message) == null) {
+      LOG.error(message);
     }
+    LOG.debug("coordinator {} did not answer: {}", peerId, message);
   }
 
   /** Waits briefly, so that the first election of a starting cluster is not wasted. */

@@ -4,10 +4,14 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
 import dev.trivet.io.IoAccount;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
+import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -29,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class SnapshotStore implements StateMachineStorage {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
   private static final String DIRECTORY_NAME = RaftMember.GROUP_DIRECTORY_NAME + "/sm";
+  private static final String RECEIVED_DIRECTORY_NAME = RaftMember.GROUP_DIRECTORY_NAME + "/tmp";
 
   /** The image after the log entry {@code lastEntry}. */
   record Snapshot(TermIndex lastEntry, CatalogImage image) {}
@@ -74,6 +79,13 @@ final class SnapshotStore implements StateMachineStorage {
         .forEach(old -> disk.delete(getFileName(old)));
   }
 
+  /** Makes the received chunks durable, before Ratis deletes the files that they replace. */
+  void syncReceivedChunks() throws IOException {
+    try (Stream<Path> paths = Files.walk(disk.getRoot().resolve(RECEIVED_DIRECTORY_NAME))) {
+      paths.forEach(path -> disk.syncFile(disk.getRoot().relativize(path).toString()));
+    }
+  }
+
   /** Ratis replaces the whole directory by the one that it has received, and syncs nothing. */
   void syncReceivedSnapshot() {
     listSnapshots().forEach(lastEntry -> disk.syncFile(getFileName(lastEntry)));
@@ -81,12 +93,18 @@ final class SnapshotStore implements StateMachineStorage {
     disk.syncDirectory(RaftMember.GROUP_DIRECTORY_NAME);
   }
 
-  /** Returns whether the latest snapshot's file has changed since it was decoded. */
+  /**
+   * Returns whether the latest snapshot's file is unreadable, or has changed since its decoding.
+   */
   boolean isLatestCorrupt() {
     SingleFileSnapshotInfo snapshot = latest;
-    return snapshot != null
-        && !computeDigest(readFile(snapshot.getTermIndex()))
-            .equals(snapshot.getFile().getFileDigest());
+    try {
+      return snapshot != null
+          && !computeDigest(readFile(snapshot.getTermIndex()))
+              .equals(snapshot.getFile().getFileDigest());
+    } catch (TrivetException _) {
+      return !Thread.currentThread().isInterrupted();
+    }
   }
 
   long getLatestIndex() {
@@ -108,7 +126,7 @@ final class SnapshotStore implements StateMachineStorage {
   /** Deletes the partly received snapshots that a crash or a failed transfer has left. */
   @Override
   public void init(RaftStorage storage) {
-    disk.deleteDirectory(RaftMember.GROUP_DIRECTORY_NAME + "/tmp");
+    disk.deleteDirectory(RECEIVED_DIRECTORY_NAME);
   }
 
   // writeSnapshot creates the directory and deletes the old files.

@@ -11,7 +11,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 /** The bytes of log entries and snapshots: a format version, a checksum, and the Smile record. */
 final class StoredFormat {
   /** Increase it with any change to a record that an entry or a snapshot contains. */
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   /** Later versions only add changes, and components that may be absent. */
   private static final int OLDEST_VERSION = 1;
@@ -43,11 +43,11 @@ final class StoredFormat {
     return Serialization.fromBytes(body, type);
   }
 
-  /** Throws unless this release reads the format of {@code entry}. */
-  static void checkVersion(LogEntryProto entry) {
-    if (entry.hasStateMachineLogEntry()) {
-      checkVersion(entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer().getInt());
-    }
+  /** Returns the checksum in the header of {@code entry}, whose format this release must read. */
+  static int readChecksum(LogEntryProto entry) {
+    ByteBuffer header = entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
+    checkVersion(header.getInt());
+    return header.getInt();
   }
 
   private static void checkVersion(int version) {

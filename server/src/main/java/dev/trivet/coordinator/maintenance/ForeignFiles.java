@@ -31,8 +31,7 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   /**
-   * Deletes the foreign loads of the recorded workers that are up, and returns once the leader has
-   * noticed.
+   * Deletes the foreign loads of the workers that are up, and returns once the leader has noticed.
    */
   public void releaseFiles() {
     membership.awaitStableView();
@@ -40,21 +39,20 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
         ClusterInventory.fetch(transport, membership, membership.getUpWorkers());
     CatalogState state = readState();
     Map<String, ReleaseForeignFiles> requests = new TreeMap<>();
-    for (String nodeId : state.foreignNodeIds()) {
-      if (inventory.getNodeIds().contains(nodeId)) {
-        List<Long> loadIds = inventory.findForeignLoads(nodeId, state.history());
-        LOG.warn("releasing the foreign files of worker {}: loads {}", nodeId, loadIds);
-        requests.put(nodeId, new ReleaseForeignFiles(loadIds, state.history()));
-      }
+    for (String nodeId : inventory.findForeignNodes(state.history())) {
+      List<Long> loadIds = inventory.findForeignLoads(nodeId, state.history());
+      LOG.warn("releasing the foreign files of worker {}: loads {}", nodeId, loadIds);
+      requests.put(nodeId, new ReleaseForeignFiles(loadIds, state.history()));
     }
     Map<String, TrivetException> errors =
         WorkerReplies.callWorkers(transport, membership, requests).errors();
     if (!errors.isEmpty()) {
       throw errors.values().iterator().next();
     }
-    while (!Collections.disjoint(readState().foreignNodeIds(), requests.keySet())) {
+    Set<String> pendingIds = new TreeSet<>(inventory.getNodeIds());
+    while (!Collections.disjoint(readState().foreignNodeIds(), pendingIds)) {
       Clock.getSystemClock().sleep(POLL_INTERVAL);
-      requests.keySet().removeIf(nodeId -> !membership.isUp(nodeId));
+      pendingIds.removeIf(nodeId -> !membership.isUp(nodeId));
     }
   }
 

@@ -8,6 +8,7 @@ import dev.trivet.io.DiskFault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,7 +19,8 @@ class SnapshotStoreTest {
   void failedWritePurgesNothingAndIsRepeated(@TempDir Path directory) throws IOException {
     Disk disk = new Disk(directory);
     try (CatalogStateMachine machine =
-        new CatalogStateMachine(disk, new LogDirectory(disk), () -> {})) {
+        new CatalogStateMachine(
+            disk, new LogDirectory(disk), new MemberStateFile(disk, List.of()), () -> {})) {
       assertThat(takeSnapshot(machine, 600)).isNegative();
 
       Files.writeString(directory.resolve(SNAPSHOT_DIRECTORY, "snapshot.1_1200.tmp"), "partial");

@@ -1,0 +1,48 @@
+package dev.trivet.storage;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Disk;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Serialization;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Files that hold one serialized record and its checksum. */
+public final class RecordFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordFiles.class);
+
+  private RecordFiles() {}
+
+  /** Replaces the file atomically and durably. */
+  public static void writeRecord(Disk disk, String name, Record value) {
+    byte[] body = Serialization.toBytes(value);
+    byte[] bytes =
+        ByteBuffer.allocate(body.length + Integer.BYTES)
+            .put(body)
+            .putInt(Checksums.compute(body, 0, body.length))
+            .array();
+    disk.replaceFile(name, bytes, new IoAccount());
+  }
+
+  /** Returns nothing if the file is missing, or if it is unreadable, which is logged. */
+  public static <T extends Record> Optional<T> readRecord(Disk disk, String name, Class<T> type) {
+    try {
+      if (disk.exists(name)) {
+        byte[] bytes = disk.readFile(name, new IoAccount());
+        int length = bytes.length - Integer.BYTES;
+        if (length < 0
+            || ByteBuffer.wrap(bytes).getInt(length) != Checksums.compute(bytes, 0, length)) {
+          throw new TrivetException(SqlState.DATA_CORRUPTED, "its checksum is wrong");
+        }
+        return Optional.of(Serialization.fromBytes(Arrays.copyOf(bytes, length), type));
+      }
+    } catch (TrivetException e) {
+      LOG.error("ignoring {}: {}", disk.getRoot().resolve(name), e.getMessage());
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,149 @@
+package dev.trivet.coordinator.maintenance;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.raft.RaftCatalog;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.io.Request;
+import dev.trivet.io.Transport;
+import dev.trivet.node.Node;
+import dev.trivet.node.PeriodicTask;
+import dev.trivet.storage.CatalogHistory;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Keeps a coordinator from using a catalog that lacks acknowledged commits, as one may whenever two
+ * coordinators have restarted or are gone.
+ *
+ * <p>A process is <em>verified</em> once its copy is known to be complete. It stays so while it
+ * runs, and a quorum of verified processes confirms only complete catalogs. Without such a quorum
+ * the workers decide. Each commit is recorded on as many workers as a section has replicas, so the
+ * catalog is complete if fewer than that are newer than it or cannot be asked.
+ */
+public final class RollbackGuard implements AutoCloseable {
+  /** To a coordinator. */
+  record GetVerification() implements Request<Verification> {}
+
+  record Verification(long incarnation, boolean verified, CatalogHistory history) {}
+
+  private final Node node;
+  private final Transport transport;
+  private final RaftCatalog catalog;
+  private final Membership membership;
+  private final Set<Long> verifiedIncarnations = ConcurrentHashMap.newKeySet();
+  private final PeriodicTask checks;
+  private volatile boolean hasChecked;
+
+  /** Starts guarding the snapshots of {@code catalog}. */
+  public RollbackGuard(Node node, RaftCatalog catalog, Membership membership) {
+    this.node = node;
+    this.catalog = catalog;
+    this.membership = membership;
+    transport = node.getTransport();
+    checks =
+        new PeriodicTask(
+            "rollback-guard",
+            node.getConfig().timing().maintenanceInterval().dividedBy(4),
+            this::checkOwnCopy);
+    transport.registerOnEventLoop(
+        GetVerification.class,
+        _ ->
+            new Verification(
+                transport.getIncarnation(), isVerified(), catalog.getLocalState().history()));
+    catalog.setRollbackCheck(this::checkQuorum);
+    checks.start();
+  }
+
+  /** Returns whether this process has been checked once, with either outcome. */
+  public boolean hasChecked() {
+    return hasChecked;
+  }
+
+  @Override
+  public void close() {
+    checks.close();
+  }
+
+  private boolean isVerified() {
+    return verifiedIncarnations.contains(transport.getIncarnation());
+  }
+
+  /** Does not wait for the first statement, by which time other nodes may be down. */
+  private void checkOwnCopy() {
+    if (!isVerified() && catalog.getLocalState().placement() != null) {
+      try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+        var _ = snapshot.mayBeBehind();
+        hasChecked = true;
+      }
+    }
+  }
+
+  /** Throws unless the catalog that the processes {@code incarnations} confirmed is complete. */
+  private void checkQuorum(Set<Long> incarnations) {
+    if (isVerified() && verifiedIncarnations.containsAll(incarnations)) {
+      return;
+    }
+    if (!hasVerifiedQuorum()) {
+      checkWorkers();
+    }
+    verifiedIncarnations.add(transport.getIncarnation());
+    hasChecked = true;
+  }
+
+  private boolean hasVerifiedQuorum() {
+    Collection<Verification> peers = CoordinatorCalls.collectResponses(node, new GetVerification());
+    try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+      List<Long> incarnations =
+          peers.stream()
+              .filter(
+                  peer -> peer.verified && snapshot.getState().history().containsAll(peer.history))
+              .map(Verification::incarnation)
+              .toList();
+      verifiedIncarnations.addAll(incarnations);
+      return 2 * incarnations.size() > node.getConfig().getCoordinatorIds().size();
+    }
+  }
+
+  private void checkWorkers() {
+    List<WorkerStatus> workers = membership.getUpWorkers();
+    // Inventories can be large, so none is fetched while too many workers are missing.
+    checkUncomparedWorkers(
+        Objects.requireNonNull(catalog.getLocalState().placement()),
+        workers.stream().map(WorkerStatus::getNodeId).toList(),
+        List.of());
+    ClusterInventory inventory = ClusterInventory.fetch(transport, membership, workers);
+    // This snapshot follows the inventory, so it has every entry of this history that a worker has.
+    try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+      List<String> newerIds = inventory.findForeignNodes(snapshot.getState().history());
+      if (newerIds.size() >= snapshot.getPlacement().getReplicaCount()) {
+        throw new TrivetException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, CatalogState.describeForeignNodes(newerIds));
+      }
+      checkUncomparedWorkers(snapshot.getPlacement(), inventory.replies().keySet(), newerIds);
+    }
+  }
+
+  private static void checkUncomparedWorkers(
+      Placement placement, Collection<String> comparedIds, List<String> newerIds) {
+    Set<String> nodeIds = new TreeSet<>(placement.getNodeIds());
+    comparedIds.forEach(nodeIds::remove);
+    placement.replacedNodeIds().forEach(nodeIds::remove);
+    nodeIds.addAll(newerIds);
+    if (nodeIds.size() >= placement.getReplicaCount()) {
+      throw new TrivetException(
+          SqlState.CANNOT_CONNECT_NOW,
+          ("coordinators have restarted, and workers %s may know of commits that the catalog lacks:"
+                  + " start those that are down")
+              .formatted(nodeIds));
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.trivet.coordinator.transaction;
+
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Placement;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Transport;
+import dev.trivet.storage.StorageMessages.RecordHistory;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
+/** Records a commit without loads on workers, so that they reveal a catalog that has lost it. */
+record CommitRecorder(Transport transport, Membership membership) {
+  private static final long TIMEOUT_MILLIS = 2000;
+
+  /** Asks one worker more than it waits for, so that a frozen one causes no delay. */
+  void recordOnAnyWorkers(CatalogState state, RecordHistory request) {
+    Placement placement = Objects.requireNonNull(state.placement());
+    List<String> nodeIds =
+        placement.getNodeIds().stream()
+            .filter(nodeId -> !placement.replacedNodeIds().contains(nodeId))
+            .filter(nodeId -> !state.foreignNodeIds().contains(nodeId) && membership.isUp(nodeId))
+            .limit(placement.getReplicaCount() + 1L)
+            .toList();
+    CountDownLatch records =
+        new CountDownLatch(Math.min(nodeIds.size(), placement.getReplicaCount()));
+    for (CompletableFuture<Void> reply : transport.callAll(nodeIds, request).values()) {
+      var _ = reply.thenRun(records::countDown);
+    }
+    try {
+      var _ = records.await(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      throw Futures.restoreInterrupt(e);
+    }
+  }
+}
