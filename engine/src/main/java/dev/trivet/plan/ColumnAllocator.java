@@ -1,12 +1,25 @@
 package dev.trivet.plan;
 
 import dev.trivet.columnar.DataType;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Hands out the column identifiers of one statement, to the binder and then the optimizer. */
 public final class ColumnAllocator {
+  private final Map<Column, Column> originals = new ConcurrentHashMap<>();
   private int nextId;
 
   public Column allocate(String name, DataType type) {
     return new Column(nextId++, name, type);
+  }
+
+  /** Records that a plan may compute {@code original} or {@code copy}, but not both. */
+  public void recordExclusiveCopy(Column original, Column copy) {
+    originals.put(copy, getOriginal(original));
+  }
+
+  /** Returns the column from which {@code column} descends by exclusive copies, or else itself. */
+  public Column getOriginal(Column column) {
+    return originals.getOrDefault(column, column);
   }
 }

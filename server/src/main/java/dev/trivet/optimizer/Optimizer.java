@@ -25,6 +25,7 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.TaskLayout;
+import dev.trivet.sql.planner.PlanCopies;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -142,6 +143,7 @@ public final class Optimizer {
       Function<PlanNode, PlanSearch.Result> searcher,
       Function<PlanSearch.Result, QueryPlan> finisher) {
     LogicalForms.Choice choice = forms.chooseForm(searcher);
+    PlanCopies.checkSingleEvaluation(choice.root(), allocator);
     PlanSearch.Result result = choice.result();
     QueryPlan plan = finisher.apply(result);
     double planningSeconds = (System.nanoTime() - startNanos) / 1e9;

@@ -1,11 +1,12 @@
 package dev.trivet.coordinator.query;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import dev.trivet.node.QueryMessages.StoredOutput;
+import dev.trivet.optimizer.search.FragmentGraph;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.PlanNode.Exchange;
-import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.Routing;
@@ -21,12 +22,18 @@ import java.util.function.Predicate;
 /** Tracks which of a plan's fragments must still run, and on which workers. Does no I/O. */
 final class FragmentScheduler {
   private QueryPlan plan;
+  private FragmentGraph graph;
   private final Map<Integer, CommittedOutput> outputs = new HashMap<>();
+
+  /** For each output, the attempt of each non-repeatable fragment that it was computed from. */
+  private final Map<Integer, Map<Integer, Long>> sourceAttempts = new HashMap<>();
+
   private TaskLayout layout;
   private Predicate<String> isUsable = _ -> true;
 
   FragmentScheduler(QueryPlan plan) {
     this.plan = plan;
+    graph = new FragmentGraph(plan.fragments());
     layout = plan.layout();
   }
 
@@ -41,15 +48,19 @@ final class FragmentScheduler {
     for (Fragment fragment : plan.fragments().reversed()) {
       if (neededIds.contains(fragment.id()) && !outputs.containsKey(fragment.id())) {
         remaining.addFirst(fragment);
-        neededIds.addAll(getInputIds(fragment));
+        neededIds.addAll(graph.getInputIds(fragment.id()));
       }
     }
     return remaining;
   }
 
+  /**
+   * Returns the outputs that the next attempt of {@code fragment} reads, if they are consistent.
+   */
   Map<Integer, StoredOutput> getInputs(Fragment fragment) {
+    var _ = mergeSourceAttempts(fragment);
     Map<Integer, StoredOutput> inputs = new HashMap<>();
-    for (int id : getInputIds(fragment)) {
+    for (int id : graph.getInputIds(fragment.id())) {
       inputs.put(id, requireNonNull(outputs.get(id)).restrict(isUsable).orElseThrow().stored());
     }
     return inputs;
@@ -69,13 +80,18 @@ final class FragmentScheduler {
   }
 
   void commit(Fragment fragment, CommittedOutput output) {
+    Map<Integer, Long> attempts = mergeSourceAttempts(fragment);
+    if (!graph.isRepeatable(fragment.id())) {
+      attempts.put(fragment.id(), output.stored().attemptId());
+    }
+    sourceAttempts.put(fragment.id(), attempts);
     outputs.put(fragment.id(), output);
   }
 
   /** Forgets the outputs that nothing reads any more, and returns their attempts. */
   List<Long> releaseUnusedOutputs() {
     Set<Integer> usedIds = new HashSet<>();
-    getRemainingFragments().forEach(fragment -> usedIds.addAll(getInputIds(fragment)));
+    getRemainingFragments().forEach(fragment -> usedIds.addAll(graph.getInputIds(fragment.id())));
     List<Long> attemptIds = new ArrayList<>();
     for (Map.Entry<Integer, CommittedOutput> entry : Map.copyOf(outputs).entrySet()) {
       // A mirrored output stays, as the restart point of its consumers.
@@ -89,7 +105,7 @@ final class FragmentScheduler {
 
   /**
    * Forgets the copies on {@code lostIds} for good, and the outputs that {@code usableIds} do not
-   * hold in full. Returns the attempts of those outputs.
+   * hold in full, or that could disagree with a new evaluation of those. Returns their attempts.
    */
   List<Long> dropLostOutputs(Set<String> lostIds, Set<String> usableIds) {
     isUsable = usableIds::contains;
@@ -103,6 +119,7 @@ final class FragmentScheduler {
               output -> outputs.put(entry.getKey(), output),
               () -> attemptIds.add(entry.getValue().stored().attemptId()));
     }
+    attemptIds.addAll(dropStaleOutputs());
     return attemptIds;
   }
 
@@ -138,6 +155,7 @@ final class FragmentScheduler {
    */
   void continueWith(QueryPlan revised) {
     plan = revised;
+    graph = new FragmentGraph(plan.fragments());
   }
 
   List<Long> getCommittedAttemptIds() {
@@ -169,9 +187,48 @@ final class FragmentScheduler {
     return nodeIds.get(index);
   }
 
-  private static List<Integer> getInputIds(Fragment fragment) {
-    return Plans.findNodes(fragment.root(), ReadOutput.class).stream()
-        .map(ReadOutput::fragmentId)
-        .toList();
+  /**
+   * Forgets the outputs that were computed from a non-repeatable fragment which must run again, and
+   * returns their attempts. Computing them again can require further fragments to run.
+   */
+  private List<Long> dropStaleOutputs() {
+    List<Long> attemptIds = new ArrayList<>();
+    List<Integer> staleIds;
+    do {
+      Set<Integer> changingIds =
+          getRemainingFragments().stream()
+              .map(Fragment::id)
+              .filter(id -> !graph.isRepeatable(id))
+              .collect(toSet());
+      staleIds =
+          outputs.keySet().stream()
+              .filter(id -> graph.streamLineage(id).anyMatch(changingIds::contains))
+              .toList();
+      staleIds.forEach(
+          id -> attemptIds.add(requireNonNull(outputs.remove(id)).stored().attemptId()));
+    } while (!staleIds.isEmpty());
+    return attemptIds;
+  }
+
+  /**
+   * Returns the attempt of each non-repeatable fragment that the inputs of {@code fragment} were
+   * computed from.
+   *
+   * @throws IllegalStateException if two inputs come from different attempts of one
+   */
+  private Map<Integer, Long> mergeSourceAttempts(Fragment fragment) {
+    Map<Integer, Long> merged = new HashMap<>();
+    for (int inputId : graph.getInputIds(fragment.id())) {
+      requireNonNull(sourceAttempts.get(inputId))
+          .forEach(
+              (sourceId, attemptId) -> {
+                if (!merged.computeIfAbsent(sourceId, _ -> attemptId).equals(attemptId)) {
+                  throw new IllegalStateException(
+                      "fragment %d would combine two attempts of the non-repeatable fragment %d"
+                          .formatted(fragment.id(), sourceId));
+                }
+              });
+    }
+    return merged;
   }
 }

@@ -2,35 +2,23 @@ package dev.trivet.coordinator.query;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.expression.ExpressionProperties;
-import dev.trivet.optimizer.rewrite.PlanNodes;
-import dev.trivet.plan.Expression;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.PlanNode.Aggregate;
-import dev.trivet.plan.PlanNode.Exchange;
-import dev.trivet.plan.PlanNode.Expand;
-import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Join;
-import dev.trivet.plan.PlanNode.PerBucket;
-import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.plan.PlanNode.Sort;
-import dev.trivet.plan.PlanNode.Union;
-import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.Plans;
+import dev.trivet.sql.planner.PlanProperties;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
-/** Decides whether every attempt gets the same rows from a subplan, on any layout. */
+/**
+ * Decides whether every attempt gets the same rows from a subplan, on any layout. It extends {@link
+ * PlanProperties#isOperatorRepeatable} to the sources of stored outputs and of runtime filters.
+ */
 final class Repeatability {
-  private static final Set<String> ORDER_INDEPENDENT_FUNCTIONS =
-      Set.of("count", "sum", "avg", "min", "max", "bool_and", "bool_or");
-
   private final List<Fragment> fragments;
   private final Map<Integer, Join> filterSources = new HashMap<>();
   private final IdentityHashMap<PlanNode, Boolean> results = new IdentityHashMap<>();
@@ -56,31 +44,15 @@ final class Repeatability {
 
   /** Like {@link #isRepeatable}, given that the children of {@code node} are. */
   boolean isOperatorRepeatable(PlanNode node) {
-    return switch (node) {
-      case Scan scan ->
-          !ExpressionProperties.isVolatile(scan.filter())
-              && scan.runtimeFilters().stream()
+    return PlanProperties.isOperatorRepeatable(node)
+        && switch (node) {
+          case Scan scan ->
+              scan.runtimeFilters().stream()
                   .allMatch(
                       target ->
                           isRepeatable(requireNonNull(filterSources.get(target.id())).right()));
-      case ReadOutput read -> isRepeatable(fragments.get(read.fragmentId()).root());
-      case Values values -> areDeterministic(values.rows());
-      case Filter filter -> !ExpressionProperties.isVolatile(filter.predicate());
-      case Project project -> !PlanNodes.isVolatile(project);
-      case Expand expand -> areDeterministic(expand.projections());
-      case Join join -> !ExpressionProperties.isVolatile(join.residual());
-      case Aggregate aggregate ->
-          aggregate.calls().stream()
-                  .allMatch(call -> ORDER_INDEPENDENT_FUNCTIONS.contains(call.function()))
-              && PlanNodes.findInputColumns(aggregate.keys(), aggregate.calls()).stream()
-                  .allMatch(column -> column.type().isCanonical());
-      case Sort sort -> !PlanNodes.dropsRows(sort);
-      case Union _, PerBucket _, Exchange _ -> true;
-      default -> false;
-    };
-  }
-
-  private static boolean areDeterministic(List<List<Expression>> expressions) {
-    return expressions.stream().flatMap(List::stream).noneMatch(ExpressionProperties::isVolatile);
+          case ReadOutput read -> isRepeatable(fragments.get(read.fragmentId()).root());
+          default -> true;
+        };
   }
 }

@@ -28,7 +28,7 @@ import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Window;
 import dev.trivet.plan.SortKey;
-import dev.trivet.sql.planner.ColumnRenamer;
+import dev.trivet.sql.planner.PlanCopies;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -213,13 +213,14 @@ public final class PlanNodes {
     return new Shared(-2 - allocator.allocate("shared", DataType.BIGINT).id(), input);
   }
 
-  /** Returns a logical plan like {@code plan}, with a new column in place of each. */
+  /** Returns a copy of the repeatable logical {@code plan}, with a new column in place of each. */
   public static PlanNode copyPlan(PlanNode plan, ColumnAllocator allocator) {
     Map<Column, Column> copies = new HashMap<>();
-    return ColumnRenamer.rename(
+    return PlanCopies.copyPlan(
         plan,
         column ->
-            copies.computeIfAbsent(column, _ -> allocator.allocate(column.name(), column.type())));
+            copies.computeIfAbsent(column, _ -> allocator.allocate(column.name(), column.type())),
+        allocator);
   }
 
   public static Map<Column, Expression> mapToNulls(List<Column> columns) {

@@ -1,6 +1,5 @@
 package dev.trivet.optimizer.rewrite;
 
-import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Project;
@@ -8,8 +7,8 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
+import dev.trivet.sql.planner.PlanProperties;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** Decides which common table expressions are computed once, and which once for each use. */
@@ -47,20 +46,12 @@ public final class SharedInputs {
    * Returns whether computing {@code node} again is exact, and costs less than storing its rows.
    */
   public static boolean isCheapAndDeterministic(PlanNode node) {
-    boolean isCheap =
-        switch (node) {
-          case Shared _ -> true;
-          case Scan scan -> !ExpressionProperties.isVolatile(scan.filter());
-          case Values values ->
-              values.rows().stream()
-                  .flatMap(List::stream)
-                  .noneMatch(ExpressionProperties::isVolatile);
-          case Filter filter -> !ExpressionProperties.isVolatile(filter.predicate());
-          case Project project -> !PlanNodes.isVolatile(project);
-          default -> node instanceof Union;
-        };
-    return isCheap
-        && (node instanceof Shared
-            || node.children().stream().allMatch(SharedInputs::isCheapAndDeterministic));
+    return switch (node) {
+      case Shared _ -> true;
+      case Scan _, Values _, Filter _, Project _, Union _ ->
+          PlanProperties.isOperatorRepeatable(node)
+              && node.children().stream().allMatch(SharedInputs::isCheapAndDeterministic);
+      default -> false;
+    };
   }
 }

@@ -22,17 +22,20 @@ import org.jspecify.annotations.Nullable;
  * @param corrections the earlier plan's, for the broadcast limits in {@code fragments}
  * @param joinOutputs the committed outputs that hold a set of a join graph's inputs
  * @param sharedOutputs the committed outputs of shared inputs, by their identifier
+ * @param sharedIds the identifier of the shared input that a fragment computes, by fragment
  */
 public record FinishedFragments(
     List<Fragment> fragments,
     Prediction prediction,
     Map<Integer, RowCountCorrection> corrections,
     Map<JoinedInputs, StoredInput> joinOutputs,
-    Map<Integer, StoredInput> sharedOutputs) {
+    Map<Integer, StoredInput> sharedOutputs,
+    Map<Integer, Integer> sharedIds) {
   public static final FinishedFragments NONE =
       new FinishedFragments(
           List.of(),
           new Prediction(0, List.of(), Map.of(), 0, false),
+          Map.of(),
           Map.of(),
           Map.of(),
           Map.of());

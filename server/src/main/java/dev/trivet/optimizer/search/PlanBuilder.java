@@ -99,6 +99,7 @@ final class PlanBuilder {
   List<Fragment> finish(Candidate result) {
     trace.roots.add(result);
     addFragment(result, Work.NONE, 1, false, Boundary.RESULT);
+    new SharedFragments(fragments, trace.sharedIds).checkSingleEvaluation(fragments.getLast().id());
     return List.copyOf(fragments);
   }
 

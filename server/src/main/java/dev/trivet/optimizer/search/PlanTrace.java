@@ -10,6 +10,7 @@ import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.search.FinishedFragments.JoinedInputs;
 import dev.trivet.optimizer.search.FinishedFragments.StoredInput;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.Fragment;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Shared;
@@ -56,6 +57,9 @@ public final class PlanTrace {
   final Map<Integer, Step.HashJoin> joins = new HashMap<>();
   final Map<Integer, StoredInput> sharedOutputs;
 
+  /** See {@link FinishedFragments#sharedIds}. */
+  final Map<Integer, Integer> sharedIds;
+
   /** The output of each {@link Step.Materialize}. */
   final IdentityHashMap<Step, StoredInput> storedOutputs = new IdentityHashMap<>();
 
@@ -67,6 +71,7 @@ public final class PlanTrace {
   PlanTrace(SearchContext context) {
     this.context = context;
     sharedOutputs = new HashMap<>(context.finished().sharedOutputs());
+    sharedIds = new HashMap<>(context.finished().sharedIds());
   }
 
   /** Returns all that {@code observations} show, or nothing if the estimates are close to it. */
@@ -103,6 +108,9 @@ public final class PlanTrace {
   public FinishedFragments keepFragments(PlanSearch.Result plan, Set<Integer> committedIds) {
     int keptCount = Collections.max(committedIds) + 1;
     Prediction prediction = plan.prediction();
+    Set<Integer> reusableIds = findReusableIds(plan.plan().fragments(), committedIds);
+    Map<Integer, Integer> keptSharedIds = new HashMap<>(sharedIds);
+    keptSharedIds.keySet().removeIf(fragmentId -> fragmentId >= keptCount);
     return new FinishedFragments(
         plan.plan().fragments().subList(0, keptCount),
         new Prediction(
@@ -112,8 +120,20 @@ public final class PlanTrace {
             0,
             false),
         plan.corrections(),
-        selectCommitted(findJoinOutputs(), committedIds),
-        selectCommitted(sharedOutputs, committedIds));
+        selectCommitted(findJoinOutputs(), reusableIds),
+        selectCommitted(sharedOutputs, reusableIds),
+        keptSharedIds);
+  }
+
+  private Set<Integer> findReusableIds(List<Fragment> fragments, Set<Integer> committedIds) {
+    SharedFragments shared = new SharedFragments(fragments, sharedIds);
+    Set<Integer> committedSharedIds =
+        selectCommitted(sharedOutputs, committedIds).values().stream()
+            .map(stored -> stored.read().fragmentId())
+            .collect(Collectors.toSet());
+    return committedIds.stream()
+        .filter(id -> shared.isReusable(id, committedSharedIds))
+        .collect(Collectors.toSet());
   }
 
   /** A kept fragment that is computed again has no joins in this trace. */

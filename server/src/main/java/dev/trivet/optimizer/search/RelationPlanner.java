@@ -227,6 +227,7 @@ final class RelationPlanner {
       Candidate materialized = computed.materialize(computed.findResidentFraction(model));
       stored = new StoredInput(builder.addSharedFragment(materialized), materialized);
       builder.getTrace().sharedOutputs.put(shared.id(), stored);
+      builder.getTrace().sharedIds.put(stored.read().fragmentId(), shared.id());
     }
     Candidate candidate = stored.candidate();
     ReadOutput read =

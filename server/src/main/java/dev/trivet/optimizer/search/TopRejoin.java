@@ -16,6 +16,7 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
+import dev.trivet.plan.SortKey;
 import dev.trivet.sql.planner.PlanProperties;
 import java.util.Comparator;
 import java.util.List;
@@ -67,18 +68,18 @@ public final class TopRejoin {
     PlanNode joined = JoinTrees.joinInputs(graph, null, 0, graph.getFullMask());
     List<Column> narrowColumns =
         PlanNodes.concat(List.of(key), sortColumns).stream().distinct().toList();
-    Sort copy =
-        (Sort)
-            PlanNodes.copyPlan(
-                new Sort(
-                    PlanNodes.defineColumns(joined, narrowColumns, definitions),
-                    sort.keys().subList(0, sortColumns.size()),
-                    0,
-                    limit),
-                allocator);
+    PlanNode copy =
+        PlanNodes.copyPlan(PlanNodes.defineColumns(joined, narrowColumns, definitions), allocator);
+    List<SortKey> order =
+        sort.keys().subList(0, sortColumns.size()).stream()
+            .map(
+                item -> item.withColumn(copy.outputs().get(item.column().findIndex(narrowColumns))))
+            .toList();
     PlanNode candidates =
         PlanNodes.createShared(
-            keepsTies ? new TopFilter(copy.input(), copy.keys().getFirst(), (int) limit) : copy,
+            keepsTies
+                ? new TopFilter(copy, order.getFirst(), (int) limit)
+                : new Sort(copy, order, 0, limit),
             allocator);
     PlanNode restricted =
         PlanNodes.createJoin(

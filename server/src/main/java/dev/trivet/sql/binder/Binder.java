@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Binds one statement. */
 public final class Binder {
@@ -41,7 +40,7 @@ public final class Binder {
         && !(root instanceof PlanNode.Sort sort && sort.keys().equals(relation.order()))) {
       root = new PlanNode.Sort(root, relation.order(), 0, PlanNode.Sort.NO_LIMIT);
     }
-    return createBoundQuery(root, relation, () -> createGuardedBinder().bindQuery(query));
+    return createBoundQuery(root, relation, guarded -> guarded.bindQuery(query));
   }
 
   /** Binds the query of CREATE TABLE AS, whose result columns have their declared types. */
@@ -64,10 +63,7 @@ public final class Binder {
     return createBoundQuery(
         builder.getPlan(),
         Relation.of(builder.getPlan(), columns, bound.names()),
-        () -> {
-          Binder guarded = createGuardedBinder();
-          return guarded.castResults(query, guarded.bindQuery(query), types);
-        });
+        guarded -> guarded.castResults(query, guarded.bindQuery(query), types));
   }
 
   public BoundInsert bindInsert(Statement.Insert insert) {
@@ -75,8 +71,7 @@ public final class Binder {
     Relation rows = new InsertBinder(context, table, insert).bindRows();
     return new BoundInsert(
         table,
-        createBoundQuery(
-            finishPlan(rows), rows, () -> createGuardedBinder().bindInsert(insert).query()));
+        createBoundQuery(finishPlan(rows), rows, guarded -> guarded.bindInsert(insert).query()));
   }
 
   /** See {@link RowChangeBinder#bindChange}. */
@@ -96,8 +91,7 @@ public final class Binder {
 
   private BoundQuery bindRows(Table table, Function<RowChangeBinder, Relation> step) {
     Relation rows = step.apply(new RowChangeBinder(context, table));
-    return createBoundQuery(
-        finishPlan(rows), rows, () -> createGuardedBinder().bindRows(table, step));
+    return createBoundQuery(finishPlan(rows), rows, guarded -> guarded.bindRows(table, step));
   }
 
   public List<DataType> getViewTypes(View view) {
@@ -131,6 +125,18 @@ public final class Binder {
         : relation.plan();
   }
 
+  /** Only the complete plan shows whether a subquery has the only uses of a shared input. */
+  private BoundQuery bindGuarded(Function<Binder, BoundQuery> bindStatement) {
+    Binder first = createGuardedBinder();
+    BoundQuery query = bindStatement.apply(first);
+    if (!first.context.getPlans().hasSplitSharedInput(query.root())) {
+      return query;
+    }
+    Binder second = createGuardedBinder();
+    second.context.getPlans().disableSharedInputGuards();
+    return bindStatement.apply(second);
+  }
+
   private Binder createGuardedBinder() {
     return new Binder(
         new BindContext(
@@ -138,7 +144,7 @@ public final class Binder {
   }
 
   private BoundQuery createBoundQuery(
-      PlanNode root, Relation relation, Supplier<BoundQuery> guardedQuery) {
+      PlanNode root, Relation relation, Function<Binder, BoundQuery> bindStatement) {
     PlanProperties.checkDepth(root);
     PlanContext plans = context.getPlans();
     boolean hasGuardedPlan =
@@ -151,6 +157,6 @@ public final class Binder {
         relation.names(),
         context.getPlans().getAllocator(),
         Set.copyOf(context.getRelationNames()),
-        hasGuardedPlan ? guardedQuery : null);
+        hasGuardedPlan ? () -> bindGuarded(bindStatement) : null);
   }
 }

@@ -8,6 +8,7 @@ import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -105,8 +106,13 @@ final class Decorrelator {
         correlated.isEmpty()
             ? List.of(builder.addColumn(Constant.TRUE))
             : outerKey.stream().map(builder::addColumn).toList();
-    PlanNode domain = Plans.distinct(builder.getPlan(), keys);
-    return new DomainPushDown(context, correlated, () -> context.copy(domain).plan(), guardsErrors)
+    // The outer plan keeps the source, and the domain's uses share a copy of it.
+    PlanContext.Copy rows = context.copy(builder.getPlan());
+    PlanNode domain =
+        context.shareUnlessRepeatable(
+            Plans.distinct(rows.plan(), keys.stream().map(rows::getColumn).toList()));
+    Iterator<PlanNode> uses = Stream.iterate(domain, _ -> context.copy(domain).plan()).iterator();
+    return new DomainPushDown(context, correlated, uses::next, guardsErrors)
         .decorrelate(plan, outerKey);
   }
 

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decorrelates any subquery by evaluating it for every row of the domain: the distinct values of
@@ -30,6 +31,11 @@ final class DomainPushDown {
   private final List<Column> outerColumns;
   private final Supplier<PlanNode> domains;
   private final boolean guardsErrors;
+
+  /** The new identifier of each shared input into which the domain was pushed. */
+  private final Map<Integer, Integer> sharedIds = new HashMap<>();
+
+  private @Nullable DomainPushDown singleRowPushDown;
 
   /**
    * @param domains gives a new copy of the domain, whose outputs start with one column for each of
@@ -60,12 +66,15 @@ final class DomainPushDown {
 
   private Pushed push(PlanNode plan) {
     if (!isDependent(plan)) {
-      PlanNode domain = domains.get();
-      return new Pushed(
-          plan.equals(Plans.SINGLE_ROW)
-              ? domain
-              : Plans.join(JoinType.INNER, plan, domain, Constant.TRUE),
-          domain.outputs());
+      return joinDomain(plan);
+    }
+    if (!variesWithOuterRow(plan) && needsSingleEvaluation(plan)) {
+      if (plan instanceof PlanNode.Shared && !context.guardsSharedInputs()) {
+        return joinDomain(plan);
+      }
+      if (!outerColumns.isEmpty()) {
+        return joinDomain(getSingleRowPushDown().push(plan).plan());
+      }
     }
     return switch (plan) {
       case PlanNode.Values values ->
@@ -77,10 +86,62 @@ final class DomainPushDown {
     };
   }
 
+  private Pushed joinDomain(PlanNode plan) {
+    PlanNode domain = domains.get();
+    return new Pushed(
+        plan.equals(Plans.SINGLE_ROW)
+            ? domain
+            : Plans.join(JoinType.INNER, plan, domain, Constant.TRUE),
+        domain.outputs());
+  }
+
   private boolean isDependent(PlanNode plan) {
+    return variesWithOuterRow(plan) || (guardsErrors && PlanProperties.canFail(plan));
+  }
+
+  private boolean variesWithOuterRow(PlanNode plan) {
     return PlanProperties.readsAny(plan, Set.copyOf(outerColumns))
-        || (!outerColumns.isEmpty() && PlanProperties.isVolatile(plan, Set.of()))
-        || (guardsErrors && PlanProperties.canFail(plan));
+        || (!outerColumns.isEmpty() && PlanProperties.isVolatile(plan, Set.of()));
+  }
+
+  /**
+   * Returns whether the domain's rows must see one evaluation of the uncorrelated {@code node}. An
+   * aggregate outside a shared input has the same groups in each evaluation, and pushing the domain
+   * into it skips the groups that no outer row needs.
+   */
+  private static boolean needsSingleEvaluation(PlanNode node) {
+    return node instanceof PlanNode.Shared shared
+        ? !PlanProperties.isRepeatable(shared.input())
+        : !(node instanceof PlanNode.Aggregate) && !PlanProperties.isOperatorRepeatable(node);
+  }
+
+  /** Returns the push-down of a domain that has one row if this domain has any. */
+  private DomainPushDown getSingleRowPushDown() {
+    if (singleRowPushDown == null) {
+      singleRowPushDown =
+          new DomainPushDown(
+              context,
+              List.of(),
+              () -> {
+                PlanBuilder builder = new PlanBuilder(context, domains.get());
+                List<Column> keys = List.of(builder.addColumn(Constant.TRUE));
+                return Plans.distinct(builder.getPlan(), keys);
+              },
+              guardsErrors);
+    }
+    return singleRowPushDown;
+  }
+
+  /** Every use of {@code shared} gets the whole domain, so the uses still have the same rows. */
+  private Pushed pushIntoShared(PlanNode.Shared shared, Pushed input) {
+    if (PlanProperties.isRepeatable(shared.input())) {
+      return input;
+    }
+    return new Pushed(
+        new PlanNode.Shared(
+            sharedIds.computeIfAbsent(shared.id(), context::replaceSharedId),
+            Plans.select(input.plan(), concatenate(shared.outputs(), input.keys()))),
+        input.keys());
   }
 
   private Pushed pushIntoUnary(PlanNode.Unary node, Pushed input) {
@@ -115,8 +176,7 @@ final class DomainPushDown {
         PlanNode ranked = Plans.rank(context, plan, "row_number", keys, sort.keys());
         yield new Pushed(Plans.limitRank(ranked, sort.offset(), sort.limit()), keys);
       }
-      // Each use of a correlated CTE has its own domain, so the uses share no rows.
-      case PlanNode.Shared _ -> input;
+      case PlanNode.Shared shared -> pushIntoShared(shared, input);
       default -> throw new IllegalArgumentException("not a logical plan: " + node);
     };
   }

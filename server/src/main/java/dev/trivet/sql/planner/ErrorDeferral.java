@@ -156,12 +156,17 @@ public final class ErrorDeferral {
           List.of(),
           input.definitions());
     }
-    return new Decorrelated(
-        Plans.filter(
-            input.plan(),
-            conjuncts.stream().filter(term -> !ExpressionProperties.canFail(term)).toList()),
-        Plans.concatenate(input.predicates(), fallible),
-        input.definitions());
+    Decorrelated rows =
+        new Decorrelated(
+            Plans.filter(
+                input.plan(),
+                conjuncts.stream().filter(term -> !ExpressionProperties.canFail(term)).toList()),
+            Plans.concatenate(input.predicates(), fallible),
+            input.definitions());
+    // Above a join, a volatile predicate would be evaluated once for each match of a row.
+    return fallible.stream().anyMatch(ExpressionProperties::isVolatile)
+        ? applyPredicates(rows)
+        : rows;
   }
 
   private static Decorrelated applyPredicates(Decorrelated rows) {

@@ -121,9 +121,7 @@ final class ExistenceJoiner {
     if (Expressions.splitConjuncts(comparison).stream().noneMatch(this::isNullable)) {
       return Constant.FALSE;
     }
-    if (!PlanProperties.isRepeatable(inner.plan())) {
-      inner = inner.withPlan(context.share(inner.plan()));
-    }
+    inner = inner.withPlan(context.shareUnlessRepeatable(inner.plan()));
     PlanContext.Copy copy = context.copy(inner.plan());
     if (terms.size() == 1) {
       Comparison term = terms.getFirst();

@@ -9,6 +9,7 @@ import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.SqlLimits;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +24,9 @@ public final class PlanContext {
   private final Map<Column, Subquery> subqueries = new HashMap<>();
   private final Set<Column> joinedPlaceholders = new HashSet<>();
   private final Set<Integer> usedSharedIds = new HashSet<>();
+  private final List<Integer> replacedSharedIds = new ArrayList<>();
   private final boolean guardsSubqueries;
+  private boolean guardsSharedInputs = true;
   private boolean hasUnguardedSubquery;
   private int sharedCount;
   private int tableCount;
@@ -53,6 +56,34 @@ public final class PlanContext {
     return guardsSubqueries;
   }
 
+  /** Keeps guards out of the shared inputs that are not repeatable. Call it before binding. */
+  public void disableSharedInputGuards() {
+    guardsSharedInputs = false;
+  }
+
+  boolean guardsSharedInputs() {
+    return guardsSharedInputs;
+  }
+
+  /** Returns the identifier that replaces {@code sharedId} in all its uses within one subquery. */
+  int replaceSharedId(int sharedId) {
+    replacedSharedIds.add(sharedId);
+    return sharedCount++;
+  }
+
+  /**
+   * Returns whether a subquery has guarded a non-repeatable shared input that is also used outside
+   * it, so that {@code root} would evaluate the input twice.
+   */
+  public boolean hasSplitSharedInput(PlanNode root) {
+    Set<Integer> replacedIds = Set.copyOf(replacedSharedIds);
+    return replacedIds.size() < replacedSharedIds.size()
+        || Plans.listNodes(root).stream()
+            .anyMatch(
+                node ->
+                    node instanceof PlanNode.Shared shared && replacedIds.contains(shared.id()));
+  }
+
   public ColumnAllocator getAllocator() {
     return allocator;
   }
@@ -75,9 +106,19 @@ public final class PlanContext {
     return new PlanNode.Shared(sharedCount++, plan);
   }
 
-  /** Keeps an enclosing subquery from evaluating a volatile {@code plan} for each outer row. */
+  /** Returns a plan with the rows of {@code plan} that may be copied. */
+  PlanNode shareUnlessRepeatable(PlanNode plan) {
+    return PlanProperties.isRepeatable(plan) ? plan : share(plan);
+  }
+
+  /**
+   * Keeps an enclosing subquery from evaluating a volatile {@code plan} for each outer row. A guard
+   * would do that to other non-repeatable plans too.
+   */
   public PlanNode shareIfVolatile(PlanNode plan) {
-    return PlanProperties.isVolatile(plan, Set.of()) ? share(plan) : plan;
+    return guardsSubqueries || PlanProperties.isVolatile(plan, Set.of())
+        ? shareUnlessRepeatable(plan)
+        : plan;
   }
 
   public void countTable() {
@@ -89,7 +130,10 @@ public final class PlanContext {
     return usedSharedIds.add(plan.id());
   }
 
-  /** Returns a copy of {@code plan} that defines new columns and reads the same outer ones. */
+  /**
+   * Returns a copy of the repeatable {@code plan} that defines new columns and reads the same outer
+   * ones.
+   */
   public Copy copy(PlanNode plan) {
     Map<Column, Column> columns = new HashMap<>();
     for (PlanNode node : Plans.listNodes(plan)) {
@@ -103,7 +147,8 @@ public final class PlanContext {
       node.outputs().forEach(column -> columns.computeIfAbsent(column, this::allocateLike));
     }
     return new Copy(
-        ColumnRenamer.rename(plan, column -> columns.getOrDefault(column, column)), columns);
+        PlanCopies.copyPlan(plan, column -> columns.getOrDefault(column, column), allocator),
+        columns);
   }
 
   /** Returns the placeholder column that stands for {@code subquery} in expressions. */

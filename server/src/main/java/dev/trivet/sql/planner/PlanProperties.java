@@ -89,19 +89,44 @@ public final class PlanProperties {
         || plan.children().stream().anyMatch(child -> isVolatile(child, outerColumns));
   }
 
-  /** Returns whether two copies of {@code plan} are certain to return the same rows. */
+  /**
+   * Returns whether two evaluations of {@code plan} are certain to return the same rows, down to
+   * the form of each value. A shared input and a stored output count as repeatable, because they
+   * are evaluated once. So a rewrite may copy a plan only if this holds, and may remove a Shared
+   * node only if it holds for the node's input.
+   */
   public static boolean isRepeatable(PlanNode plan) {
-    if (plan instanceof PlanNode.Shared) {
-      return true;
-    }
-    boolean repeatable =
-        switch (plan) {
-          case PlanNode.Sort _, PlanNode.Window _ -> false;
-          case PlanNode.Aggregate aggregate ->
-              aggregate.calls().stream().noneMatch(PlanProperties::dependsOnRowOrder);
-          default -> streamOwnExpressions(plan).noneMatch(ExpressionProperties::isVolatile);
-        };
-    return repeatable && plan.children().stream().allMatch(PlanProperties::isRepeatable);
+    return plan instanceof PlanNode.Shared
+        || (isOperatorRepeatable(plan)
+            && plan.children().stream().allMatch(PlanProperties::isRepeatable));
+  }
+
+  /**
+   * Returns whether the rows of {@code node}, which may be logical or physical, depend only on the
+   * multisets of its input rows. This is the only definition of repeatability.
+   */
+  public static boolean isOperatorRepeatable(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Scan scan -> !ExpressionProperties.isVolatile(scan.filter());
+      case PlanNode.Values _,
+          PlanNode.Filter _,
+          PlanNode.Project _,
+          PlanNode.Expand _,
+          PlanNode.Join _ ->
+          streamOwnExpressions(node).noneMatch(ExpressionProperties::isVolatile);
+      // A group of equal keys, such as 1.0 and 1.00, keeps the form that arrives first.
+      case PlanNode.Aggregate aggregate ->
+          aggregate.keys().stream().allMatch(key -> key.type().isCanonical())
+              && aggregate.calls().stream().noneMatch(PlanProperties::dependsOnRowOrder);
+      case PlanNode.Sort sort -> sort.offset() == 0 && sort.limit() == PlanNode.Sort.NO_LIMIT;
+      case PlanNode.Window _, PlanNode.TopFilter _, PlanNode.RankFilter _ -> false;
+      case PlanNode.Union _,
+          PlanNode.Shared _,
+          PlanNode.ReadOutput _,
+          PlanNode.PerBucket _,
+          PlanNode.Exchange _ ->
+          true;
+    };
   }
 
   /** Returns false only if {@code expression} is never NULL on the rows of {@code plan}. */
@@ -132,9 +157,12 @@ public final class PlanProperties {
   }
 
   private static boolean dependsOnRowOrder(AggregateCall call) {
-    return call.output().type().isFloatingPoint()
-        || call.function().equals("any_value")
-        || call.function().equals("string_agg");
+    return switch (call.function()) {
+      case "count", "regr_count", "bool_and", "bool_or" -> false;
+      case "sum", "avg" -> call.output().type().isFloatingPoint();
+      case "min", "max" -> !call.output().type().isCanonical();
+      default -> true;
+    };
   }
 
   private static Stream<Expression> streamExpressions(PlanNode plan) {

@@ -35,7 +35,8 @@ final class PredicatePullUp {
           pull(filter.input()).map(input -> addPredicate(input, filter.predicate()));
       case PlanNode.Project project when isDeferrable(project) ->
           pull(project.input()).map(input -> addDefinitions(input, project));
-      case PlanNode.Shared shared -> pull(shared.input());
+      case PlanNode.Shared shared when PlanProperties.isRepeatable(shared.input()) ->
+          pull(shared.input());
       case PlanNode.Join join -> pull(join.left()).flatMap(left -> pullThroughJoin(join, left));
       case PlanNode.Aggregate aggregate when !aggregate.keys().isEmpty() ->
           pullThroughAggregate(aggregate);
