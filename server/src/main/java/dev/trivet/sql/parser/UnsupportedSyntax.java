@@ -48,6 +48,9 @@ final class UnsupportedSyntax {
               + "|IS (?:NOT )?(?:NORMALIZED|DOCUMENT)|BIT VARYING|VALID UNTIL|CONNECTION LIMIT)\\b.*",
           Pattern.DOTALL);
 
+  private static final Pattern NEGATIVE_SCALE =
+      Pattern.compile("(?:NUMERIC|DECIMAL|DEC) \\( \\d+ , - \\d+");
+
   private UnsupportedSyntax() {}
 
   static SqlException diagnose(List<Token> tokens, Token offending) {
@@ -64,8 +67,24 @@ final class UnsupportedSyntax {
     }
     return feature
         .or(() -> findByToken(opening, offending))
+        .or(() -> findByPrecedingTokens(tokens, index))
         .map(name -> SqlException.unsupported(name, Tokens.getPosition(offending)))
         .orElseGet(() -> Tokens.createSyntaxError(offending));
+  }
+
+  private static Optional<String> findByPrecedingTokens(List<Token> tokens, int index) {
+    if (NEGATIVE_SCALE.matcher(getText(tokens, Math.max(0, index - 4))).matches()) {
+      return Optional.of("a negative scale");
+    }
+    int listStart = index;
+    while (listStart > 0 && !tokens.get(listStart).getText().equals("(")) {
+      listStart--;
+    }
+    boolean isUsingAlias =
+        listStart > 0
+            && getText(tokens, listStart - 1).startsWith("USING (")
+            && getText(tokens, index - 1).startsWith(") AS ");
+    return isUsingAlias ? Optional.of("an alias of a USING list") : Optional.empty();
   }
 
   /** Finds the features that a single token identifies, given the kind of statement. */
