@@ -39,3 +39,12 @@ CREATE TABLE nested AS SELECT coalesce(coalesce(1::decimal(9,2), price, 0.149), 
 INSERT INTO nested VALUES (3);
 TABLE nested;
 --> 3.00
+SELECT to_char(interval '-84 hours', 'HH HH12 FMHH'), to_char(interval '-13 hours', 'HH');
+--> 012 012 12|-01
+-- Punctuation separates the fields of an interval.
+SELECT '###.##'::interval, '(1 day; 2 hours)'::interval, '@ 1 day, 2 min ago!'::interval;
+--> 00:00:00|1 day 02:00:00|-1 days -00:02:00
+SELECT '###'::interval;
+--> ERROR 22007: invalid input syntax for type interval: "###"
+SELECT '1,5'::interval;
+--> ERROR 22007: invalid input syntax for type interval: "1,5"

@@ -29,3 +29,5 @@ SELECT * FROM generate_series(INTERVAL '1 day', INTERVAL '2 days', INTERVAL '1 d
 --> ERROR 42883: function generate_series(interval, interval, interval) does not exist
 SELECT lcm('-9223372036854775808'::bigint, 0);
 --> 0
+SELECT width_bucket(-2.5, 0, 1e3000, 2), width_bucket(2.5, 0, -1e3000, 2), width_bucket(0.0, 0, 1e3000, 2);
+--> 0|0|1

@@ -82,3 +82,29 @@ SELECT id, doubled FROM ranked, LATERAL (SELECT score * 2 AS doubled) s LIMIT 3;
 --> 9|22
 SELECT string_agg(id::text, ',') FROM ((SELECT id FROM scores ORDER BY score LIMIT 3) UNION ALL SELECT 0 UNION ALL (SELECT id FROM scores ORDER BY score DESC)) s;
 --> 2,4,6,0,11,9,7,5,3,1,12,10,8,6,4,2
+-- PostgreSQL runs each of these joins as a nested loop, which keeps the order.
+SELECT id, total FROM ranked, (SELECT sum(score) AS total FROM scores) t LIMIT 3;
+--> 12|78
+--> 3|78
+--> 9|78
+SELECT string_agg(id::text, ',') FROM (SELECT avg(score) AS mean FROM scores) t JOIN ranked ON score > mean;
+--> 9,3,7,1,11,5
+SELECT string_agg(r.id || ':' || coalesce(t.id, 0), ',') FROM ranked r LEFT JOIN (SELECT * FROM scores ORDER BY score DESC LIMIT 2) t ON t.score > r.score;
+--> 9:11,3:11,3:9,12:11,12:9,6:11,6:9,7:11,7:9,1:11,1:9,10:11,10:9,4:11,4:9,11:0,5:11,5:9,8:11,8:9,2:11,2:9
+SELECT string_agg(r.id::text, ',') FROM scores t RIGHT JOIN ranked r ON t.score > r.score + 8;
+--> 9,3,12,6,7,1,10,4,4,11,5,8,2,2,2
+SELECT string_agg(id::text, ',') FROM ranked r LEFT JOIN LATERAL (SELECT team FROM scores WHERE score > r.score AND team = r.team LIMIT 1) t USING (team);
+--> 9,3,12,6,7,1,10,4,11,5,8,2
+-- Frames that end at a group of peers see those peers in the subquery's order.
+SELECT DISTINCT team, last_value(id) OVER w, nth_value(id, 6) OVER w, string_agg(id::text, ',') OVER w, count(*) OVER w FROM ranked WINDOW w AS (ORDER BY team);
+--> 0|6|NULL|9,3,12,6|4
+--> 1|4|1|9,3,12,6,7,1,10,4|8
+--> 2|2|1|9,3,12,6,7,1,10,4,11,5,8,2|12
+SELECT DISTINCT team, first_value(id) OVER w, last_value(id) OVER w FROM ranked WINDOW w AS (ORDER BY team RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING);
+--> 0|9|4
+--> 1|7|2
+--> 2|11|2
+SELECT DISTINCT team, string_agg(id::text, ',') OVER (ORDER BY team GROUPS 1 PRECEDING) FROM ranked;
+--> 0|9,3,12,6
+--> 1|9,3,12,6,7,1,10,4
+--> 2|7,1,10,4,11,5,8,2

@@ -77,6 +77,12 @@ final class DateTemplatePrinter {
       case "US" -> appendOrdinal(item, formatFraction(6));
       case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" ->
           appendOrdinal(item, formatFraction(keyword.charAt(2) - '0'));
+      case "HH", "HH12" -> {
+        // PostgreSQL leaves room for the sign of a negative hour, even if that prints as 12.
+        long hour = getNumber(keyword);
+        boolean padsSign = hour > 0 && getField(DateField.HOUR) < 0 && !item.compact();
+        yield (padsSign ? "0" : "") + formatNumber(item, hour);
+      }
       default -> formatNumber(item, getNumber(keyword));
     };
   }

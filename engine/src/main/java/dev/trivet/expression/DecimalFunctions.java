@@ -82,11 +82,15 @@ final class DecimalFunctions {
           SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET,
           count <= 0 ? "count must be greater than zero" : "lower bound cannot equal upper bound");
     }
+    // The quotient of a value just before the start could round to zero.
+    if (value.compareTo(start) == start.compareTo(end)) {
+      return BigDecimal.ZERO;
+    }
     BigDecimal bucketCount = BigDecimal.valueOf(count);
     BigDecimal index =
         NumericMath.divide(value.subtract(start).multiply(bucketCount), end.subtract(start))
             .setScale(0, RoundingMode.FLOOR);
-    return index.min(bucketCount).add(BigDecimal.ONE).max(BigDecimal.ZERO);
+    return index.min(bucketCount).add(BigDecimal.ONE);
   }
 
   private static void registerRounding(

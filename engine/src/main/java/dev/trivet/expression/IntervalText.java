@@ -28,7 +28,9 @@ final class IntervalText {
               + "|(?<years>[0-9]{1,9})-(?<months>[0-9]{1,9})(?<dateSeparator>[-./])?)"
               + "|(?<amount>"
               + NUMBER
-              + ") *(?<unit>[a-z]*)),?");
+              + ") *(?<unit>[a-z]*))");
+  private static final Pattern PUNCTUATION = Pattern.compile("[\\p{Punct}\\s&&[^-+./:_]]");
+  private static final Pattern LONE_POINT = Pattern.compile("(?<![^ ])\\.(?![^ ])");
   private static final Pattern ISO =
       Pattern.compile(
           "p(?=.)(?:(#)y)?(?:(#)m)?(?:(#)w)?(?:(#)d)?(?:t(?:(#)h)?(?:(#)m)?(?:(#)s)?)?"
@@ -101,9 +103,10 @@ final class IntervalText {
       }
       return total;
     }
+    input = LONE_POINT.matcher(PUNCTUATION.matcher(input).replaceAll(" ")).replaceAll("0").strip();
     boolean isNegated = input.endsWith(" ago");
-    int end = input.length() - (isNegated ? " ago".length() : 0);
-    int offset = input.startsWith("@") ? 1 : 0;
+    int end = input.replaceFirst("(?<! ) ++ago$", "").length();
+    int offset = 0;
     Matcher matcher = FIELD.matcher(input);
     do {
       if (!matcher.region(offset, end).lookingAt()) {

@@ -43,7 +43,9 @@ final class FromBinder {
       PlanNode joined = join(JoinType.INNER, result.plan(), right.plan(), Constant.TRUE);
       result =
           new Source(
-              joined, result.namespace().merge(right.namespace()), getJoinOrder(result, right));
+              joined,
+              result.namespace().merge(right.namespace()),
+              getJoinOrder(JoinType.INNER, result, right));
     }
     return result;
   }
@@ -127,14 +129,19 @@ final class FromBinder {
     return new Source(
         join(join.type(), left.plan(), right.plan(), condition),
         namespace,
-        getJoinOrder(left, right));
+        getJoinOrder(join.type(), left, right));
   }
 
-  /** PostgreSQL runs a LATERAL join as a nested loop, which keeps the order of its inputs. */
-  private static List<SortKey> getJoinOrder(Source left, Source right) {
-    boolean isSorted = !left.order().isEmpty() || !right.order().isEmpty();
-    if (!isSorted
-        || PlanProperties.findReadColumns(right.plan(), left.plan().outputs()).isEmpty()) {
+  /**
+   * Returns the order of a nested loop, which is PostgreSQL's only plan for a LATERAL join and for
+   * one without an equality, and a possible plan for the others. Its outer input is the preserved
+   * one.
+   */
+  private static List<SortKey> getJoinOrder(JoinType type, Source left, Source right) {
+    if (type == JoinType.RIGHT) {
+      return Plans.refineOrder(right.order(), left.order());
+    }
+    if (left.order().isEmpty() && right.order().isEmpty()) {
       return List.of();
     }
     // The rows of one evaluation of the right input stay adjacent.
@@ -208,12 +215,16 @@ final class FromBinder {
             .toList();
     Namespace namespace =
         left.namespace().merge(right.namespace(), Plans.concatenate(common.columns(), others));
-    return new Source(builder.getPlan(), namespace, List.of());
+    return new Source(builder.getPlan(), namespace, getJoinOrder(join.type(), left, right));
   }
 
   private Expression mergeColumns(
       JoinType joinType, Source leftSource, Column left, Source rightSource, Column right) {
     DataType type = Casts.findCommonType("JOIN/USING", List.of(left, right));
+    if (type.precision() > 0
+        && !deriveDeclaredType(leftSource, left).equals(deriveDeclaredType(rightSource, right))) {
+      type = type.withoutModifiers();
+    }
     Expression leftValue = context.getTyping().castImplicitly(left, type);
     Expression rightValue = context.getTyping().castImplicitly(right, type);
     return switch (joinType) {
@@ -231,9 +242,12 @@ final class FromBinder {
     if (DeclaredTypes.isQualifiedInterval(source.plan(), column, context.getTyping())) {
       return false;
     }
-    return column.type().equals(type)
-        || DeclaredTypes.deriveTypes(source.plan(), List.of(column), context.getTyping())
-            .contains(type);
+    return column.type().equals(type) || deriveDeclaredType(source, column).equals(type);
+  }
+
+  private DataType deriveDeclaredType(Source source, Column column) {
+    return DeclaredTypes.deriveTypes(source.plan(), List.of(column), context.getTyping())
+        .getFirst();
   }
 
   private static List<String> findCommonNames(Source left, Source right) {
