@@ -7,6 +7,7 @@ exit_with_error() {
 }
 
 # Prints the directory of a JDK 25, or else of a later one, even if the default java is older.
+# Before 25.0.3 and 26.0.1, a virtual thread can stay parked for ever (JDK-8369227).
 find_java_home() {
   local candidates=("${JAVA_HOME:-}") java_path directory version later_home=
   if java_path=$(command -v java); then
@@ -17,6 +18,9 @@ find_java_home() {
     /Library/Java/JavaVirtualMachines/*/Contents/Home)
   for directory in "${candidates[@]}"; do
     [[ -x $directory/bin/java && -r $directory/release ]] || continue
+    if grep -qE '^JAVA_VERSION="(25|25\.0\.[0-2](\.[0-9]+)?|26|26\.0\.0)["+-]' "$directory/release"; then
+      continue
+    fi
     version=$(sed -n 's/^JAVA_VERSION="\([0-9]*\).*/\1/p' "$directory/release")
     if ((${version:-0} == 25)); then
       echo "$directory"
@@ -25,6 +29,7 @@ find_java_home() {
       later_home=${later_home:-$directory}
     fi
   done
-  [[ -n $later_home ]] || exit_with_error "found no JDK 25; install one, or set JAVA_HOME to it"
+  [[ -n $later_home ]] ||
+    exit_with_error "found no JDK 25.0.3 or later (for JDK 26: 26.0.1); install one, or set JAVA_HOME to it"
   echo "$later_home"
 }

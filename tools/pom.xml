@@ -23,7 +23,7 @@
     <dependency>
       <groupId>dev.hardwood</groupId>
       <artifactId>hardwood-core</artifactId>
-      <version>1.0.1.Final</version>
+      <version>1.1.0.Final</version>
     </dependency>
     <!-- The Parquet codecs, which are optional dependencies of Hardwood. -->
     <dependency>
@@ -42,7 +42,6 @@
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
       <version>1.11.0</version>
-      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>com.aayushatharva.brotli4j</groupId>

@@ -39,6 +39,8 @@ public final class LoadWriter implements BatchSink {
   /** The partitioner's memory for a row: its hash and its position. */
   private static final int ROW_OVERHEAD_BYTES = 12;
 
+  private static final int TYPICAL_STRING_BYTES = 24;
+
   /** The sketches of a column's statistics. */
   private static final int BYTES_PER_COLUMN = 32 << 10;
 
@@ -84,6 +86,30 @@ public final class LoadWriter implements BatchSink {
     LoadWriter writer = new LoadWriter(transport, target, bufferBytes);
     writer.namesUnreachableWorkers = false;
     return writer;
+  }
+
+  /** Returns the buffer that gives full batches for every bucket, within the default size. */
+  public static long getClientBufferBytes(LoadTarget target) {
+    long rowBytes =
+        ROW_OVERHEAD_BYTES
+            + target.layout().getTypes().stream()
+                .mapToLong(type -> Long.BYTES + (type.isString() ? TYPICAL_STRING_BYTES : 0))
+                .sum();
+    return Math.min(
+        DEFAULT_BUFFER_BYTES,
+        rowBytes * MAX_BUFFERED_ROWS_PER_BUCKET * target.replicaMap().getBucketCount());
+  }
+
+  /** Returns the heap that a writer with {@link #getClientBufferBytes} needs, with its messages. */
+  public static long estimateClientBytes(LoadTarget target) {
+    long bufferBytes = getClientBufferBytes(target) + MAX_ROW_BYTES;
+    long messageBytes =
+        Math.min(
+            (long) target.replicaMap().nodeIds().size() * ReplicaSender.MESSAGE_BYTES,
+            target.replicaMap().getReplicas(0).size() * bufferBytes);
+    return BUFFER_COPY_COUNT * bufferBytes
+        + ReplicaSender.MESSAGE_COPY_COUNT * messageBytes
+        + (long) BYTES_PER_COLUMN * target.layout().columns().size();
   }
 
   /** Returns the scope of the token with which a client may write to a load. */

@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** One writer's messages to one worker. At most one is in flight, and a failure is final. */
 final class ReplicaSender {
   /** Many writers may each have a message of this size waiting on a small worker. */
-  private static final int MESSAGE_BYTES = 128 << 10;
+  static final int MESSAGE_BYTES = 128 << 10;
+
+  /** One message is in flight, and the next grows by doubling. */
+  static final int MESSAGE_COPY_COUNT = 3;
 
   private final Transport transport;
   private final String nodeId;

@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
+import java.util.Arrays;
 
 /**
  * Reorders a large batch of flat vectors in place. It reads each column sequentially and writes to
@@ -68,7 +69,7 @@ final class RowPermuter {
 
   private static void permuteStrings(BytesVector strings, int[] destinations) {
     int[] sourceOffsets = strings.offsets().clone();
-    byte[] sourceData = strings.data().clone();
+    byte[] sourceData = Arrays.copyOf(strings.data(), sourceOffsets[destinations.length]);
     int[] offsets = strings.offsets();
     for (int row = 0; row < destinations.length; row++) {
       offsets[destinations[row] + 1] = sourceOffsets[row + 1] - sourceOffsets[row];

@@ -117,6 +117,9 @@ public final class CsvRecordReader implements RecordReader {
       if (index < end) {
         appendEncoded(CharBuffer.wrap(text, index, end - index));
       }
+      if (quoted) {
+        record.markQuotedField();
+      }
       record.endField(!quoted && Arrays.equals(text, start, end, nullText, 0, nullText.length));
     }
 

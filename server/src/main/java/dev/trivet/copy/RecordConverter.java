@@ -37,12 +37,27 @@ public final class RecordConverter implements BatchReader {
       int[] fieldIndexes,
       int fieldCount,
       Function<DataType, FieldParser> parserFactory) {
+    this(
+        records,
+        columns,
+        fieldIndexes,
+        fieldCount,
+        columns.stream().map(ColumnLayout::type).map(parserFactory).toList());
+  }
+
+  /** Creates a converter with one of {@code parsers} for each column. */
+  public RecordConverter(
+      RecordReader records,
+      List<ColumnLayout> columns,
+      int[] fieldIndexes,
+      int fieldCount,
+      List<FieldParser> parsers) {
     this.records = records;
     this.columns = columns.toArray(ColumnLayout[]::new);
     this.fieldIndexes = fieldIndexes;
     this.fieldCount = fieldCount;
     List<DataType> types = columns.stream().map(ColumnLayout::type).toList();
-    parsers = types.stream().map(parserFactory).toArray(FieldParser[]::new);
+    this.parsers = parsers.toArray(FieldParser[]::new);
     builder = new BatchBuilder(types);
   }
 

@@ -8,6 +8,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.sql.SqlLimits;
 import java.io.DataInput;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -21,6 +22,7 @@ public final class TextRecord {
   private final boolean[] nulls = new boolean[SqlLimits.MAX_COLUMN_COUNT];
   private int fieldCount;
   private long lineNumber;
+  private boolean hasQuotedField;
 
   /** Returns the 1-based line on which the record starts. */
   public long getLineNumber() {
@@ -41,6 +43,26 @@ public final class TextRecord {
 
   public boolean isNull(int field) {
     return nulls[field];
+  }
+
+  /** Returns whether the field consists of the UTF-8 bytes {@code text}. */
+  public boolean hasText(int field, byte[] text) {
+    return Arrays.equals(data, getStart(field), getEnd(field), text, 0, text.length);
+  }
+
+  /** Returns whether the record starts with lower-case ASCII {@code letters}, in either case. */
+  public boolean startsWithLetters(String letters) {
+    int index = 0;
+    while (index < Math.min(length, letters.length())
+        && (data[index] | ('a' - 'A')) == letters.charAt(index)) {
+      index++;
+    }
+    return index == letters.length();
+  }
+
+  /** Only {@link CsvRecordReader} reports quotes. */
+  public boolean hasQuotedField() {
+    return hasQuotedField;
   }
 
   /** Returns whether every field is empty or only spaces. */
@@ -73,6 +95,11 @@ public final class TextRecord {
     lineNumber = newLineNumber;
     length = 0;
     fieldCount = 0;
+    hasQuotedField = false;
+  }
+
+  void markQuotedField() {
+    hasQuotedField = true;
   }
 
   /** Appends one byte to the current field. */

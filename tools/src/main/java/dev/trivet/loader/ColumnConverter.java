@@ -1,5 +1,7 @@
 package dev.trivet.loader;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.hardwood.reader.ColumnReader;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
@@ -22,6 +24,7 @@ import dev.trivet.plan.Column;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -47,9 +50,9 @@ final class ColumnConverter {
     cast = decoder.getType().isString() ? createParser(column.type()) : createCast();
   }
 
-  /** Converts the reader's current batch, which {@code firstRow} rows of the file precede. */
-  Vector convert(ColumnReader reader, int rowCount, long firstRow) {
-    Batch decoded = new Batch(rowCount, decoder.decode(reader, rowCount));
+  /** Converts the reader's rows from {@code start}, which is row {@code firstRow} of the file. */
+  Vector convert(ColumnReader reader, int start, int rowCount, long firstRow) {
+    Batch decoded = new Batch(rowCount, decoder.decode(reader, start, rowCount));
     int truncatedRow = decoder.getTruncatedRow();
     if (truncatedRow >= 0 && !parsers.options().allowRounding()) {
       throw new TrivetException(
@@ -188,13 +191,22 @@ final class ColumnConverter {
 
   private Function<Batch, Vector> createParser(DataType type) {
     FieldParser parser =
-        type.isString() ? new TextFormat(type, ZoneOffset.UTC)::parse : parsers.create(type);
+        type.isString() ? new TextFormat(type, ZoneOffset.UTC)::parse : parsers.create(column);
+    byte[] nullText = parsers.options().nullText().getBytes(UTF_8);
     VectorBuilder builder = VectorBuilder.create(type);
     return batch -> {
       ByteStringVector strings = (ByteStringVector) batch.getColumn(0);
       builder.clear();
       for (int row = 0; row < batch.rowCount(); row++) {
         if (strings.isNull(row)
+            || (nullText.length > 0
+                && Arrays.equals(
+                    strings.data(),
+                    strings.getStart(row),
+                    strings.getEnd(row),
+                    nullText,
+                    0,
+                    nullText.length))
             || parser.isNull(strings.data(), strings.getStart(row), strings.getEnd(row))) {
           builder.appendNull();
         } else {

@@ -24,12 +24,21 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
     implements DataFile {
   private static final long SPLIT_BYTES = 32 << 20;
 
+  /** The parser's characters, the record and the batch, for rows of the largest size. */
+  private static final long READER_BYTES = 24 << 20;
+
+  private static final char MAX_ASCII = 0x7F;
+
   @Override
   public List<String> readColumnNames() throws IOException {
     if (!options.header()) {
       throw createFormatError("--create needs a header row");
     }
-    return new HeaderFinder(path, options).findByShape().names();
+    CsvHeader header = new HeaderFinder(path, options).findByShape();
+    listener.reportNotice(
+        "%s: line %d is taken as the header, and is not loaded: %s"
+            .formatted(path, header.lineNumber(), header.names()));
+    return header.names();
   }
 
   @Override
@@ -49,6 +58,12 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
               && !record.isNull(field)) {
             String name = columns.get(column).name();
             String text = record.getText(field);
+            if (!header.isConfirmed()
+                && !text.isBlank()
+                && text.equals(header.names().get(field))) {
+              throw HeaderFinder.createDataHeaderError(
+                  header.lineNumber(), text, "recurs on line " + lineNumber);
+            }
             inferences
                 .computeIfAbsent(name, _ -> new TypeInference(fileParsers))
                 .addText(
@@ -75,6 +90,7 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
     List<CsvRange> ranges =
         Files.size(path) > SPLIT_BYTES
                 && !header.isPadded()
+                && header.delimiter() <= MAX_ASCII
                 && CsvSource.isSplittable(path, options)
             ? CsvRange.splitFile(path, header, SPLIT_BYTES)
             : List.of(CsvRange.ofFile(path));
@@ -84,7 +100,7 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
                 new Split(
                     path,
                     range.getSizeBytes(),
-                    /* readerBytes= */ 0,
+                    READER_BYTES,
                     ColumnMatcher.findAbsentColumns(fieldIndexes),
                     () -> openBatches(header, range, columns, fieldIndexes)))
         .toList();
@@ -96,7 +112,9 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
         ? finder.findByNames(new ColumnMatcher(columns))
         : new CsvHeader(
             finder.findDelimiter(columns.size()),
-            -1,
+            /* recordIndex= */ -1,
+            /* lineNumber= */ 0,
+            /* isConfirmed= */ true,
             columns.stream().map(ColumnLayout::name).toList());
   }
 
@@ -110,7 +128,7 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
             columns,
             fieldIndexes,
             header.names().size(),
-            parsers.forDelimiter(header.delimiter())::create);
+            columns.stream().map(parsers.forDelimiter(header.delimiter())::create).toList());
     return new BatchReader() {
       private long unreportedBytes = range.getSizeBytes();
 
@@ -144,10 +162,15 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
     private final int[] unnamedFields;
     private final boolean hasOneColumn;
     private final boolean endsFile;
+    private final @Nullable ReportRowGuard reportRows;
     private long blankRowCount;
 
     DataRecords(CsvHeader header, CsvRange range, int[] fieldIndexes) throws IOException {
       hasOneColumn = header.names().size() == 1;
+      reportRows =
+          options.header() && options.headerLine() == null && !hasOneColumn
+              ? new ReportRowGuard(header)
+              : null;
       endsFile = range.endOffset() == Files.size(path);
       source = new CsvSource(path, range, header.delimiter(), header.isPadded(), options);
       for (int i = 0; range.startOffset() == 0 && i <= header.recordIndex(); i++) {
@@ -176,6 +199,11 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
       if (record != null) {
         rejectUnnamedValues(record);
       }
+      if (reportRows != null && record != null) {
+        reportRows.checkRecord(record);
+      } else if (reportRows != null && endsFile) {
+        reportRows.checkEndOfFile();
+      }
       return record;
     }
 
@@ -184,13 +212,8 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
       source.close();
     }
 
-    /** An empty field that is not NULL under the default NULL text is quoted, so it is a value. */
     private boolean isSkipped(TextRecord record) {
-      return record.isBlank()
-          && !options.keepBlankRows()
-          && !(options.nullText().isEmpty()
-              && IntStream.range(0, record.getFieldCount())
-                  .anyMatch(field -> !record.isNull(field) && record.getText(field).isEmpty()));
+      return record.isBlank() && !options.keepBlankRows() && !record.hasQuotedField();
     }
 
     /** Spreadsheets save empty columns without a name. One that has a value must not vanish. */

@@ -21,10 +21,10 @@ record CsvRange(long startOffset, long endOffset, long precedingLineCount) {
   }
 
   /**
-   * Cuts an uncompressed UTF-8 file into ranges of at least {@code minimumBytes}. Whether a line
-   * break is quoted depends on all that precedes it, so this scans from the start; it is much
-   * faster than parsing. A wrong cut could not go unnoticed: it would leave a range with an
-   * unclosed quote.
+   * Cuts an uncompressed UTF-8 file with an ASCII delimiter into ranges of at least {@code
+   * minimumBytes}. Whether a line break is quoted depends on all that precedes it, so this scans
+   * from the start; it is much faster than parsing. A wrong cut could not go unnoticed: it would
+   * leave a range with an unclosed quote.
    */
   static List<CsvRange> splitFile(Path file, CsvHeader header, long minimumBytes)
       throws IOException {
@@ -38,6 +38,7 @@ record CsvRange(long startOffset, long endOffset, long precedingLineCount) {
         for (int index = 0; (index = scanner.findRecordEnd(buffer, index, length)) > 0; ) {
           long cut = offset + index;
           if (cut - rest.startOffset >= minimumBytes
+              && cut < rest.endOffset
               && scanner.recordCount > header.recordIndex()) {
             ranges.add(new CsvRange(rest.startOffset, cut, rest.precedingLineCount));
             rest = new CsvRange(cut, rest.endOffset, scanner.lineCount);

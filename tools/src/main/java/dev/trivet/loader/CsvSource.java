@@ -8,6 +8,7 @@ import dev.trivet.copy.CsvRecordReader;
 import dev.trivet.copy.RecordReader;
 import dev.trivet.copy.TextRecord;
 import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -129,6 +130,9 @@ final class CsvSource implements RecordReader, AutoCloseable {
           remainingBytes == 0
               ? -1
               : in.read(destination, offset, (int) Math.min(length, remainingBytes));
+      if (count < 0 && remainingBytes > 0) {
+        throw new EOFException("the file has become %d bytes shorter".formatted(remainingBytes));
+      }
       remainingBytes -= Math.max(count, 0);
       return count;
     }

@@ -5,16 +5,32 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.expression.Constants;
 import dev.trivet.expression.TextFormat;
 import dev.trivet.loader.FileOptions.DateOrder;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Rewrites a numeric date that ends with its year, and any time after it, in ISO order. */
+/**
+ * Rewrites a numeric date that ends with its year, and any time after it, in ISO order. The SQL
+ * parser guesses the century and the order of fields, so it gets only layouts that leave it no
+ * choice.
+ */
 record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRounding) {
   private static final Pattern YEAR_LAST =
       Pattern.compile("(\\d{1,2})[./-] ?(\\d{1,2})[./-] ?(\\d+)(.*)");
+
+  /** A full year comes first, or the month has a name and the year is full. */
+  private static final Pattern UNAMBIGUOUS_START =
+      Pattern.compile(
+          "(?i)\\d{4,}[-/.]\\w+[-/.]|\\d{8}|epoch"
+              + "|(\\d{1,2}[ -]+[a-z]+|[a-z]+[ -]+\\d{1,2})[ ,-]+\\d{4}"
+              + "|[a-z]+ +\\d{1,2} +\\d+:.* \\d{4}$");
+
+  private static final Pattern WEEKDAY =
+      Pattern.compile("(?i)(mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?[ ,]+(.*)");
+  private static final Pattern ISO_DATE = Pattern.compile("\\d+-\\d\\d-\\d\\d");
   private static final int YEAR_DIGITS = 4;
   private static final int MAX_MONTH = 12;
   private static final Pattern NANOSECONDS = Pattern.compile("\\.\\d{6}0*[1-9]");
@@ -47,11 +63,27 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
   }
 
   String normalize(String text) {
-    String reordered = reorderFields(text);
-    if (!allowRounding && reordered.length() > DATE_LENGTH && !isExact(reordered)) {
+    Matcher weekday = WEEKDAY.matcher(text);
+    String reordered = reorderFields(weekday.matches() ? weekday.group(2) : text);
+    if (weekday.hasMatch()) {
+      checkWeekday(weekday.group(1), reordered);
+    }
+    if (!allowRounding && !ISO_DATE.matcher(reordered).matches() && !isExact(reordered)) {
       throw new InexactValueException(type);
     }
     return reordered;
+  }
+
+  private static void checkWeekday(String weekday, String text) {
+    LocalDate date = LocalDate.ofEpochDay(parseAs(DataType.DATE, text));
+    if (!date.getDayOfWeek().name().regionMatches(true, 0, weekday, 0, weekday.length())) {
+      throw new AmbiguousValueException(
+          "the weekday does not match the date %s: check --date-order".formatted(date));
+    }
+  }
+
+  private static AmbiguousValueException createShortYearError() {
+    return new AmbiguousValueException("the date is ambiguous: write its year with four digits");
   }
 
   /** A date discards the time of day, and a timestamp the offset from UTC. */
@@ -81,6 +113,7 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
   private static boolean startsWithYear(byte[] data, int start, int end) {
     return end - start > YEAR_DIGITS
         && data[start + YEAR_DIGITS] == '-'
+        && Character.isDigit(data[start])
         && Character.isDigit(data[start + 1])
         && Character.isDigit(data[start + 2]);
   }
@@ -88,11 +121,15 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
   private String reorderFields(String text) {
     Matcher matcher = YEAR_LAST.matcher(text);
     if (!matcher.matches()) {
-      return text;
+      if (UNAMBIGUOUS_START.matcher(text).lookingAt()) {
+        return text;
+      }
+      long _ = parseAs(type, text); // Throws if the text is no date at all.
+      throw createShortYearError();
     }
     String year = matcher.group(3);
     if (year.length() != YEAR_DIGITS) {
-      throw new AmbiguousValueException("the date is ambiguous: write its year with four digits");
+      throw createShortYearError();
     }
     int first = Integer.parseInt(matcher.group(1));
     int second = Integer.parseInt(matcher.group(2));

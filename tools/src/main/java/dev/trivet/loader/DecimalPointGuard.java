@@ -2,6 +2,8 @@ package dev.trivet.loader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,17 @@ import org.jspecify.annotations.Nullable;
 final class DecimalPointGuard {
   private volatile @Nullable String assumedFraction;
   private volatile @Nullable String commaNumber;
+
+  private final Map<String, GroupingEvidence> evidenceByColumn = new ConcurrentHashMap<>();
+
+  GroupingEvidence getEvidence(String columnName) {
+    return evidenceByColumn.computeIfAbsent(columnName, _ -> new GroupingEvidence());
+  }
+
+  /** Throws if the points of a column may group digits. All values must have been recorded. */
+  void checkColumns() {
+    evidenceByColumn.forEach((name, evidence) -> evidence.checkUnambiguous(name));
+  }
 
   void recordAssumedFraction(byte[] data, int start, int end) {
     if (assumedFraction == null) {

@@ -9,6 +9,7 @@ import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.copy.FieldParser;
 import dev.trivet.copy.TextRecord;
 import dev.trivet.expression.TextFormat;
+import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.time.ZoneOffset;
 import java.util.function.UnaryOperator;
 
@@ -36,7 +37,8 @@ record FieldParsers(
     return new FieldParsers(options.withoutRounding(), true, commaLocale, new DecimalPointGuard());
   }
 
-  FieldParser create(DataType type) {
+  FieldParser create(ColumnLayout column) {
+    DataType type = column.type();
     TextFormat format = new TextFormat(type, ZoneOffset.UTC);
     return switch (type.kind()) {
       case CHAR, VARCHAR, TEXT -> createStringParser(format);
@@ -45,9 +47,14 @@ record FieldParsers(
             new DateNormalizer(type, options.dateOrder(), options.allowRounding());
         yield new NormalizingParser(dates::isPlain, dates::normalize, format);
       }
-      case BOOLEAN, INTERVAL -> new NormalizingParser((_, _, _) -> true, text -> text, format);
+      case INTERVAL ->
+          new NormalizingParser(
+              IntervalChecker::isPlain,
+              new IntervalChecker(options.allowRounding())::checkText,
+              format);
+      case BOOLEAN -> new NormalizingParser((_, _, _) -> true, text -> text, format);
       default -> {
-        NumberNormalizer numbers = new NumberNormalizer(type, this);
+        NumberNormalizer numbers = new NumberNormalizer(column, this);
         yield new NormalizingParser(numbers::isPlain, numbers::normalize, format);
       }
     };

@@ -6,6 +6,7 @@ import dev.trivet.session.LoadTicket;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import dev.trivet.storage.WriteSummary;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -20,10 +21,7 @@ public final class FileLoader {
 
   static {
     HARDWOOD_LOG.setLevel(Level.WARNING);
-    System.getProperties()
-        .putIfAbsent(
-            "hardwood.internal.maxOutstanding",
-            Integer.toString(ParquetMemory.READ_AHEAD_PAGE_COUNT));
+    ParquetMemory.limitReadAhead();
   }
 
   private FileLoader() {}
@@ -34,27 +32,38 @@ public final class FileLoader {
 
   /** Returns once the load is acknowledged. */
   public static LoadResult load(LoadRequest request, LoadListener listener) {
-    try (HardwoodContext context = HardwoodContext.create(request.threadCount())) {
+    try (HardwoodContext context = HadoopLz4Decompressor.createContext(request.threadCount())) {
       InputFiles files = InputFiles.open(request, listener, context);
       try (LoadSession session = new LoadSession(request)) {
         if (request.createTable() && !session.hasTable()) {
-          listener.reportNotice(session.createTable(files.inferColumns()));
+          listener.reportNotice(session.createTable(files.readUnchanged(files::inferColumns)));
         }
         Optional<LoadTicket> ticket = session.beginLoad();
         if (ticket.isEmpty()) {
           return new LoadResult(0, files.getFileCount(), true);
         }
-        List<ColumnLayout> columns = ticket.get().target().layout().columns();
-        List<Split> splits = files.createSplits(columns);
-        reportAbsentColumns(splits, columns, listener);
-        listener.reportTotal(splits.stream().mapToLong(Split::sizeBytes).sum());
-        WriteSummary summary = SplitWriter.writeAll(ticket.get(), splits, request);
-        session.commitLoad(summary);
-        return new LoadResult(summary.getRowCount(), files.getFileCount(), false);
+        long startNanos = System.nanoTime();
+        WriteSummary summary =
+            files.readUnchanged(() -> writeFiles(files, ticket.get(), request, listener));
+        session.extendStatementTimeout(Duration.ofNanos(System.nanoTime() - startNanos));
+        boolean isStored = session.commitLoad(summary);
+        return new LoadResult(
+            isStored ? summary.getRowCount() : 0, files.getFileCount(), !isStored);
       }
     } catch (SQLException error) {
       throw SqlUrl.translateError(error);
     }
+  }
+
+  private static WriteSummary writeFiles(
+      InputFiles files, LoadTicket ticket, LoadRequest request, LoadListener listener) {
+    List<ColumnLayout> columns = ticket.target().layout().columns();
+    List<Split> splits = files.createSplits(columns);
+    reportAbsentColumns(splits, columns, listener);
+    listener.reportTotal(splits.stream().mapToLong(Split::sizeBytes).sum());
+    WriteSummary summary = SplitWriter.writeAll(ticket, splits, request);
+    files.checkUnambiguous();
+    return summary;
   }
 
   private static void reportAbsentColumns(

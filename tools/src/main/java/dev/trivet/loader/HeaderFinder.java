@@ -6,10 +6,15 @@ import dev.trivet.copy.TextRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds the delimiter and the header among a file's first records. Neither the header nor a row
@@ -20,7 +25,12 @@ final class HeaderFinder {
   private static final int MAX_SEARCHED_RECORDS = 20;
   private static final Pattern NUMBER_OR_DATE = Pattern.compile("[-+.\\h]*\\d[-+\\d.,:/'\\hTZeE]*");
 
+  /** An email address, a URL, and a code with several digits. */
+  private static final List<Pattern> VALUE_FORMATS =
+      Stream.of("[^\\s@]+@\\S+", "\\w+://\\S+", "(?=.*\\d\\d)\\S+").map(Pattern::compile).toList();
+
   private final FileOptions options;
+  private final Set<Character> malformedDelimiters = new HashSet<>();
 
   /** The nonblank records under every delimiter, in the order of their lines. */
   private final List<Row> rows = new ArrayList<>();
@@ -31,15 +41,15 @@ final class HeaderFinder {
     }
 
     boolean isNumberOrDate(int field) {
-      return field < fields.size() && NUMBER_OR_DATE.matcher(fields.get(field)).matches();
+      return matchesFormat(field, NUMBER_OR_DATE);
     }
 
     boolean isBlank(int field) {
       return field >= fields.size() || fields.get(field).isBlank();
     }
 
-    CsvHeader toHeader() {
-      return new CsvHeader(delimiter, recordIndex, fields);
+    boolean matchesFormat(int field, Pattern format) {
+      return field < fields.size() && format.matcher(fields.get(field)).matches();
     }
   }
 
@@ -52,6 +62,7 @@ final class HeaderFinder {
       } catch (TrivetException error) {
         // Quoted fields are malformed under a wrong delimiter. The load reports a real error again.
         firstError = firstError == null ? error : firstError;
+        malformedDelimiters.add(delimiter);
       }
     }
     if (rows.isEmpty() && options.header()) {
@@ -84,7 +95,7 @@ final class HeaderFinder {
                 .formatted(row.lineNumber, header.lineNumber));
       }
     }
-    return header.toHeader();
+    return createHeader(header);
   }
 
   /** Returns the header for a new table: the first row of several fields, or else the first row. */
@@ -104,16 +115,54 @@ final class HeaderFinder {
     if (options.headerLine() == null) {
       checkUnambiguous(header);
     }
-    return header.toHeader();
+    return createHeader(header);
   }
 
-  /** Returns the first delimiter that gives a row {@code fieldCount} fields. */
+  /**
+   * Returns the only delimiter that gives all rows {@code fieldCount} fields. If none does, it
+   * returns the one that fits the most rows, and the load locates the first other row.
+   */
   char findDelimiter(int fieldCount) {
+    if (options.delimiter() != null) {
+      return options.delimiter();
+    }
+    List<Character> fitting =
+        rows.stream()
+            .map(Row::delimiter)
+            .distinct()
+            .filter(delimiter -> !malformedDelimiters.contains(delimiter))
+            .filter(delimiter -> countRows(delimiter, count -> count != fieldCount) == 0)
+            .toList();
+    if (fitting.size() > 1 && fieldCount > 1) {
+      throw createAmbiguousDelimiter(rows.getFirst().lineNumber, fitting.get(0), fitting.get(1));
+    }
+    return fitting.isEmpty()
+        ? Collections.max(
+            DELIMITERS,
+            Comparator.comparingLong(
+                delimiter -> countRows(delimiter, count -> count == fieldCount)))
+        : fitting.getFirst();
+  }
+
+  /** Returns the error for a supposed header whose field {@code text} shows it to be data. */
+  static TrivetException createDataHeaderError(long lineNumber, String text, String evidence) {
+    return createError(
+        "line %d may be data: its \"%s\" %s; if it is the header, use --header-line %1$d;"
+                .formatted(lineNumber, text, evidence)
+            + " if the file has none, create the table and use --no-header");
+  }
+
+  private long countRows(char delimiter, IntPredicate fieldCountFilter) {
     return rows.stream()
-        .filter(row -> row.fields.size() == fieldCount)
-        .map(Row::delimiter)
-        .findFirst()
-        .orElse(options.delimiter() == null ? DELIMITERS.getFirst() : options.delimiter());
+        .filter(row -> row.delimiter == delimiter && fieldCountFilter.test(row.fields.size()))
+        .count();
+  }
+
+  private CsvHeader createHeader(Row row) {
+    List<Row> below = getRowsBelow(row);
+    boolean isConfirmed =
+        options.headerLine() != null || (!below.isEmpty() && hasTypedColumn(below));
+    return new CsvHeader(row.delimiter, row.recordIndex, row.lineNumber, isConfirmed, row.fields);
   }
 
   private void readRows(Path file, char delimiter) throws IOException {
@@ -150,9 +199,8 @@ final class HeaderFinder {
             .toList();
     Row first = (consistent.isEmpty() ? headers : consistent).getFirst();
     if (consistent.size() > 1 && consistent.get(1).lineNumber == first.lineNumber) {
-      throw createError(
-          "line %d: the delimiter may be \"%c\" or \"%c\"; use --delimiter"
-              .formatted(first.lineNumber, first.delimiter, consistent.get(1).delimiter));
+      throw createAmbiguousDelimiter(
+          first.lineNumber, first.delimiter, consistent.get(1).delimiter);
     }
     return first;
   }
@@ -176,6 +224,44 @@ final class HeaderFinder {
         && hasBlankRowBetween(header, below.getFirst())) {
       throw createAmbiguousHeader(header, below.getFirst());
     }
+    if (!below.isEmpty() && !hasTypedColumn(below)) {
+      rejectValueFormats(header, below);
+      rejectUnitRow(header, below.getFirst(), below.subList(1, below.size()));
+    }
+  }
+
+  private static void rejectValueFormats(Row header, List<Row> below) {
+    for (int index = 0; index < header.fields.size(); index++) {
+      int field = index;
+      for (Pattern format : VALUE_FORMATS) {
+        if (header.matchesFormat(field, format)
+            && below.stream().allMatch(row -> row.matchesFormat(field, format))) {
+          throw createDataHeaderError(
+              header.lineNumber, header.fields.get(field), "has the format of the values below it");
+        }
+      }
+    }
+  }
+
+  /** Throws if {@code first} has no number or date, and has text above a column of those. */
+  private void rejectUnitRow(Row header, Row first, List<Row> rest) {
+    if (rest.size() > 1
+        && IntStream.range(0, first.fields.size()).noneMatch(first::isNumberOrDate)
+        && IntStream.range(0, first.fields.size())
+            .filter(
+                field ->
+                    !first.isBlank(field) && !first.fields.get(field).equals(options.nullText()))
+            .anyMatch(field -> rest.stream().allMatch(row -> row.isNumberOrDate(field)))) {
+      throw ReportRowGuard.createError(
+          first.lineNumber, "may be a row of units or a second header", header.lineNumber);
+    }
+  }
+
+  private static TrivetException createAmbiguousDelimiter(
+      long lineNumber, char first, char second) {
+    return createError(
+        "line %d: the delimiter may be \"%c\" or \"%c\"; use --delimiter"
+            .formatted(lineNumber, first, second));
   }
 
   private static boolean hasBlankRowBetween(Row upper, Row lower) {

@@ -10,39 +10,54 @@ import dev.trivet.loader.DataFile.Split;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.FileVisitOption;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 
 /** The files of one load. A file's content, not its name, decides its format. */
 final class InputFiles {
-  private static final byte[] PARQUET_MAGIC = "PAR1".getBytes(US_ASCII);
+  /** The magic number, and then nothing or binary data. A CSV header may start with it too. */
+  private static final Pattern PARQUET_PREFIX =
+      Pattern.compile("PAR1(\\z|.*[\\x00-\\x08\\x15])", Pattern.DOTALL);
 
+  private static final int PREFIX_BYTES = 64;
+  private static final Pattern BINARY_FILE_NAME =
+      Pattern.compile("(?i)\\.(parquet|parq|pq|gz|gzip)$");
+
+  private final List<ListedFile> listedFiles;
   private final List<DataFile> files;
   private final FieldParsers parsers;
+  private final LoadListener listener;
 
-  private InputFiles(List<DataFile> files, FieldParsers parsers) {
+  private InputFiles(
+      List<ListedFile> listedFiles,
+      List<DataFile> files,
+      FieldParsers parsers,
+      LoadListener listener) {
+    this.listedFiles = listedFiles;
     this.files = files;
     this.parsers = parsers;
+    this.listener = listener;
   }
 
   static InputFiles open(LoadRequest request, LoadListener listener, HardwoodContext context) {
-    List<Path> paths =
+    List<ListedFile> listedFiles =
         request.paths().stream()
-            .flatMap(path -> readFile(path, () -> listFiles(path)).stream())
+            .flatMap(path -> readFile(path, () -> ListedFile.listFiles(path)).stream())
             .toList();
+    List<Path> paths = listedFiles.stream().map(ListedFile::path).toList();
     Set<Path> realPaths = new HashSet<>();
     for (Path path : paths) {
       if (!realPaths.add(readFile(path, path::toRealPath))) {
@@ -52,6 +67,7 @@ final class InputFiles {
     }
     FieldParsers parsers = FieldParsers.forLoad(request);
     return new InputFiles(
+        listedFiles,
         paths.stream()
             .<DataFile>map(
                 path ->
@@ -59,7 +75,8 @@ final class InputFiles {
                         ? new ParquetFile(path, parsers, listener, context)
                         : new CsvFile(path, request.options(), parsers, listener))
             .toList(),
-        parsers);
+        parsers,
+        listener);
   }
 
   /** Runs {@code action}, and puts {@code path} before the message of any error. */
@@ -68,6 +85,8 @@ final class InputFiles {
       return action.call();
     } catch (TrivetException error) {
       throw new TrivetException(error.getSqlState(), path + ": " + error.getMessage(), error);
+    } catch (AccessDeniedException error) {
+      throw new TrivetException(SqlState.IO_ERROR, path + ": permission denied", error);
     } catch (Exception error) {
       String cause = error.getCause() == null ? "" : " (" + error.getCause() + ")";
       throw new TrivetException(
@@ -77,6 +96,34 @@ final class InputFiles {
 
   int getFileCount() {
     return files.size();
+  }
+
+  /**
+   * Runs {@code reading}, and throws if a file has changed since it was listed: its splits may then
+   * be of two versions. That error replaces one of {@code reading}, which it has probably caused.
+   */
+  <T> T readUnchanged(Supplier<T> reading) {
+    try {
+      return reading.get();
+    } finally {
+      checkUnchanged();
+    }
+  }
+
+  private void checkUnchanged() {
+    for (ListedFile file : listedFiles) {
+      if (readFile(file.path(), file::hasChanged)) {
+        throw new TrivetException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            file.path()
+                + ": the file was modified, replaced or removed during the load; no row was stored");
+      }
+    }
+  }
+
+  /** Throws if the values of a column, which have all been parsed, have two readings. */
+  void checkUnambiguous() {
+    parsers.guard().checkColumns();
   }
 
   /** Returns the columns of the first file and its directories, with types that fit all files. */
@@ -117,6 +164,9 @@ final class InputFiles {
 
   /** Returns the largest splits first, so that the threads end at about the same time. */
   List<Split> createSplits(List<ColumnLayout> columns) {
+    if (!parsers.options().skipUnknownColumns()) {
+      PartitionValues.checkColumnsExist(listedFiles, columns, listener);
+    }
     return files.parallelStream()
         .flatMap(
             file ->
@@ -128,36 +178,16 @@ final class InputFiles {
         .toList();
   }
 
-  private static List<Path> listFiles(Path path) throws IOException {
-    if (Files.isRegularFile(path)) {
-      return List.of(path);
-    }
-    if (!Files.isDirectory(path)) {
-      throw new TrivetException(
-          SqlState.UNDEFINED_FILE, Files.exists(path) ? "not a regular file" : "no such file");
-    }
-    try (Stream<Path> entries = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
-      List<Path> found =
-          entries
-              .filter(entry -> Files.isRegularFile(entry) && !isHidden(path.relativize(entry)))
-              .sorted()
-              .toList();
-      if (found.isEmpty()) {
-        throw new TrivetException(SqlState.UNDEFINED_FILE, "the directory has no data file");
-      }
-      return found;
-    }
-  }
-
-  /** Writers such as Spark leave {@code _SUCCESS} and {@code .crc} files beside the data. */
-  private static boolean isHidden(Path relativePath) {
-    return StreamSupport.stream(relativePath.spliterator(), false)
-        .anyMatch(name -> name.toString().matches("[._].*"));
-  }
-
   private static boolean isParquet(Path path) throws IOException {
     try (InputStream input = Files.newInputStream(path)) {
-      return Arrays.equals(input.readNBytes(PARQUET_MAGIC.length), PARQUET_MAGIC);
+      String prefix = new String(input.readNBytes(PREFIX_BYTES), US_ASCII);
+      if (prefix.length() < "PAR1".length() && BINARY_FILE_NAME.matcher(path.toString()).find()) {
+        throw new TrivetException(
+            SqlState.DATA_CORRUPTED,
+            "the file has %d bytes, too few for the format that its name gives"
+                .formatted(prefix.length()));
+      }
+      return PARQUET_PREFIX.matcher(prefix).lookingAt();
     }
   }
 }

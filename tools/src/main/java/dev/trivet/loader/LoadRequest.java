@@ -39,10 +39,8 @@ public record LoadRequest(
         url, table, paths, null, false, FileOptions.DEFAULT, getDefaultThreadCount());
   }
 
-  /** Returns one thread per core, as far as the heap holds their buffers. */
+  /** Returns one thread per core. A load uses fewer if the heap does not hold their buffers. */
   public static int getDefaultThreadCount() {
-    Runtime runtime = Runtime.getRuntime();
-    return Math.clamp(
-        runtime.maxMemory() / SplitWriter.THREAD_MEMORY_BYTES, 1, runtime.availableProcessors());
+    return Runtime.getRuntime().availableProcessors();
   }
 }

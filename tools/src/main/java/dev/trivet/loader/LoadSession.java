@@ -10,16 +10,22 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.StreamSupport;
 import org.postgresql.PGConnection;
 
 /** The SQL side of a load: one transaction, which rolls back unless {@link #commitLoad} returns. */
 final class LoadSession implements AutoCloseable {
+  /** How many times as long as the writing of rows their sorting and encoding may take. */
+  private static final int MAX_SEAL_TIME_RATIO = 10;
+
   private final LoadRequest request;
   private final Connection connection;
   private final String tableName;
@@ -32,7 +38,14 @@ final class LoadSession implements AutoCloseable {
             ? table.substring(1, table.length() - 1).replace("\"\"", "\"")
             : table.toLowerCase(Locale.ROOT);
     connection = SqlUrl.parse(request.url()).connect();
-    connection.setAutoCommit(false);
+    try {
+      // The session is idle while the files are read, for their types and for their rows.
+      executeSql("SET idle_in_transaction_session_timeout = 0");
+      connection.setAutoCommit(false);
+    } catch (SQLException error) {
+      connection.close();
+      throw error;
+    }
   }
 
   boolean hasTable() throws SQLException {
@@ -56,8 +69,7 @@ final class LoadSession implements AutoCloseable {
 
   /** Returns nothing if the request's label is already committed. */
   Optional<LoadTicket> beginLoad() throws SQLException {
-    // The session is idle for as long as the rows take to reach the workers.
-    executeSql("SET LOCAL idle_in_transaction_session_timeout = 0");
+
     if (request.label() != null) {
       String label = connection.unwrap(PGConnection.class).escapeLiteral(request.label());
       executeSql("SET LOCAL trivet.load_label = '" + label + "'");
@@ -69,13 +81,35 @@ final class LoadSession implements AutoCloseable {
         .map(text -> Serialization.fromBytes(Base64.getDecoder().decode(text), LoadTicket.class));
   }
 
-  void commitLoad(WriteSummary summary) throws SQLException {
+  /** Gives {@link #commitLoad} more time, in proportion to the load's size. */
+  void extendStatementTimeout(Duration writeDuration) throws SQLException {
+    Duration timeout = getStatementTimeout();
+    if (!timeout.isZero()) {
+      long millis = timeout.plus(writeDuration.multipliedBy(MAX_SEAL_TIME_RATIO)).toMillis();
+      executeSql("SET LOCAL statement_timeout = " + Math.min(millis, Integer.MAX_VALUE));
+    }
+  }
+
+  Duration getStatementTimeout() throws SQLException {
+    String seconds =
+        selectString("SELECT extract(epoch FROM current_setting(?)::interval)", "statement_timeout")
+            .orElseThrow();
+    return Duration.ofMillis(Math.round(Double.parseDouble(seconds) * 1000));
+  }
+
+  /** Returns false if the rows were skipped, because another load has committed the label. */
+  boolean commitLoad(WriteSummary summary) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement("CALL trivet.finish_load(?)")) {
       statement.setString(1, Base64.getEncoder().encodeToString(Serialization.toBytes(summary)));
       statement.execute();
     }
     try {
       connection.commit();
+      SQLWarning notices = connection.getWarnings();
+      return notices == null
+          || StreamSupport.stream(notices.spliterator(), false)
+              .noneMatch(
+                  notice -> String.valueOf(notice.getMessage()).contains("is already committed"));
     } catch (SQLException error) {
       if (!String.valueOf(error.getSQLState()).startsWith("08")) {
         throw error;

@@ -1,6 +1,7 @@
 package dev.trivet.loader;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.regex.Pattern;
@@ -24,6 +25,7 @@ final class NumberNormalizer {
   private final @Nullable Character decimalSeparator;
   private final boolean commaLocale;
   private final DecimalPointGuard guard;
+  private final GroupingEvidence evidence;
   private final boolean integer;
   private final boolean inferredType;
   private final int maxScale;
@@ -31,11 +33,12 @@ final class NumberNormalizer {
   /** The length up to which every number survives the conversion to an inferred float. */
   private final int maxExactLength;
 
-  NumberNormalizer(DataType type, FieldParsers parsers) {
-    this.type = type;
+  NumberNormalizer(ColumnLayout column, FieldParsers parsers) {
+    type = column.type();
     decimalSeparator = parsers.options().decimalSeparator();
     commaLocale = parsers.commaLocale();
     guard = parsers.guard();
+    evidence = guard.getEvidence(column.name());
     integer = type.isInteger();
     boolean exact = !parsers.options().allowRounding();
     inferredType = exact && parsers.inferredTypes();
@@ -62,6 +65,11 @@ final class NumberNormalizer {
       return false;
     }
     if (point < 0) {
+      if (integerDigits > GROUP_DIGITS) {
+        evidence.recordUngroupedNumber();
+      } else {
+        evidence.recordShortInteger(data, start, end);
+      }
       return true;
     }
     if (integer || !allowsSeparator('.') || !fitsScale(data, point, end)) {
@@ -74,6 +82,9 @@ final class NumberNormalizer {
             && data[firstDigit] > '0';
     if (pointMayGroup && !commaLocale) {
       guard.recordAssumedFraction(data, start, end);
+      evidence.recordAssumedFraction(data, start, end);
+    } else if (!pointMayGroup) {
+      evidence.recordUngroupedNumber();
     }
     return !(pointMayGroup && commaLocale);
   }
@@ -93,6 +104,8 @@ final class NumberNormalizer {
     }
     if (!hasPointReading) {
       guard.recordDecimalComma(text);
+    } else if (!hasCommaReading) {
+      evidence.recordUngroupedNumber();
     }
     String plain = text.replaceAll(hasPointReading ? "[,'\\h]" : "[.'\\h]", "").replace(',', '.');
     if (FINITE_NUMBER.matcher(plain).matches() && !isExact(plain)) {

@@ -1,15 +1,15 @@
 package dev.trivet.loader;
 
+import static dev.hardwood.internal.thrift.ThriftCompactReader.fieldId;
+import static dev.hardwood.internal.thrift.ThriftCompactReader.fieldType;
+
 import dev.hardwood.internal.thrift.ThriftCompactReader;
-import dev.hardwood.internal.thrift.ThriftCompactReader.FieldHeader;
-import dev.hardwood.metadata.ConvertedType;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.SchemaElement;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A Parquet column, with what the footer says about it and Hardwood's schema omits.
  *
- * @param annotated whether the footer gives a logical type, even one that Hardwood does not know
+ * @param annotated whether the footer gives a logical type, even one that Hardwood ignores
  * @param julianCalendar whether the writer counted old dates in the Julian calendar
  */
 record ParquetColumn(
@@ -29,9 +29,10 @@ record ParquetColumn(
     @Nullable LogicalType logicalType,
     boolean annotated,
     boolean julianCalendar) {
-  /** The Thrift field identifiers of FileMetaData.schema and SchemaElement.logicalType. */
+  /** The Thrift field identifiers of FileMetaData.schema and of a SchemaElement's annotations. */
   private static final int SCHEMA_FIELD_ID = 2;
 
+  private static final int CONVERTED_TYPE_FIELD_ID = 6;
   private static final int LOGICAL_TYPE_FIELD_ID = 10;
 
   /** The footer's length and the magic number. */
@@ -40,19 +41,18 @@ record ParquetColumn(
   private static final String SPARK_PREFIX = "org.apache.spark.";
 
   static List<ParquetColumn> readAll(Path path, ParquetFileReader reader) throws IOException {
-    BitSet annotatedElements = findAnnotatedElements(new ThriftCompactReader(readFooter(path)));
+    BitSet annotatedElements = findAnnotatedElements(readFooter(path));
     List<SchemaElement> elements = reader.getFileMetaData().schema();
     List<ParquetColumn> columns = new ArrayList<>();
     for (int index = 1; index < elements.size(); index++) {
       if (elements.get(index).isPrimitive()) {
         ColumnSchema schema = reader.getFileSchema().getColumn(columns.size());
-        // parquet-java writes an interval with the logical type of a column of NULLs.
-        boolean isInterval = elements.get(index).convertedType() == ConvertedType.INTERVAL;
+
         columns.add(
             new ParquetColumn(
                 schema,
-                isInterval ? new LogicalType.IntervalType() : schema.logicalType(),
-                annotatedElements.get(index) || elements.get(index).convertedType() != null,
+                schema.logicalType(),
+                annotatedElements.get(index),
                 usesJulianCalendar(reader.getFileMetaData().keyValueMetadata(), schema.type())));
       }
     }
@@ -61,6 +61,15 @@ record ParquetColumn(
 
   String getName() {
     return schema.fieldPath().toString();
+  }
+
+  /** Returns whether Hardwood gives the values as bytes. It widens a FLOAT16 to a float. */
+  boolean isBinary() {
+    return switch (schema.type()) {
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY, INT96 ->
+          !(logicalType instanceof LogicalType.Float16Type);
+      default -> false;
+    };
   }
 
   /** Spark used that calendar before 3.0, for INT96 before 3.1, and still does on request. */
@@ -75,32 +84,29 @@ record ParquetColumn(
   }
 
   private static ByteBuffer readFooter(Path path) throws IOException {
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-      file.seek(file.length() - TRAILER_BYTES);
-      byte[] footer = new byte[Integer.reverseBytes(file.readInt())];
-      file.seek(file.length() - TRAILER_BYTES - footer.length);
-      file.readFully(footer);
-      return ByteBuffer.wrap(footer);
+    try (ParquetInput file = new ParquetInput(path)) {
+      long trailerOffset = file.length() - TRAILER_BYTES;
+      int length = Integer.reverseBytes(file.readRange(trailerOffset, Integer.BYTES).getInt());
+      return file.readRange(trailerOffset - length, length);
     }
   }
 
-  private static BitSet findAnnotatedElements(ThriftCompactReader footer) throws IOException {
-    for (FieldHeader field = footer.readFieldHeader();
-        field.fieldId() != SCHEMA_FIELD_ID;
-        field = footer.readFieldHeader()) {
-      footer.skipField(field.type());
+  private static BitSet findAnnotatedElements(ByteBuffer footerBytes) {
+    ThriftCompactReader footer = new ThriftCompactReader(footerBytes);
+    for (int field; fieldId(field = footer.readFieldHeader()) != SCHEMA_FIELD_ID; ) {
+      footer.skipField(fieldType(field));
     }
+    int elementCount = ThriftCompactReader.listSize(footer.readListHeader());
+    // Field identifiers are stored as differences, which start from 0 in each element.
+    ThriftCompactReader elements = new ThriftCompactReader(footer.readSlice(footer.remaining()));
     BitSet annotated = new BitSet();
-    int elementCount = footer.readListHeader().size();
     for (int index = 0; index < elementCount; index++) {
-      short outerFieldId = footer.pushFieldIdContext();
-      for (FieldHeader field; (field = footer.readFieldHeader()) != null; ) {
-        if (field.fieldId() == LOGICAL_TYPE_FIELD_ID) {
+      for (int field; (field = elements.readFieldHeader()) != ThriftCompactReader.STOP_FIELD; ) {
+        if (fieldId(field) == LOGICAL_TYPE_FIELD_ID || fieldId(field) == CONVERTED_TYPE_FIELD_ID) {
           annotated.set(index);
         }
-        footer.skipField(field.type());
+        elements.skipField(fieldType(field));
       }
-      footer.popFieldIdContext(outerFieldId);
     }
     return annotated;
   }

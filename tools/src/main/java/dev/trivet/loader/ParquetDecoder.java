@@ -1,11 +1,12 @@
 package dev.trivet.loader;
 
+import dev.hardwood.Validity;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.BinaryValues;
 import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.reader.Validity;
 import dev.hardwood.schema.ColumnSchema;
-import dev.trivet.columnar.BytesVector;
+import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Interval;
 import dev.trivet.columnar.LongVector;
@@ -34,13 +35,16 @@ final class ParquetDecoder {
   private final ColumnSchema schema;
   private final @Nullable LogicalType logicalType;
   private final DataType type;
+  private final boolean isBinary;
   private final VectorBuilder builder;
+  private final BytesVectorBuilder strings = new BytesVectorBuilder();
   private long[] values = new long[0];
   private boolean[] nullFlags = new boolean[0];
   private int truncatedRow;
 
   ParquetDecoder(ParquetColumn column) {
     schema = column.schema();
+    isBinary = column.isBinary();
     logicalType = column.logicalType();
     type = ParquetTypes.getType(column);
     builder = VectorBuilder.create(type);
@@ -55,14 +59,17 @@ final class ParquetDecoder {
     return truncatedRow;
   }
 
-  /** Returns the reader's current batch. The result is valid until the next call. */
-  Vector decode(ColumnReader reader, int rowCount) {
+  /**
+   * Returns {@code rowCount} rows of the reader's batch, from {@code start}. The result is valid
+   * until the next call.
+   */
+  Vector decode(ColumnReader reader, int start, int rowCount) {
     if (values.length < rowCount) {
       values = new long[rowCount];
       nullFlags = new boolean[rowCount];
     }
     truncatedRow = -1;
-    boolean[] nulls = decodeNulls(reader.getLeafValidity(), rowCount);
+    boolean[] nulls = decodeNulls(reader.getLeafValidity(), start, rowCount);
     if (logicalType instanceof LogicalType.NullType) {
       return buildVector(
           rowCount,
@@ -71,62 +78,56 @@ final class ParquetDecoder {
             throw createCorruption("a value, but its type allows only NULL");
           });
     }
-    return switch (schema.type()) {
-      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY, INT96 ->
-          decodeBinary(
-              new BytesVector(reader.getBinaryValues(), reader.getBinaryOffsets(), nulls),
-              rowCount);
-      default -> {
-        copyPrimitives(reader, rowCount);
-        if (logicalType instanceof LogicalType.TimestampType timestamp) {
-          convertToMicroseconds(timestamp.unit(), nulls, rowCount);
-        }
-        yield type.isLong()
-            ? new LongVector(values, nulls)
-            : buildVector(
-                rowCount, nulls, row -> Constants.ofDecimal(type, widenLong(values[row])));
-      }
-    };
+    if (isBinary) {
+      return decodeBinary(reader.getBinaryValues(), nulls, start, rowCount);
+    }
+    copyPrimitives(reader, start, rowCount);
+    if (logicalType instanceof LogicalType.TimestampType timestamp) {
+      convertToMicroseconds(timestamp.unit(), nulls, rowCount);
+    }
+    return type.isLong()
+        ? new LongVector(values, nulls)
+        : buildVector(rowCount, nulls, row -> Constants.ofDecimal(type, widenLong(values[row])));
   }
 
-  private boolean @Nullable [] decodeNulls(Validity validity, int rowCount) {
+  private boolean @Nullable [] decodeNulls(Validity validity, int start, int rowCount) {
     if (!validity.hasNulls()) {
       return null;
     }
     for (int row = 0; row < rowCount; row++) {
-      nullFlags[row] = validity.isNull(row);
+      nullFlags[row] = validity.isNull(start + row);
     }
     return nullFlags;
   }
 
-  private void copyPrimitives(ColumnReader reader, int rowCount) {
+  private void copyPrimitives(ColumnReader reader, int start, int rowCount) {
     switch (schema.type()) {
       case INT32 -> {
         int[] input = reader.getInts();
         long mask = isUnsigned() ? 0xFFFF_FFFFL : -1L;
         for (int row = 0; row < rowCount; row++) {
-          values[row] = input[row] & mask;
+          values[row] = input[start + row] & mask;
         }
       }
-      case FLOAT -> {
+      case FLOAT, FIXED_LEN_BYTE_ARRAY -> {
         float[] input = reader.getFloats();
         for (int row = 0; row < rowCount; row++) {
-          values[row] = Double.doubleToLongBits(input[row]);
+          values[row] = Double.doubleToLongBits(input[start + row]);
         }
       }
       case DOUBLE -> {
         double[] input = reader.getDoubles();
         for (int row = 0; row < rowCount; row++) {
-          values[row] = Double.doubleToLongBits(input[row]);
+          values[row] = Double.doubleToLongBits(input[start + row]);
         }
       }
       case BOOLEAN -> {
         boolean[] input = reader.getBooleans();
         for (int row = 0; row < rowCount; row++) {
-          values[row] = input[row] ? 1 : 0;
+          values[row] = input[start + row] ? 1 : 0;
         }
       }
-      default -> System.arraycopy(reader.getLongs(), 0, values, 0, rowCount);
+      default -> System.arraycopy(reader.getLongs(), start, values, 0, rowCount);
     }
   }
 
@@ -155,11 +156,20 @@ final class ParquetDecoder {
         SqlState.DATA_CORRUPTED, "column \"%s\" has %s".formatted(schema.fieldPath(), problem));
   }
 
-  private Vector decodeBinary(BytesVector input, int rowCount) {
-    if (type.isString() && !(logicalType instanceof LogicalType.UuidType)) {
-      return input;
+  private Vector decodeBinary(
+      BinaryValues input, boolean @Nullable [] nulls, int start, int rowCount) {
+    if (!type.isString() || logicalType instanceof LogicalType.UuidType) {
+      return buildVector(rowCount, nulls, row -> decodeValue(input.getBinary(start + row), row));
     }
-    return buildVector(rowCount, input.nulls(), row -> decodeValue(input.copyValue(row), row));
+    strings.clear();
+    for (int row = start; row < start + rowCount; row++) {
+      if (nulls != null && nulls[row - start]) {
+        strings.appendNull();
+      } else {
+        strings.append(input.buffer(row), input.start(row), input.end(row));
+      }
+    }
+    return strings.build();
   }
 
   private Constant decodeValue(byte[] value, int row) {
@@ -177,15 +187,13 @@ final class ParquetDecoder {
       return Constant.ofLong(
           type, TimeUnit.DAYS.toMicros(bytes.getInt() - JULIAN_DAY_OF_1970) + timeMicros);
     }
-    if (logicalType instanceof LogicalType.IntervalType) {
-      if (bytes.getInt(0) < 0 || bytes.getInt(Integer.BYTES) < 0) {
-        throw createCorruption("an interval of 2^31 or more months or days");
-      }
-      return Constants.ofInterval(
-          new Interval(
-              bytes.getInt(), bytes.getInt(), Integer.toUnsignedLong(bytes.getInt()) * 1000));
+
+    if (bytes.getInt(0) < 0 || bytes.getInt(Integer.BYTES) < 0) {
+      throw createCorruption("an interval of 2^31 or more months or days");
     }
-    return Constant.ofLong(type, Double.doubleToLongBits(Float.float16ToFloat(bytes.getShort())));
+    return Constants.ofInterval(
+        new Interval(
+            bytes.getInt(), bytes.getInt(), Integer.toUnsignedLong(bytes.getInt()) * 1000));
   }
 
   private Vector buildVector(

@@ -2,7 +2,7 @@ package dev.trivet.loader;
 
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.reader.BinaryValues;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowGroupPredicate;
@@ -21,8 +21,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 /** A Parquet file, read with Hardwood. A split is a run of consecutive row groups. */
 record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, HardwoodContext context)
     implements DataFile {
-  private static final long SPLIT_BYTES = 8 << 20;
-  private static final int BATCH_ROW_COUNT = 8192;
 
   @Override
   public List<String> readColumnNames() throws IOException {
@@ -63,34 +59,37 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
 
   @Override
   public List<Split> createSplits(List<ColumnLayout> columns) throws IOException {
-    try (ParquetFileReader reader = openReader()) {
+    try (ParquetInput input = new ParquetInput(path);
+        ParquetFileReader reader = ParquetFileReader.open(input, context)) {
       List<ParquetColumn> fields = ParquetColumn.readAll(path, reader);
       int[] fieldIndexes = matchFields(fields, columns);
       List<@Nullable ParquetColumn> sources = new ArrayList<>();
       for (int field : fieldIndexes) {
         sources.add(field == RecordConverter.ABSENT ? null : fields.get(field));
       }
-      List<RowGroup> rowGroups = reader.getFileMetaData().rowGroups();
-      long readerBytes =
-          rowGroups.isEmpty()
-              ? 0
-              : ParquetMemory.estimateReaderBytes(
-                  path, Collections.max(rowGroups, Comparator.comparingLong(RowGroup::numRows)));
-      return groupRowGroups(rowGroups).stream()
-          .map(
-              range ->
-                  new Split(
-                      path,
-                      range.getSizeBytes(),
-                      readerBytes,
-                      ColumnMatcher.findAbsentColumns(fieldIndexes),
-                      () -> new RangeReader(range, columns, sources)))
-          .toList();
+      List<Split> splits = new ArrayList<>();
+      for (ParquetRange groups : ParquetRange.splitFile(reader)) {
+        ParquetMemory memory = ParquetMemory.planReader(input, groups.rowGroups(), columns.size());
+        Range range =
+            new Range(
+                groups.getStartOffset(),
+                groups.getEndOffset(),
+                groups.startRow(),
+                groups.getEndRow());
+        splits.add(
+            new Split(
+                path,
+                range.getSizeBytes(),
+                memory.readerBytes(),
+                ColumnMatcher.findAbsentColumns(fieldIndexes),
+                () -> new RangeReader(range, memory.batchRowCount(), columns, sources)));
+      }
+      return splits;
     }
   }
 
   private ParquetFileReader openReader() throws IOException {
-    return ParquetFileReader.open(new MappedParquetInput(path), context);
+    return ParquetFileReader.open(new ParquetInput(path), context);
   }
 
   private int[] matchFields(List<ParquetColumn> fields, List<ColumnLayout> columns) {
@@ -100,35 +99,15 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
             parsers.options().skipUnknownColumns());
   }
 
-  private static Vector createNulls(ColumnLayout column) {
+  private static Vector createNulls(ColumnLayout column, int rowCount) {
     VectorBuilder builder = VectorBuilder.create(column.type());
-    for (int row = 0; row < BATCH_ROW_COUNT; row++) {
+    for (int row = 0; row < rowCount; row++) {
       builder.appendNull();
     }
     return builder.build();
   }
 
-  private static List<Range> groupRowGroups(List<RowGroup> rowGroups) {
-    List<Range> ranges = new ArrayList<>();
-    long rowIndex = 0;
-    for (RowGroup group : rowGroups.stream().filter(group -> group.numRows() > 0).toList()) {
-      long start = group.columns().getFirst().chunkStartOffset();
-      long end =
-          start
-              + group.columns().stream()
-                  .mapToLong(chunk -> chunk.metaData().totalCompressedSize())
-                  .sum();
-      Range range = new Range(start, end, rowIndex, rowIndex + group.numRows());
-      if (!ranges.isEmpty() && ranges.getLast().getSizeBytes() < SPLIT_BYTES) {
-        Range previous = ranges.removeLast();
-        range = new Range(previous.startOffset(), end, previous.startRow(), range.endRow());
-      }
-      ranges.add(range);
-      rowIndex = range.endRow();
-    }
-    return ranges;
-  }
-
+  /** The bounds of a {@link ParquetRange}. A queued split must not retain its file's footer. */
   private record Range(long startOffset, long endOffset, long startRow, long endRow) {
     long getSizeBytes() {
       return endOffset - startOffset;
@@ -140,9 +119,19 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
     private final ParquetFileReader file;
     private final ColumnReaders readers;
     private final List<IntFunction<Vector>> columnSources = new ArrayList<>();
+    private final List<Integer> binaryColumns = new ArrayList<>();
     private long rowIndex;
 
-    RangeReader(Range range, List<ColumnLayout> columns, List<@Nullable ParquetColumn> sources)
+    /** The rows of the readers' batch from {@code sliceStart} on are not yet converted. */
+    private int sliceStart;
+
+    private int recordCount;
+
+    RangeReader(
+        Range range,
+        int batchRowCount,
+        List<ColumnLayout> columns,
+        List<@Nullable ParquetColumn> sources)
         throws IOException {
       this.range = range;
       rowIndex = range.startRow();
@@ -150,20 +139,28 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
       for (int i = 0; i < columns.size(); i++) {
         ParquetColumn source = sources.get(i);
         if (source == null) {
-          Vector nulls = createNulls(columns.get(i));
+          Vector nulls = createNulls(columns.get(i), batchRowCount);
           columnSources.add(_ -> nulls);
         } else {
 
           columnSources.add(createSource(source, columns.get(i)));
+          if (source.isBinary()) {
+            binaryColumns.add(source.schema().columnIndex());
+          }
         }
       }
       file = openReader();
-      // A projection by name would take a dot in a name for nesting.
-      readers =
-          file.buildColumnReaders(ColumnProjection.all())
-              .filter(RowGroupPredicate.byteRange(range.startOffset(), range.endOffset()))
-              .batchSize(BATCH_ROW_COUNT)
-              .build();
+      try {
+        // A projection by name would take a dot in a name for nesting.
+        readers =
+            file.buildColumnReaders(ColumnProjection.all())
+                .filter(RowGroupPredicate.byteRange(range.startOffset(), range.endOffset()))
+                .batchSize(batchRowCount)
+                .build();
+      } catch (IOException | RuntimeException error) {
+        file.close();
+        throw error;
+      }
     }
 
     private IntFunction<Vector> createSource(ParquetColumn source, ColumnLayout column) {
@@ -171,12 +168,15 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
 
       return rowCount ->
           converter.convert(
-              readers.getColumnReader(source.schema().columnIndex()), rowCount, rowIndex);
+              readers.getColumnReader(source.schema().columnIndex()),
+              sliceStart,
+              rowCount,
+              rowIndex);
     }
 
     @Override
     public @Nullable Batch read() {
-      if (!readers.nextBatch()) {
+      if (sliceStart == recordCount && !advanceReaders()) {
         if (rowIndex != range.endRow()) {
           throw new TrivetException(
               SqlState.DATA_CORRUPTED,
@@ -186,11 +186,37 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
         listener.reportProgress(range.getSizeBytes());
         return null;
       }
-      int rowCount = readers.getRecordCount();
+      int rowCount = findSliceEnd() - sliceStart;
       Vector[] vectors = new Vector[columnSources.size()];
       Arrays.setAll(vectors, column -> columnSources.get(column).apply(rowCount));
       rowIndex += rowCount;
+      sliceStart += rowCount;
       return new Batch(rowCount, vectors);
+    }
+
+    private boolean advanceReaders() {
+      try {
+        recordCount = readers.nextBatch() ? readers.getRecordCount() : 0;
+      } catch (IOException error) {
+        throw new UncheckedIOException(error);
+      }
+      sliceStart = 0;
+      return recordCount > 0;
+    }
+
+    /** Limits the bytes that are copied, because many rows may refer to one dictionary entry. */
+    private int findSliceEnd() {
+      BinaryValues[] columns =
+          binaryColumns.stream()
+              .map(column -> readers.getColumnReader(column).getBinaryValues())
+              .toArray(BinaryValues[]::new);
+      int end = sliceStart;
+      for (long bytes = 0; end < recordCount && bytes < ParquetMemory.BATCH_BYTES; end++) {
+        for (BinaryValues column : columns) {
+          bytes += column.length(end);
+        }
+      }
+      return end;
     }
 
     @Override

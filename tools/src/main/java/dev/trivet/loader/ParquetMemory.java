@@ -2,56 +2,182 @@ package dev.trivet.loader;
 
 import dev.hardwood.InputFile;
 import dev.hardwood.internal.metadata.PageHeader;
+import dev.hardwood.internal.reader.engine.ReadEngine;
+import dev.hardwood.internal.reader.fetch.CoalescingPolicy;
+import dev.hardwood.internal.reader.memory.ReadAheadBuffer;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
+import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
+import dev.hardwood.metadata.Encoding;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.reader.ParquetReadException;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 
 /**
- * Estimates the heap of one reader of a Parquet file. It decodes whole pages, and writers differ: a
- * page may have 20,000 values, or all of its row group.
+ * The batch size and the estimated heap of one reader of a Parquet file. It decodes whole pages,
+ * and writers differ: a page may have 20,000 values, or all of its row group.
  */
-final class ParquetMemory {
-  /** For each column. Hardwood's default is 8. */
-  static final int READ_AHEAD_PAGE_COUNT = 2;
+record ParquetMemory(int batchRowCount, long readerBytes) {
+  /** Limits the fixed-width values of a converted batch, and also its strings. */
+  static final int BATCH_BYTES = 2 << 20;
+
+  private static final int MAX_BATCH_ROW_COUNT = 8192;
+
+  /** The decoder and the cast each hold a batch's values and strings, in arrays that double. */
+  private static final int CONVERSION_BYTES = 6 * BATCH_BYTES;
+
+  /** Hardwood decodes as many rows ahead as fill this size at their average width. */
+  private static final long DECODE_AHEAD_BYTES = ReadEngine.CAP_BUDGETS * (6L << 20);
+
+  private static final int QUEUED_BATCH_COUNT = 4;
+  private static final int FETCH_AHEAD_BYTES = 4 << 20;
+  private static final int MAX_REQUEST_BYTES = 512 << 10;
+
+  /** A page is held as it is stored, decompressed and decoded. */
+  private static final int PAGE_COPY_COUNT = 3;
 
   /** A value or a reference, and its definition level. */
   private static final int BYTES_PER_VALUE = 12;
 
-  private static final int BATCH_BYTES_PER_COLUMN = 512 << 10;
+  private static final int MAX_HEADER_BYTES = 16 << 10;
 
-  private static final int MAX_HEADER_BYTES = 1 << 20;
-
-  private ParquetMemory() {}
-
-  /** Takes the first page of each column of {@code rowGroup} as typical. */
-  static long estimateReaderBytes(Path path, RowGroup rowGroup) throws IOException {
-    try (InputFile file = new MappedParquetInput(path)) {
-      file.open();
-      return rowGroup.columns().stream()
-          .mapToLong(chunk -> estimatePageBytes(file, chunk.metaData()))
-          .map(pageBytes -> (READ_AHEAD_PAGE_COUNT + 1) * pageBytes + BATCH_BYTES_PER_COLUMN)
-          .sum();
-    }
+  /** Lowers Hardwood's defaults, which are for one reader of an object store. */
+  static void limitReadAhead() {
+    Map.of(
+            ReadEngine.FETCH_AHEAD_BYTES_PROPERTY, FETCH_AHEAD_BYTES,
+            CoalescingPolicy.MAX_SPAN_BYTES_PROPERTY, MAX_REQUEST_BYTES,
+            ReadAheadBuffer.READ_AHEAD_BYTES_PROPERTY, 16 * FETCH_AHEAD_BYTES)
+        .forEach((name, bytes) -> System.getProperties().putIfAbsent(name, bytes.toString()));
   }
 
-  private static long estimatePageBytes(InputFile file, ColumnMetaData chunk) {
-    try {
-      int length = Math.clamp(file.length() - chunk.dataPageOffset(), 0, MAX_HEADER_BYTES);
-      PageHeader page =
-          PageHeaderReader.read(
-              new ThriftCompactReader(file.readRange(chunk.dataPageOffset(), length)));
-      long valueCount =
-          switch (page.type()) {
-            case DATA_PAGE -> page.dataPageHeader().numValues();
-            case DATA_PAGE_V2 -> page.dataPageHeaderV2().numValues();
-            default -> chunk.numValues();
-          };
-      return valueCount * BYTES_PER_VALUE + page.uncompressedPageSize();
-    } catch (IOException | RuntimeException _) {
-      return 0; // The reader reports the damage.
+  /** Plans the reading of {@code rowGroups} into a table of {@code tableColumnCount} columns. */
+  static ParquetMemory planReader(InputFile file, List<RowGroup> rowGroups, int tableColumnCount)
+      throws IOException {
+    List<ColumnSizes> columns = new ArrayList<>();
+    for (int index = 0; index < rowGroups.getFirst().columns().size(); index++) {
+      ColumnSizes column = new ColumnSizes();
+      for (RowGroup group : rowGroups) {
+        column.addChunk(file, group.columns().get(index));
+      }
+      columns.add(column);
+    }
+    double maxWidth =
+        columns.stream()
+            .mapToDouble(column -> column.maxValueWidth)
+            .reduce(Long.BYTES * Math.max(tableColumnCount, columns.size()), Math::max);
+    int batchRowCount = Math.clamp((long) (BATCH_BYTES / maxWidth), 1, MAX_BATCH_ROW_COUNT);
+    double rowWidth =
+        columns.stream().mapToDouble(column -> column.decodedBytes).sum()
+            / rowGroups.stream().mapToLong(RowGroup::numRows).sum();
+    double heldRowCount = DECODE_AHEAD_BYTES / rowWidth + QUEUED_BATCH_COUNT * batchRowCount;
+    long columnBytes =
+        columns.stream().mapToLong(column -> column.estimateBytes(heldRowCount)).sum();
+    return new ParquetMemory(batchRowCount, CONVERSION_BYTES + FETCH_AHEAD_BYTES + columnBytes);
+  }
+
+  /** The sizes of one column in all row groups of a reader. */
+  private static final class ColumnSizes {
+    private long storedBytes;
+    private long decodedBytes;
+    private long maxPageBytes;
+    private long maxDictionaryBytes;
+
+    /** The decoded bytes per value, in the pages where the values are longest. */
+    private double maxValueWidth = Long.BYTES;
+
+    long estimateBytes(double heldRowCount) {
+      return Math.min(storedBytes, 2 * MAX_REQUEST_BYTES)
+          + PAGE_COPY_COUNT * (maxPageBytes + maxDictionaryBytes)
+          + Math.min(decodedBytes, (long) (heldRowCount * maxValueWidth));
+    }
+
+    void addChunk(InputFile file, ColumnChunk column) throws IOException {
+      ColumnMetaData chunk = column.metaData();
+      long stringBytes = getStringBytes(chunk);
+      long chunkBytes = chunk.numValues() * Long.BYTES + stringBytes;
+      storedBytes += chunk.totalCompressedSize();
+      decodedBytes += chunkBytes;
+      addValues(chunkBytes, chunk.numValues());
+      if (chunkBytes <= BATCH_BYTES || !addPages(file, column, stringBytes)) {
+        maxPageBytes = Math.max(maxPageBytes, chunkBytes);
+      }
+    }
+
+    private void addValues(long bytes, long valueCount) {
+      maxValueWidth = Math.max(maxValueWidth, (double) bytes / Math.max(1, valueCount));
+    }
+
+    /**
+     * Reads all page headers of a chunk of strings, or those up to the first data page of another.
+     * Returns false if a header is too long or damaged; the reader reports the damage.
+     */
+    private boolean addPages(InputFile file, ColumnChunk column, long stringBytes)
+        throws IOException {
+      ColumnMetaData chunk = column.metaData();
+      double expansion = (double) stringBytes / Math.max(1, chunk.totalUncompressedSize());
+      long offset = column.chunkStartOffset();
+      long endOffset = Math.min(file.length(), offset + chunk.totalCompressedSize());
+      long runBytes = 0;
+      long runValueCount = 0;
+      while (offset < endOffset) {
+        ThriftCompactReader header =
+            new ThriftCompactReader(
+                file.readRange(offset, Math.clamp(endOffset - offset, 0, MAX_HEADER_BYTES)));
+        PageHeader page;
+        try {
+          page = PageHeaderReader.read(header);
+        } catch (ParquetReadException _) {
+          return false;
+        }
+        offset += (long) header.getBytesRead() + page.compressedPageSize();
+        long valueCount = getValueCount(page);
+        long pageBytes =
+            valueCount * BYTES_PER_VALUE + (long) (expansion * page.uncompressedPageSize());
+        if (page.dictionaryPageHeader() != null) {
+          maxDictionaryBytes = Math.max(maxDictionaryBytes, pageBytes);
+          continue;
+        }
+        maxPageBytes = Math.max(maxPageBytes, pageBytes);
+        if (stringBytes == 0 && valueCount > 0) {
+          break;
+        }
+        runBytes += pageBytes;
+        runValueCount += valueCount;
+        if (runBytes >= BATCH_BYTES) {
+          addValues(runBytes, runValueCount);
+          runBytes = 0;
+          runValueCount = 0;
+        }
+      }
+      return true;
+    }
+
+    /** DELTA_BYTE_ARRAY omits common prefixes, so its values may be longer than its pages. */
+    private static long getStringBytes(ColumnMetaData chunk) {
+      if (chunk.type() != PhysicalType.BYTE_ARRAY
+          && chunk.type() != PhysicalType.FIXED_LEN_BYTE_ARRAY) {
+        return 0;
+      }
+      return chunk.encodings().contains(Encoding.DELTA_BYTE_ARRAY)
+              && chunk.sizeStatistics() != null
+              && chunk.sizeStatistics().unencodedByteArrayDataBytes() instanceof Long unencodedBytes
+          ? Math.max(unencodedBytes, chunk.totalUncompressedSize())
+          : chunk.totalUncompressedSize();
+    }
+
+    private static long getValueCount(PageHeader page) {
+      if (page.dictionaryPageHeader() != null) {
+        return page.dictionaryPageHeader().numValues();
+      }
+      if (page.dataPageHeaderV2() != null) {
+        return page.dataPageHeaderV2().numValues();
+      }
+      return page.dataPageHeader() == null ? 0 : page.dataPageHeader().numValues();
     }
   }
 }

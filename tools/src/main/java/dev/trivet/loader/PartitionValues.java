@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
@@ -30,14 +31,60 @@ record PartitionValues(Map<String, String> valuesByName, FieldParsers parsers) {
   private static final String LOCATION = "partition directory";
 
   static PartitionValues parse(Path file, FieldParsers parsers) {
+    return new PartitionValues(parseDirectories(file, file.normalize().getNameCount()), parsers);
+  }
+
+  /**
+   * Throws if the files have a partition column that is not among {@code columns}. A directory that
+   * the user has named, and that is the same for all files, may be no partition: it gives a notice.
+   */
+  static void checkColumnsExist(
+      List<ListedFile> files, List<ColumnLayout> columns, LoadListener listener) {
+    List<String> names =
+        columns.stream().map(column -> ColumnMatcher.normalizeName(column.name())).toList();
+    Map<String, String> ignoredValues = new LinkedHashMap<>();
+    for (ListedFile file : files) {
+      Path path = file.path();
+      Map<String, String> belowArgument =
+          parseDirectories(path, path.getNameCount() - file.argument().getNameCount());
+      Map<String, String> unknownValues = parseDirectories(path, path.normalize().getNameCount());
+      unknownValues.keySet().removeIf(names::contains);
+      unknownValues.forEach(
+          (name, value) -> {
+            if (belowArgument.containsKey(name)
+                || !value.equals(ignoredValues.computeIfAbsent(name, _ -> value))) {
+              throw new TrivetException(
+                  SqlState.UNDEFINED_COLUMN,
+                  "%s: partition column \"%s\" is not among the table's columns %s; --skip-unknown-columns ignores it"
+                      .formatted(path, name, names));
+            }
+          });
+    }
+    ignoredValues.forEach(
+        (name, value) ->
+            listener.reportNotice(
+                "directory \"%s=%s\" names no column of the table, so its value is not loaded"
+                    .formatted(name, value)));
+  }
+
+  /** Returns the encoded values of the directories among the last {@code nameCount} of a path. */
+  private static Map<String, String> parseDirectories(Path file, int nameCount) {
+    // A URI decodes the name's bytes as UTF-8. Path.toString() follows the locale, which may be C.
+    String[] names = file.normalize().toUri().getPath().split("/", -1);
     Map<String, String> values = new LinkedHashMap<>();
-    for (int index = 0; index < file.getNameCount() - 1; index++) {
-      String[] parts = file.getName(index).toString().split("=", 2);
-      if (parts.length == 2) {
-        values.put(ColumnMatcher.normalizeName(parts[0]), parts[1]);
+    for (int index = names.length - nameCount; index < names.length - 1; index++) {
+      String[] parts = names[index].split("=", 2);
+      if (parts.length == 2 && !parts[0].isBlank()) {
+        values.put(ColumnMatcher.normalizeName(decodePercent(parts[0])), parts[1]);
       }
     }
-    return new PartitionValues(values, parsers);
+    return values;
+  }
+
+  /** A plus sign, and a percent sign without two hexadecimal digits, stand for themselves. */
+  private static String decodePercent(String text) {
+    return URLDecoder.decode(
+        text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
   }
 
   /** Returns the evidence of {@code file}, and these values for the columns that it lacks. */
@@ -96,7 +143,7 @@ record PartitionValues(Map<String, String> valuesByName, FieldParsers parsers) {
 
   private Constant parseValue(ColumnLayout column) {
     String text = getText(ColumnMatcher.normalizeName(column.name()));
-    FieldParser parser = parsers.create(column.type());
+    FieldParser parser = parsers.create(column);
     byte[] data = text == null ? new byte[0] : text.getBytes(UTF_8);
     if (text == null || parser.isNull(data, 0, data.length)) {
       return Constant.ofNull(column.type());
@@ -111,8 +158,16 @@ record PartitionValues(Map<String, String> valuesByName, FieldParsers parsers) {
   }
 
   private @Nullable String getText(String name) {
-    String text = valuesByName.getOrDefault(name, NULL_TEXT);
-    return text.equals(NULL_TEXT) ? null : URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
+    String encoded = valuesByName.getOrDefault(name, NULL_TEXT);
+    String text = decodePercent(encoded);
+    if (decodePercent(encoded.replaceAll("(?i)%EF%BF%BD", "")).contains("\uFFFD")) {
+      throw new TrivetException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "%s \"%s=%s\" is not valid UTF-8".formatted(LOCATION, name, encoded));
+    }
+    boolean isNull =
+        text.equals(NULL_TEXT) || (!text.isEmpty() && text.equals(parsers.options().nullText()));
+    return isNull ? null : text;
   }
 
   private record FilledReader(BatchReader rows, Map<Integer, Constant> valuesByColumn)

@@ -22,26 +22,26 @@ import java.util.stream.Stream;
 
 /** One thread's share of a load: it takes splits from a shared queue until none is left. */
 record SplitWriter(Transport transport, LoadTarget target, Queue<Split> splits) {
-  /**
-   * The heap that one thread typically needs: its write buffer, and the decoded pages that it reads
-   * ahead.
-   */
-  static final long THREAD_MEMORY_BYTES = 160 << 20;
-
-  /** A buffer grows by doubling, and partitioning copies a column at a time. */
-  private static final long WRITER_BYTES = LoadWriter.DEFAULT_BUFFER_BYTES * 5L / 2;
 
   private static final int THREADS_PER_EVENT_LOOP = 8;
 
   /** Writes all splits to the workers. The first failure stops the other threads. */
   static WriteSummary writeAll(LoadTicket ticket, List<Split> splits, LoadRequest request) {
     long threadBytes =
-        WRITER_BYTES + splits.stream().mapToLong(Split::readerBytes).reduce(0, Math::max);
+        LoadWriter.estimateClientBytes(ticket.target())
+            + splits.stream().mapToLong(Split::readerBytes).reduce(0, Math::max);
     int threadCount =
-        Math.clamp(
-            Math.min(splits.size(), Runtime.getRuntime().maxMemory() / threadBytes),
-            1,
-            request.threadCount());
+        WriterBudget.PROCESS.reserveThreads(
+            Math.clamp(splits.size(), 1, request.threadCount()), threadBytes);
+    try {
+      return runWriters(ticket, splits, request, threadCount);
+    } finally {
+      WriterBudget.PROCESS.releaseThreads(threadCount, threadBytes);
+    }
+  }
+
+  private static WriteSummary runWriters(
+      LoadTicket ticket, List<Split> splits, LoadRequest request, int threadCount) {
     TransportConfig config =
         new TransportConfig(
             "loader-" + UUID.randomUUID(),
@@ -75,7 +75,7 @@ record SplitWriter(Transport transport, LoadTarget target, Queue<Split> splits) 
   }
 
   private WriteSummary writeSplits() {
-    LoadWriter writer = new LoadWriter(transport, target, LoadWriter.DEFAULT_BUFFER_BYTES);
+    LoadWriter writer = new LoadWriter(transport, target, LoadWriter.getClientBufferBytes(target));
     for (Split split; (split = splits.poll()) != null; ) {
       writeSplit(split, writer);
     }

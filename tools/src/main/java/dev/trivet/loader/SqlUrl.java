@@ -16,6 +16,7 @@ import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGProperty;
 import org.postgresql.util.PSQLException;
 
 /** A libpq connection URL, which may list several hosts, in the form that pgjdbc takes. */
@@ -24,6 +25,9 @@ public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
       Pattern.compile(
           "postgres(?:ql)?://(?<user>[^:@/]+)(?::(?<password>[^@/]*))?@(?<hosts>[^@/?]+)"
               + "(?:/(?<database>[^?]+)?)?(?:\\?(?<query>.*))?");
+
+  /** A coordinator ends a login after this time too. */
+  private static final int DEFAULT_LOGIN_TIMEOUT_SECONDS = 30;
 
   /** Parses {@code url}. libpq's environment variables and password file supply what it omits. */
   public static SqlUrl parse(String url) {
@@ -55,9 +59,46 @@ public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
 
   /** Connects to the first host that answers. */
   public Connection connect() throws SQLException {
+    if (LibpqSettings.requiresTls(properties) || !LibpqSettings.hasRootCertificate(properties)) {
+      return openConnection(Map.of());
+    }
+    // pgjdbc's optional TLS ignores the root certificate. libpq's is verified, or else not used.
+    try {
+      return openConnection(Map.of("sslmode", "verify-ca"));
+    } catch (SQLException tlsError) {
+      if (!String.valueOf(tlsError.getSQLState()).startsWith("08")) {
+        throw tlsError;
+      }
+      try {
+        return openConnection(Map.of("sslmode", "disable"));
+      } catch (SQLException error) {
+        throw new SQLException(
+            tlsError.getMessage() + "; without TLS: " + error.getMessage(),
+            error.getSQLState(),
+            error);
+      }
+    }
+  }
+
+  /**
+   * libpq's connect_timeout covers each host's login. pgjdbc's covers only the TCP handshake, which
+   * the kernel of a frozen process completes, so it also limits each read until the login ends.
+   */
+  private Connection openConnection(Map<String, String> overrides) throws SQLException {
     Properties driverProperties = new Properties();
     driverProperties.putAll(properties);
-    return DriverManager.getConnection(jdbcUrl, driverProperties);
+    driverProperties.putAll(overrides);
+    int socketTimeoutSeconds = PGProperty.SOCKET_TIMEOUT.getInt(driverProperties);
+    if (properties.containsKey(LibpqSettings.LOGIN_TIMEOUT)) {
+      PGProperty.SOCKET_TIMEOUT.set(
+          driverProperties, PGProperty.CONNECT_TIMEOUT.getInt(driverProperties));
+    } else if (socketTimeoutSeconds <= 0) {
+      PGProperty.SOCKET_TIMEOUT.set(driverProperties, DEFAULT_LOGIN_TIMEOUT_SECONDS);
+    }
+    Connection connection = DriverManager.getConnection(jdbcUrl, driverProperties);
+    connection.setNetworkTimeout(
+        Runnable::run, Math.clamp(socketTimeoutSeconds * 1000L, 0, Integer.MAX_VALUE));
+    return connection;
   }
 
   public @Nullable String getPassword() {
@@ -66,7 +107,7 @@ public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
 
   /** Returns whether the settings forbid a plaintext connection. */
   boolean requiresTls() {
-    return properties.getOrDefault("sslmode", "").matches("(?i)require|verify-.*")
+    return LibpqSettings.requiresTls(properties)
         || "require".equalsIgnoreCase(properties.get("channelBinding"));
   }
 

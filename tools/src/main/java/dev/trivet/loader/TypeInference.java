@@ -7,6 +7,7 @@ import dev.trivet.columnar.Decimals;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.copy.FieldParser;
+import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -122,7 +123,7 @@ final class TypeInference {
 
     Trial(Candidate candidate, FieldParsers parsers) {
       this.candidate = candidate;
-      parser = parsers.create(candidate.type());
+      parser = parsers.create(new ColumnLayout("", candidate.type(), false));
     }
 
     boolean accepts(String text, UnaryOperator<TrivetException> errorLocator) {

@@ -92,6 +92,16 @@ class LoadTlsTest extends LoadTestBase {
               runLoad(
                   url + "?sslmode=verify-full&sslrootcert=" + certificate, 1, "encrypted", file))
           .contains("requires TLS");
+      Path otherCertificate = directory.resolve("other.crt");
+      SelfSignedCertificate.create(
+          List.of("127.0.0.1"), otherCertificate, directory.resolve("other.key"));
+      assertThat(
+              runLoad(
+                  url + "?channel_binding=disable&sslrootcert=" + otherCertificate,
+                  1,
+                  "encrypted",
+                  file))
+          .contains("SSL error", "without TLS");
     }
   }
 

@@ -4,15 +4,11 @@ import static dev.trivet.loader.SingleValueParquet.CONVERTED_TYPE;
 import static dev.trivet.loader.SingleValueParquet.LOGICAL_TYPE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.cli.TrivetCommand;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
@@ -70,24 +66,8 @@ class ParquetLoadTest extends LoadTestBase {
       Files.copy(file, directory.resolve(copy + ".parquet"));
     }
 
-    Process loader =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx600m",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-cp",
-                System.getProperty("java.class.path"),
-                TrivetCommand.class.getName(),
-                "load",
-                "--url=" + cluster.getUrl(),
-                "--threads=8",
-                "--create",
-                "wide",
-                directory.toString())
-            .redirectErrorStream(true)
-            .start();
-
-    assertThat(loader.inputReader().readAllAsString()).contains("Loaded 3,200,000 rows");
+    assertThat(loadWithHeap("600m", "--threads=8", "--create", "wide", directory))
+        .contains("Loaded 3,200,000 rows");
   }
 
   @Test
@@ -112,7 +92,8 @@ class ParquetLoadTest extends LoadTestBase {
         "1|2024-02-01|a/b+c é",
         "2|2024-02-02|null");
     client.execute("CREATE TABLE partitioned_days (day date NOT NULL, id int, extra int)");
-    assertThat(loadFiles("partitioned_days", root))
+    assertThat(failLoad("partitioned_days", root)).contains("partition column \"note\"");
+    assertThat(loadFiles("--skip-unknown-columns", "partitioned_days", root))
         .containsOnlyOnce("is missing")
         .contains("\"extra\"");
     client.assertRows("SELECT * FROM partitioned_days WHERE id = 2", "2024-02-01|2|null");
@@ -248,16 +229,5 @@ class ParquetLoadTest extends LoadTestBase {
     byte[] value =
         ByteBuffer.allocate(Integer.BYTES).putInt(Integer.reverseBytes(epochDay)).array();
     SingleValueParquet.write(file, value, Map.of(LOGICAL_TYPE, Map.of(6, Map.of())), metadata);
-  }
-
-  private Path writeParquet(String name, String query, String options) throws SQLException {
-    Path file = directory.resolve(name + ".parquet");
-    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
-        Statement statement = connection.createStatement()) {
-      statement.execute(
-          "COPY (%s) TO '%s' (FORMAT parquet%s)"
-              .formatted(query, file, options.isEmpty() ? "" : ", " + options));
-    }
-    return file;
   }
 }

@@ -10,19 +10,41 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * Writes a Parquet file of one value, with annotations that DuckDB does not write. A map stands for
- * a Thrift struct, and its keys are the field identifiers of {@code parquet.thrift}.
+ * Writes a Parquet file of one column, with annotations or pages that DuckDB does not write. A map
+ * stands for a Thrift struct, and its keys are the field identifiers of {@code parquet.thrift}.
  */
 final class SingleValueParquet {
   static final int CONVERTED_TYPE = 6;
   static final int LOGICAL_TYPE = 10;
 
   private static final byte[] MAGIC = "PAR1".getBytes(UTF_8);
-  private static final int INT32 = 1;
+  static final int INT32 = 1;
   private static final int FIXED_LEN_BYTE_ARRAY = 7;
+
+  static final int PLAIN = 0;
+  static final int RLE = 3;
+
+  record Page(Map<Integer, Object> header, int rowCount, ByteBuffer body) {
+    static Page createDataPage(
+        int rowCount, int encoding, int levelEncoding, int uncompressedBytes, byte[] body) {
+      Map<Integer, Object> details = Map.of(1, rowCount, 2, encoding, 3, levelEncoding, 4, RLE);
+      return new Page(
+          Map.of(1, 0, 2, uncompressedBytes, 3, body.length, 5, details),
+          rowCount,
+          ByteBuffer.wrap(body));
+    }
+
+    static Page createDictionaryPage(int entryCount, byte[] body) {
+      return new Page(
+          Map.of(1, 2, 2, body.length, 3, body.length, 7, Map.of(1, entryCount, 2, PLAIN)),
+          0,
+          ByteBuffer.wrap(body));
+    }
+  }
 
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
 
@@ -31,19 +53,37 @@ final class SingleValueParquet {
   static void write(
       Path file, byte[] value, Map<Integer, Object> annotations, Map<String, String> metadata)
       throws IOException {
-    SingleValueParquet writer = new SingleValueParquet();
-    ByteArrayOutputStream output = writer.output;
-    output.write(MAGIC);
-    Map<Integer, Object> dataPageHeader = Map.of(1, 1, 2, 0, 3, 3, 4, 3);
-    writer.writeValue(Map.of(1, 0, 2, value.length, 3, value.length, 5, dataPageHeader));
-    output.write(value);
-
-    int footerOffset = output.size();
-    long pageOffset = MAGIC.length;
-    long pageBytes = footerOffset - pageOffset;
     int type = value.length == Integer.BYTES ? INT32 : FIXED_LEN_BYTE_ARRAY;
     Map<Integer, Object> column = new HashMap<>(annotations);
     column.putAll(Map.of(1, type, 2, value.length, 3, 0, 4, "value"));
+    writePages(
+        file,
+        column,
+        /* codec= */ 0,
+        List.of(Page.createDataPage(1, PLAIN, RLE, value.length, value)),
+        metadata);
+  }
+
+  /** Writes {@code pages} as the only chunk of the schema element {@code column}. */
+  static void writePages(
+      Path file,
+      Map<Integer, Object> column,
+      int codec,
+      List<Page> pages,
+      Map<String, String> metadata)
+      throws IOException {
+    SingleValueParquet writer = new SingleValueParquet();
+    ByteArrayOutputStream output = writer.output;
+    output.write(MAGIC);
+    for (Page page : pages) {
+      writer.writeValue(page.header);
+      output.write(page.body.array());
+    }
+    int footerOffset = output.size();
+    long pageOffset = MAGIC.length;
+    long pageBytes = footerOffset - pageOffset;
+    long rowCount = pages.stream().mapToLong(Page::rowCount).sum();
+    Object type = Objects.requireNonNull(column.get(1));
     Map<Integer, Object> chunk =
         Map.of(
             1,
@@ -53,9 +93,9 @@ final class SingleValueParquet {
             3,
             List.of("value"),
             4,
-            0,
+            codec,
             5,
-            1L,
+            rowCount,
             6,
             pageBytes,
             7,
@@ -63,13 +103,13 @@ final class SingleValueParquet {
             9,
             pageOffset);
     Map<Integer, Object> rowGroup =
-        Map.of(1, List.of(Map.of(2, pageOffset, 3, chunk)), 2, pageBytes, 3, 1L);
+        Map.of(1, List.of(Map.of(2, pageOffset, 3, chunk)), 2, pageBytes, 3, rowCount);
     List<?> schema = List.of(Map.of(4, "schema", 5, 1), column);
     List<?> keyValues =
         metadata.entrySet().stream()
             .map(entry -> Map.of(1, entry.getKey(), 2, entry.getValue()))
             .toList();
-    writer.writeValue(Map.of(1, 1, 2, schema, 3, 1L, 4, List.of(rowGroup), 5, keyValues));
+    writer.writeValue(Map.of(1, 1, 2, schema, 3, rowCount, 4, List.of(rowGroup), 5, keyValues));
     int footerBytes = output.size() - footerOffset;
     output.write(
         ByteBuffer.allocate(Integer.BYTES).putInt(Integer.reverseBytes(footerBytes)).array());

@@ -1,0 +1,69 @@
+package dev.trivet.loader;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.copy.TextRecord;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Refuses rows that a report or a concatenation adds to the data: a second header, and a total. */
+final class ReportRowGuard {
+  private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand )?totals?|sum):?");
+  private static final Pattern NUMBER = Pattern.compile("[-+]?[\\d.,'\\h]+");
+
+  private final CsvHeader header;
+  private final byte[] lastName;
+  private final int lastField;
+
+  /** The line of the latest record if that resembles a total, and otherwise 0. */
+  private long totalLineNumber;
+
+  ReportRowGuard(CsvHeader header) {
+    this.header = header;
+    lastField = header.names().size() - 1;
+    lastName = header.names().getLast().getBytes(UTF_8);
+  }
+
+  void checkRecord(TextRecord record) {
+    // A concatenated file may start with a byte-order mark.
+    if (record.getFieldCount() == lastField + 1
+        && record.hasText(lastField, lastName)
+        && record.getTexts().stream()
+            .map(text -> text.replace("\uFEFF", ""))
+            .toList()
+            .equals(header.names())) {
+      throw createError(record.getLineNumber(), "repeats the header", header.lineNumber());
+    }
+    totalLineNumber = isTotal(record) ? record.getLineNumber() : 0;
+  }
+
+  void checkEndOfFile() {
+    if (totalLineNumber > 0) {
+      throw createError(
+          totalLineNumber, "may be the total of the rows above it", header.lineNumber());
+    }
+  }
+
+  static TrivetException createError(long lineNumber, String problem, long headerLineNumber) {
+    return new TrivetException(
+        SqlState.BAD_COPY_FILE_FORMAT,
+        "line %d %s; delete it, or use --header-line %d to load every row below the header"
+            .formatted(lineNumber, problem, headerLineNumber));
+  }
+
+  private static boolean isTotal(TextRecord record) {
+    // Most records are ruled out without an allocation.
+    if (!record.startsWithLetters("total")
+        && !record.startsWithLetters("grand")
+        && !record.startsWithLetters("sum")) {
+      return false;
+    }
+    List<String> texts =
+        record.getTexts().stream().map(String::strip).filter(text -> !text.isEmpty()).toList();
+    return texts.size() > 1
+        && TOTAL_LABEL.matcher(texts.getFirst()).matches()
+        && texts.stream().skip(1).allMatch(NUMBER.asMatchPredicate());
+  }
+}

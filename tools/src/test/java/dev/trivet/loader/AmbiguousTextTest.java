@@ -1,0 +1,79 @@
+package dev.trivet.loader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each case has a table's columns, an option and a file, in which {@code ~} is a line break. */
+class AmbiguousTextTest extends LoadTestBase {
+  private static final String TABLE = "ambiguous_text";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          a text, b numeric => --no-header      => Apple;1,50~Pear;2,25        => the delimiter may be "," or ";"
+          a text, b text    => --no-header      => Doe, J\tHull~Li, K\tOslo    => the delimiter may be
+          a text, b text    => --no-header      => a;b~c;d~e;f;g               => line 3 has 3 fields
+          a date            => --threads=1      => a~15-Mar-45                 => four digits
+          a date            => --threads=1      => a~Mar 15 45                 => four digits
+          a timestamp       => --allow-rounding => a~15 Mar 45 10:00           => four digits
+          a date            => --date-order=dmy => a~311223                    => four digits
+          a date            => --threads=1      => a~Thu 01.02.2024            => --date-order
+          a date            => --date-order=mdy => a~Thu 01/02/2024            => the weekday does not match
+          a interval        => --threads=1      => a~0 days 00:00:00.123456789 => would change
+          a interval        => --threads=1      => a~1.1 years                 => would change
+          a interval        => --threads=1      => a~"1,5 hours"               => ambiguous
+                            => --create         => a,b~x,1.234~y,950           => 1.234 is ambiguous beside 950
+          a text, b float8  => --threads=1      => a,b~x,950~y,12.500          => --decimal-separator
+          a text, b text    => --threads=1      => a,b~x,y~a,b~z,w             => line 3 repeats the header
+                            => --create         => a,b~x,1~a,b~z,2             => line 3 repeats the header
+          a text, b int     => --threads=1      => a,b~x,1~y,2~Total,3~        => line 4 may be the total
+                            => --create         => a,b~,kg~x,1~y,2             => line 2 may be a row of units
+                            => --create         => Ann,Oslo~Bob,Rome~Eve,Oslo  => recurs on line 3
+                            => --create         => Ann,a@b.no~Bob,c@d.no       => has the format of the values
+          """)
+  void refusesText(String columns, String option, String rows, String expected)
+      throws IOException, SQLException {
+    assertThat(failLoad(option, TABLE, prepareLoad(columns, rows))).contains(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          a text, b numeric => --no-header      => Apple;1,50~Pear;2          => Apple|1.50~Pear|2
+          a text            => --no-header      => Ann~Doe, J                 => Ann~Doe, J
+          a date            => --date-order=dmy => a~Thu 01/02/2024           => 2024-02-01
+          a date            => --threads=1      => a~15-Mar-1945~"May 1, 2024"~20240131~2024/2/3 => 1945-03-15~2024-01-31~2024-02-03~2024-05-01
+          a timestamp       => --threads=1      => a~Fri Jan 5 10:00:00 2024  => 2024-01-05 10:00:00
+          a date            => --threads=1      => a~5874897-12-31~0044-03-15 BC => 0044-03-15 BC~5874897-12-31
+          a interval        => --threads=1      => a~1.5 years~P1.5DT0.25S    => 1 day 12:00:00.25~1 year 6 mons
+          a text, b text    => --null=NULL      => a,b~"",""~,                => |
+          par1 int, b int   => --threads=1      => PAR1,b~1,2                 => 1|2
+          a numeric         => --threads=1      => a~1.234~950~0.5            => 0.5~1.234~950
+          a numeric         => --threads=1      => a~1.234~950.000            => 1.234~950.000
+          a numeric         => --decimal-separator=. => a~1.234~950           => 1.234~950
+          a text, b text    => --header-line=1  => a,b~a,b~Total,3            => Total|3~a|b
+          a text, b int     => --threads=1      => a,b~Total,3~Esso,2         => Esso|2~Total|3
+          """)
+  void loadsText(String columns, String option, String rows, String expected)
+      throws IOException, SQLException {
+    loadFiles(option, TABLE, prepareLoad(columns, rows));
+    client.assertRows("SELECT * FROM " + TABLE + " ORDER BY 1", expected.split("~"));
+  }
+
+  private Path prepareLoad(String columns, String rows) throws IOException, SQLException {
+    client.execute("DROP TABLE IF EXISTS " + TABLE);
+    if (columns != null) {
+      client.execute("CREATE TABLE %s (%s)".formatted(TABLE, columns));
+    }
+    return writeFile("rows.csv", rows.replace('~', '\n') + "\n");
+  }
+}

@@ -1,0 +1,82 @@
+package dev.trivet.loader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LoadSessionTest extends LoadTestBase {
+  @Test
+  void connectTimeoutSkipsHostThatAcceptsButNeverReplies() throws IOException, SQLException {
+    try (ServerSocket frozen = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      String url = cluster.getUrl().replace("@", "@127.0.0.1:" + frozen.getLocalPort() + ",");
+      try (Connection connection =
+          SqlUrl.parse(url + "?connect_timeout=5&sslmode=disable&loginTimeout=25").connect()) {
+        assertThat(connection.getNetworkTimeout()).isZero();
+      }
+    }
+  }
+
+  @Test
+  void typeInferenceHasNoIdleTimeout() throws IOException {
+    Path file = writeFile("rows.csv", "id\n1\n");
+    String url = cluster.getUrl() + "?options=-c%20idle_in_transaction_session_timeout=1";
+    LoadListener slowListener =
+        new LoadListener() {
+          @Override
+          public void reportNotice(String message) {
+            // The header's notice precedes the inference.
+            LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
+          }
+        };
+    LoadRequest request =
+        new LoadRequest(url, "slow_inference", List.of(file), null, true, FileOptions.DEFAULT, 1);
+    assertThat(FileLoader.load(request, slowListener).rowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void timeoutOfTheCommitGrowsWithTheLoad() throws SQLException {
+    try (LoadSession session =
+        new LoadSession(LoadRequest.of(cluster.getUrl(), "large", List.of()))) {
+      session.extendStatementTimeout(Duration.ofHours(2));
+      assertThat(session.getStatementTimeout()).isEqualTo(Duration.ofHours(20).plusMinutes(30));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ssl, true, prefer", "ssl, true, disable", "sslmode, require, disable"})
+  void urlParameterOverridesWeakerVariable(String name, String value, String variable) {
+    assertThat(
+            LibpqSettings.requiresTls(
+                LibpqSettings.translate(Map.of(name, value), Map.of("PGSSLMODE", variable))))
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sslmode=",
+        "channel_binding=",
+        "gssencmode=",
+        "ssl=1",
+        "ssl=true&sslmode=prefer",
+        "sslnegotiation=direct"
+      })
+  void refusesSettingThatWouldAllowPlaintext(String query) {
+    assertThatThrownBy(() -> SqlUrl.parse(cluster.getUrl() + "?" + query))
+        .hasMessageContaining(query.substring(0, query.indexOf('=')));
+  }
+}
