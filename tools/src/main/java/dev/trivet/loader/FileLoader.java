@@ -4,13 +4,13 @@ import dev.hardwood.HardwoodContext;
 import dev.trivet.loader.DataFile.Split;
 import dev.trivet.session.LoadTicket;
 import dev.trivet.storage.TableLayout.ColumnLayout;
-import dev.trivet.storage.WriteSummary;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 
@@ -40,30 +40,51 @@ public final class FileLoader {
         }
         Optional<LoadTicket> ticket = session.beginLoad();
         if (ticket.isEmpty()) {
+          List<ColumnLayout> columns = session.describeTable().columns();
+          session.recordChecksum(
+              readFiles(
+                  files,
+                  columns,
+                  listener,
+                  splits -> SplitReader.computeChecksum(splits, request)));
+          boolean _ = session.commitLoad();
           return new LoadResult(0, files.getFileCount(), true);
         }
         long startNanos = System.nanoTime();
-        WriteSummary summary =
-            files.readUnchanged(() -> writeFiles(files, ticket.get(), request, listener));
-        session.extendStatementTimeout(Duration.ofNanos(System.nanoTime() - startNanos));
-        boolean isStored = session.commitLoad(summary);
+        List<ColumnLayout> columns = ticket.get().target().layout().columns();
+        SplitWriter.WrittenRows rows =
+            readFiles(
+                files,
+                columns,
+                listener,
+                splits -> SplitWriter.writeAll(ticket.get(), splits, request));
+        session.recordChecksum(rows.checksum());
+        session.finishLoad(rows.summary(), Duration.ofNanos(System.nanoTime() - startNanos));
+        boolean isStored = session.commitLoad();
         return new LoadResult(
-            isStored ? summary.getRowCount() : 0, files.getFileCount(), !isStored);
+            isStored ? rows.summary().getRowCount() : 0, files.getFileCount(), !isStored);
       }
     } catch (SQLException error) {
       throw SqlUrl.translateError(error);
     }
   }
 
-  private static WriteSummary writeFiles(
-      InputFiles files, LoadTicket ticket, LoadRequest request, LoadListener listener) {
-    List<ColumnLayout> columns = ticket.target().layout().columns();
-    List<Split> splits = files.createSplits(columns);
-    reportAbsentColumns(splits, columns, listener);
-    listener.reportTotal(splits.stream().mapToLong(Split::sizeBytes).sum());
-    WriteSummary summary = SplitWriter.writeAll(ticket, splits, request);
+  /** Gives {@code reading} the splits, and then checks what only the whole input shows. */
+  private static <T> T readFiles(
+      InputFiles files,
+      List<ColumnLayout> columns,
+      LoadListener listener,
+      Function<List<Split>, T> reading) {
+    T result =
+        files.readUnchanged(
+            () -> {
+              List<Split> splits = files.createSplits(columns);
+              reportAbsentColumns(splits, columns, listener);
+              listener.reportTotal(splits.stream().mapToLong(Split::sizeBytes).sum());
+              return reading.apply(splits);
+            });
     files.checkUnambiguous();
-    return summary;
+    return result;
   }
 
   private static void reportAbsentColumns(

@@ -1,9 +1,11 @@
 package dev.trivet.loader;
 
+import dev.trivet.catalog.RowChecksum;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Serialization;
 import dev.trivet.session.LoadTicket;
+import dev.trivet.storage.TableLayout;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import dev.trivet.storage.WriteSummary;
 import java.sql.Connection;
@@ -78,10 +80,29 @@ final class LoadSession implements AutoCloseable {
       executeSql("TRUNCATE " + quoteName(tableName));
     }
     return selectString("CALL trivet.begin_load(?)", tableName)
-        .map(text -> Serialization.fromBytes(Base64.getDecoder().decode(text), LoadTicket.class));
+        .map(text -> decodeRecord(text, LoadTicket.class));
   }
 
-  /** Gives {@link #commitLoad} more time, in proportion to the load's size. */
+  TableLayout describeTable() throws SQLException {
+    return decodeRecord(
+        selectString("CALL trivet.describe_table(?)", tableName).orElseThrow(), TableLayout.class);
+  }
+
+  /** Throws, now or at the commit, if the request's label is committed with other rows. */
+  void recordChecksum(RowChecksum checksum) throws SQLException {
+    if (request.label() != null) {
+      callProcedure("record_checksum", checksum);
+    }
+  }
+
+  /**
+   * Has the workers make the rows durable, with a timeout that grows with {@code writeDuration}.
+   */
+  void finishLoad(WriteSummary summary, Duration writeDuration) throws SQLException {
+    extendStatementTimeout(writeDuration);
+    callProcedure("finish_load", summary);
+  }
+
   void extendStatementTimeout(Duration writeDuration) throws SQLException {
     Duration timeout = getStatementTimeout();
     if (!timeout.isZero()) {
@@ -98,11 +119,7 @@ final class LoadSession implements AutoCloseable {
   }
 
   /** Returns false if the rows were skipped, because another load has committed the label. */
-  boolean commitLoad(WriteSummary summary) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement("CALL trivet.finish_load(?)")) {
-      statement.setString(1, Base64.getEncoder().encodeToString(Serialization.toBytes(summary)));
-      statement.execute();
-    }
+  boolean commitLoad() throws SQLException {
     try {
       connection.commit();
       SQLWarning notices = connection.getWarnings();
@@ -144,6 +161,17 @@ final class LoadSession implements AutoCloseable {
         return rows.next() ? Optional.of(rows.getString(1)) : Optional.empty();
       }
     }
+  }
+
+  private void callProcedure(String name, Record argument) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement("CALL trivet." + name + "(?)")) {
+      statement.setString(1, Base64.getEncoder().encodeToString(Serialization.toBytes(argument)));
+      statement.execute();
+    }
+  }
+
+  private static <T extends Record> T decodeRecord(String text, Class<T> type) {
+    return Serialization.fromBytes(Base64.getDecoder().decode(text), type);
   }
 
   private void executeSql(String sql) throws SQLException {

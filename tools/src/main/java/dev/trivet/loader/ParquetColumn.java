@@ -93,7 +93,9 @@ record ParquetColumn(
 
   private static BitSet findAnnotatedElements(ByteBuffer footerBytes) {
     ThriftCompactReader footer = new ThriftCompactReader(footerBytes);
-    for (int field; fieldId(field = footer.readFieldHeader()) != SCHEMA_FIELD_ID; ) {
+    for (int field = footer.readFieldHeader();
+        fieldId(field) != SCHEMA_FIELD_ID;
+        field = footer.readFieldHeader()) {
       footer.skipField(fieldType(field));
     }
     int elementCount = ThriftCompactReader.listSize(footer.readListHeader());

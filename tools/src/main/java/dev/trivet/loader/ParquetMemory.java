@@ -163,9 +163,11 @@ record ParquetMemory(int batchRowCount, long readerBytes) {
           && chunk.type() != PhysicalType.FIXED_LEN_BYTE_ARRAY) {
         return 0;
       }
-      return chunk.encodings().contains(Encoding.DELTA_BYTE_ARRAY)
-              && chunk.sizeStatistics() != null
-              && chunk.sizeStatistics().unencodedByteArrayDataBytes() instanceof Long unencodedBytes
+      Long unencodedBytes =
+          chunk.sizeStatistics() == null
+              ? null
+              : chunk.sizeStatistics().unencodedByteArrayDataBytes();
+      return unencodedBytes != null && chunk.encodings().contains(Encoding.DELTA_BYTE_ARRAY)
           ? Math.max(unencodedBytes, chunk.totalUncompressedSize())
           : chunk.totalUncompressedSize();
     }

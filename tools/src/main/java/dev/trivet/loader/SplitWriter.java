@@ -1,8 +1,6 @@
 package dev.trivet.loader;
 
-import dev.trivet.columnar.Batch;
-import dev.trivet.columnar.BatchReader;
-import dev.trivet.io.Futures;
+import dev.trivet.catalog.RowChecksum;
 import dev.trivet.io.Transport;
 import dev.trivet.io.TransportConfig;
 import dev.trivet.loader.DataFile.Split;
@@ -10,85 +8,50 @@ import dev.trivet.session.LoadTicket;
 import dev.trivet.storage.LoadTarget;
 import dev.trivet.storage.LoadWriter;
 import dev.trivet.storage.WriteSummary;
-import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Queue;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.stream.Stream;
 
-/** One thread's share of a load: it takes splits from a shared queue until none is left. */
-record SplitWriter(Transport transport, LoadTarget target, Queue<Split> splits) {
+/** Writes the splits of a load straight to the workers. */
+final class SplitWriter {
 
   private static final int THREADS_PER_EVENT_LOOP = 8;
 
-  /** Writes all splits to the workers. The first failure stops the other threads. */
-  static WriteSummary writeAll(LoadTicket ticket, List<Split> splits, LoadRequest request) {
-    long threadBytes =
-        LoadWriter.estimateClientBytes(ticket.target())
-            + splits.stream().mapToLong(Split::readerBytes).reduce(0, Math::max);
-    int threadCount =
-        WriterBudget.PROCESS.reserveThreads(
-            Math.clamp(splits.size(), 1, request.threadCount()), threadBytes);
-    try {
-      return runWriters(ticket, splits, request, threadCount);
-    } finally {
-      WriterBudget.PROCESS.releaseThreads(threadCount, threadBytes);
-    }
-  }
+  record WrittenRows(WriteSummary summary, RowChecksum checksum) {}
 
-  private static WriteSummary runWriters(
-      LoadTicket ticket, List<Split> splits, LoadRequest request, int threadCount) {
-    TransportConfig config =
-        new TransportConfig(
-            "loader-" + UUID.randomUUID(),
-            System.currentTimeMillis(),
-            null,
-            ticket.token(),
-            Math.ceilDiv(threadCount, THREADS_PER_EVENT_LOOP),
-            null,
-            SqlUrl.parse(request.url()).requiresTls());
-    try (Transport transport = new Transport(config);
-        ExecutorService threads = Executors.newFixedThreadPool(threadCount)) {
+  private SplitWriter() {}
+
+  static WrittenRows writeAll(LoadTicket ticket, List<Split> splits, LoadRequest request) {
+    LoadTarget target = ticket.target();
+    try (SplitReader reader =
+            new SplitReader(splits, request, LoadWriter.estimateClientBytes(target));
+        Transport transport =
+            new Transport(createConfig(ticket, request, reader.getThreadCount()))) {
       ticket
           .workers()
-          .forEach(
-              worker ->
-                  transport.setAddress(
-                      worker.nodeId(), new InetSocketAddress(worker.host(), worker.port())));
-      SplitWriter writer =
-          new SplitWriter(transport, ticket.target(), new ConcurrentLinkedQueue<>(splits));
-      try {
-        return WriteSummary.mergeAll(
-            ticket.target(),
-            Futures.awaitAll(
-                Stream.generate(() -> CompletableFuture.supplyAsync(writer::writeSplits, threads))
-                    .limit(threadCount)
-                    .toList()));
-      } finally {
-        threads.shutdownNow();
-      }
+          .forEach(worker -> transport.setAddress(worker.nodeId(), worker.toSocketAddress()));
+      List<WriteSummary> summaries =
+          reader.runThreads(() -> writeSplits(reader, transport, target));
+      return new WrittenRows(WriteSummary.mergeAll(target, summaries), reader.getChecksum());
     }
   }
 
-  private WriteSummary writeSplits() {
+  private static TransportConfig createConfig(
+      LoadTicket ticket, LoadRequest request, int threadCount) {
+    return new TransportConfig(
+        "loader-" + UUID.randomUUID(),
+        System.currentTimeMillis(),
+        null,
+        ticket.token(),
+        Math.ceilDiv(threadCount, THREADS_PER_EVENT_LOOP),
+        null,
+        SqlUrl.parse(request.url()).requiresTls());
+  }
+
+  private static WriteSummary writeSplits(
+      SplitReader reader, Transport transport, LoadTarget target) {
     LoadWriter writer = new LoadWriter(transport, target, LoadWriter.getClientBufferBytes(target));
-    for (Split split; (split = splits.poll()) != null; ) {
-      writeSplit(split, writer);
-    }
+    reader.drainSplits(writer::accept);
     writer.finish();
     return writer.getSummary();
-  }
-
-  private static void writeSplit(Split split, LoadWriter writer) {
-    try (BatchReader reader = InputFiles.readFile(split.file(), split.opener())) {
-      for (Batch batch; (batch = InputFiles.readFile(split.file(), reader::read)) != null; ) {
-        Futures.checkInterrupted();
-        writer.accept(batch);
-      }
-    }
   }
 }

@@ -31,6 +31,33 @@ class LoadSessionTest extends LoadTestBase {
   }
 
   @Test
+  void refusesOtherRowsUnderACommittedLabel() throws IOException {
+    loadFiles("--create", "--label=monday", "relabeled", writeFile("a.csv", "id\n1\n2\n"));
+    assertThat(loadFiles("--label=monday", "relabeled", writeFile("b.csv", "id\n2\n1\n")))
+        .contains("nothing was loaded again");
+    assertThat(failLoad("--label=monday", "relabeled", writeFile("c.csv", "id\n1\n3\n")))
+        .contains("already committed with other rows");
+  }
+
+  @Test
+  void reportsLoadThatAnOverlappingAttemptHasMadeRedundant() throws IOException, SQLException {
+    client.execute("CREATE TABLE overlapped (id int)");
+    Path file = writeFile("rows.csv", "id\n1\n");
+    LoadRequest request =
+        new LoadRequest(
+            cluster.getUrl(),
+            "overlapped",
+            List.of(file),
+            "overlap",
+            false,
+            FileOptions.DEFAULT,
+            1);
+    assertThat(loadAfterAction(request, () -> FileLoader.load(request)))
+        .isEqualTo(new LoadResult(0, 1, true));
+    client.assertRows("SELECT * FROM overlapped", "1");
+  }
+
+  @Test
   void typeInferenceHasNoIdleTimeout() throws IOException {
     Path file = writeFile("rows.csv", "id\n1\n");
     String url = cluster.getUrl() + "?options=-c%20idle_in_transaction_session_timeout=1";

@@ -2,6 +2,7 @@ package dev.trivet.loader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.trivet.columnar.Bytes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,21 +29,21 @@ final class SingleValueParquet {
   static final int PLAIN = 0;
   static final int RLE = 3;
 
-  record Page(Map<Integer, Object> header, int rowCount, ByteBuffer body) {
+  record Page(Map<Integer, Object> header, int rowCount, Bytes body) {
     static Page createDataPage(
         int rowCount, int encoding, int levelEncoding, int uncompressedBytes, byte[] body) {
       Map<Integer, Object> details = Map.of(1, rowCount, 2, encoding, 3, levelEncoding, 4, RLE);
       return new Page(
           Map.of(1, 0, 2, uncompressedBytes, 3, body.length, 5, details),
           rowCount,
-          ByteBuffer.wrap(body));
+          new Bytes(body));
     }
 
     static Page createDictionaryPage(int entryCount, byte[] body) {
       return new Page(
           Map.of(1, 2, 2, body.length, 3, body.length, 7, Map.of(1, entryCount, 2, PLAIN)),
           0,
-          ByteBuffer.wrap(body));
+          new Bytes(body));
     }
   }
 
@@ -77,7 +78,7 @@ final class SingleValueParquet {
     output.write(MAGIC);
     for (Page page : pages) {
       writer.writeValue(page.header);
-      output.write(page.body.array());
+      output.write(page.body.data());
     }
     int footerOffset = output.size();
     long pageOffset = MAGIC.length;
