@@ -151,6 +151,7 @@ public final class Maintenance implements AutoCloseable {
           List.of(new Change.Initialize(Placement.create(nodes), createAdmin.get())));
       rounds.trigger();
     }
+    catalog.refuseRequests(null);
   }
 
   /** Workers with data and an empty catalog mean that every coordinator has lost its disk. */
@@ -208,10 +209,6 @@ public final class Maintenance implements AutoCloseable {
         initializeCatalog(workers);
         return;
       }
-      if (catalog.getLocalState().history().clusterId() == CatalogHistory.NO_ID) {
-        // Any entry gives a catalog of an older format its cluster id.
-        catalog.commitChanges(List.of());
-      }
       if (!repairer.separateHosts(placement, workers)) {
         repairer.updatePlacement(placement, workers);
       }
@@ -244,7 +241,7 @@ public final class Maintenance implements AutoCloseable {
         }
         Repairer.PlannedRepairs repairs =
             repairer.planRepairs(round, snapshot, activity.pinnedLoads(), inventory, workers);
-        if (checked.isBehind()) {
+        if (checked.isBehind() || snapshot.mayBeBehind()) {
           repairer.runRepairs(round, repairs);
           return false;
         }

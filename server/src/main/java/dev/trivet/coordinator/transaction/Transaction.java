@@ -76,7 +76,7 @@ public final class Transaction implements AutoCloseable {
     CatalogSnapshot base =
         firstSnapshot == null
             ? catalog.openSnapshot()
-            : new CatalogSnapshot(firstSnapshot.getState(), () -> {});
+            : firstSnapshot.withState(firstSnapshot.getState(), () -> {});
     try {
       transactions.getMembership().awaitStableView();
       onCommittedState.accept(base.getState());
@@ -84,7 +84,7 @@ public final class Transaction implements AutoCloseable {
       checkRowChanges(base);
       return stagedChanges.isEmpty()
           ? base
-          : new CatalogSnapshot(base.getState().applyChanges(getChanges()), base::close);
+          : base.withState(base.getState().applyChanges(getChanges()), base::close);
     } catch (RuntimeException e) {
       base.close();
       throw e;
@@ -259,7 +259,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   private Load startLoad(LoadDefinition definition, CatalogSnapshot snapshot) {
-    snapshot.getState().checkNotBehind();
+    snapshot.checkNotBehind();
     loads.add(new Load(transactions, definition, snapshot.getPlacement()));
     return loads.getLast();
   }
@@ -382,7 +382,7 @@ public final class Transaction implements AutoCloseable {
   private CommitCheck checkLatestState() {
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
       transactions.getMembership().awaitStableView();
-      snapshot.getState().checkNotBehind();
+      snapshot.checkNotBehind();
       List<Change.VerifyLabel> previousChanges = labelChanges;
       labelChanges = labeledLoads.createChanges(snapshot.getState());
       return new CommitCheck(

@@ -114,7 +114,11 @@ public final class Transactions {
         nodeIds.distinct().collect(Collectors.toMap(nodeId -> nodeId, _ -> request));
     state.foreignNodeIds().forEach(requests::remove);
     try {
-      WorkerReplies.callWorkers(transport, membership, requests);
+      if (requests.isEmpty()) {
+        new CommitRecorder(transport, membership).recordOnAnyWorkers(state, request);
+      } else {
+        WorkerReplies.callWorkers(transport, membership, requests);
+      }
     } catch (TrivetException _) {
       // The statement was canceled. The leader's next round records the entry.
     }

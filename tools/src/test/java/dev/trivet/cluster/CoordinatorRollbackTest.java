@@ -1,0 +1,99 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.trivet.benchmark.Jdbc;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.raft.RestartGuard;
+import dev.trivet.columnar.SqlState;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Quorums of coordinators that have lost acknowledged commits. */
+@Tag("external")
+class CoordinatorRollbackTest extends LoadFixture {
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO t VALUES (1)", "TRUNCATE t"})
+  void oldCatalogNeverAnswersWhileItsWorkersReturn(String lostStatement) throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    // A copy of the running coordinator, so that the statement is all that it lacks.
+    copyDirectory(
+        directory.resolve(COORDINATOR + "/disk-0/catalog"),
+        directory.resolve(COORDINATOR + ".old/disk-0/catalog"));
+    executeSql(lostStatement);
+    cluster.cutPower(cluster.getNodeIds());
+    restoreDisks(COORDINATOR);
+    restartNode(COORDINATOR);
+
+    for (String nodeId : cluster.getWorkerIds()) {
+      restartNode(nodeId);
+      for (String sql :
+          List.of(
+              "SELECT count(*) FROM t",
+              "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t",
+              "BEGIN; CREATE TABLE u (i int); SELECT count(*) FROM t",
+              "DROP TABLE t",
+              lostStatement)) {
+        assertThatThrownBy(() -> executeSql(sql), sql).hasMessageContaining("worker-1");
+      }
+    }
+  }
+
+  /** The remaining follower never restarts, so it has no cause of its own to doubt its copy. */
+  @Test
+  void declarationWithAnOldDiskYieldsNoAnswer() throws IOException {
+    startClusterWithTable(InProcessOptions.ofWorkers(2).withCoordinatorCount(3));
+    String oldId = "coordinator-1";
+    String laggingId = "coordinator-2";
+    cluster.killNode(oldId);
+    saveDisks(oldId);
+    restartNode(oldId);
+    cluster.partitionNodes(Set.of(laggingId));
+    commitLoad(0);
+    List.of(COORDINATOR, oldId, "worker-0", "worker-1").forEach(cluster::killNode);
+    restoreDisks(oldId);
+    cluster.healNetwork();
+    cluster.startNode(oldId);
+    RestartGuard.declareGone(cluster.getNode(oldId).getDisks().getFirst(), COORDINATOR);
+    cluster.waitUntilReady();
+
+    assertScansFail(SqlState.CANNOT_CONNECT_NOW, oldId, laggingId);
+    cluster.getWorkerIds().forEach(this::restartNode);
+    assertScansFail(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, oldId, laggingId);
+  }
+
+  @Test
+  void coordinatorsThatRestartOneAtATimeNeedNoWorker() {
+    startClusterWithTable(InProcessOptions.ofWorkers(2).withCoordinatorCount(3));
+    cluster.getCoordinatorIds().forEach(nodeId -> createTable(nodeId, "before " + nodeId));
+    cluster.getWorkerIds().forEach(cluster::killNode);
+    for (String nodeId : cluster.getCoordinatorIds()) {
+      cluster.killNode(nodeId);
+      restartNode(nodeId);
+      assertThat(createTable(nodeId, "after " + nodeId)).isGreaterThan(tableId);
+    }
+  }
+
+  private void assertScansFail(SqlState expected, String... coordinatorIds) {
+    for (String nodeId : coordinatorIds) {
+      try (CatalogSnapshot snapshot = openSnapshot(nodeId)) {
+        assertFails(expected, "[worker-0, worker-1]", () -> snapshot.getTableVersion(tableId));
+      }
+    }
+  }
+
+  private void executeSql(String sql) throws SQLException {
+    try (Connection connection = cluster.connect()) {
+      Jdbc.execute(connection, sql);
+    }
+  }
+}
