@@ -60,6 +60,9 @@ final class HeartbeatMonitor implements Membership {
   private long unstableUntilTick = READMISSION_TICK_COUNT;
   private long lastConnectTick;
 
+  /** After a wait in which no worker returned, the calls that follow it closely do not wait. */
+  private long lossConfirmedUntilTick;
+
   /**
    * Creates a monitor that calls {@code onChange}, which must not block, on each new connection.
    */
@@ -78,12 +81,15 @@ final class HeartbeatMonitor implements Membership {
     long deadlineNanos =
         System.nanoTime() + failureTimeout.toNanos() / (tick > timeoutTicks ? 2 : 1);
     try {
-      while (isViewUnstable() && deadlineNanos - System.nanoTime() > 0) {
+      while (isViewUnstable()
+          && tick >= lossConfirmedUntilTick
+          && deadlineNanos - System.nanoTime() > 0) {
         TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
       }
     } catch (InterruptedException e) {
       throw Futures.restoreInterrupt(e);
     }
+    lossConfirmedUntilTick = isViewUnstable() ? tick + READMISSION_TICK_COUNT : 0;
   }
 
   @Override
@@ -237,6 +243,7 @@ final class HeartbeatMonitor implements Membership {
         || clusterId.equals(OptionalLong.of(entry.clusterId))) {
       entry.phase = Phase.CONNECTED;
       lastConnectTick = tick;
+      lossConfirmedUntilTick = 0;
       onChange.run();
     } else if (clusterId.isEmpty()) {
       entry.phase = Phase.UNVERIFIED;

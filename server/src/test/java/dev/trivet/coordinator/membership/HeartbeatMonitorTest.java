@@ -1,6 +1,7 @@
 package dev.trivet.coordinator.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Transport;
@@ -44,6 +45,28 @@ class HeartbeatMonitorTest {
     monitor.advanceTick();
     assertThat(getState()).isEqualTo(NodeState.UNREACHABLE);
     assertThat(failures).hasSize(1);
+  }
+
+  @Test
+  void aLastingLossOfMostWorkersIsAwaitedOnce() {
+    monitor.setMembers(3, _ -> true);
+    for (int tick = 0; tick <= TIMEOUT_TICKS; tick++) {
+      monitor.advanceTick();
+    }
+    monitor.awaitStableView();
+    monitor.advanceTick();
+    assertThat(waitsForStableView()).isFalse();
+
+    admitWorker(describeWorker("returning", 1), 1);
+    assertThat(waitsForStableView()).isTrue();
+  }
+
+  /** Any wait of an interrupted thread throws. */
+  private boolean waitsForStableView() {
+    Thread.currentThread().interrupt();
+    Throwable cancellation = catchThrowable(monitor::awaitStableView);
+    Thread.interrupted();
+    return cancellation != null;
   }
 
   @Test
