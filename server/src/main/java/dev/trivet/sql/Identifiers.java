@@ -4,15 +4,27 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Applies PostgreSQL's limit on the length of an identifier. */
 public final class Identifiers {
   private static final int MAX_BYTES = 63;
 
+  private static final ScopedValue<Boolean> KEEPS_LONG_NAMES = ScopedValue.newInstance();
+
   private Identifiers() {}
+
+  /** Runs {@code step} on text that, if {@code keepsLongNames}, was stored without the limit. */
+  public static <T> T readText(boolean keepsLongNames, Supplier<T> step) {
+    return ScopedValue.where(KEEPS_LONG_NAMES, keepsLongNames).call(step::get);
+  }
 
   /** Returns the whole characters of {@code name} that fit in 63 bytes of UTF-8. */
   public static String truncateName(String name) {
+    return KEEPS_LONG_NAMES.orElse(false) ? name : cutName(name);
+  }
+
+  private static String cutName(String name) {
     // A char takes at most three bytes.
     if (name.length() <= MAX_BYTES / 3) {
       return name;
@@ -26,7 +38,10 @@ public final class Identifiers {
    * Truncates {@code name} unless it {@code exists} whole: a stored catalog can have longer names.
    */
   public static String resolveName(String name, Predicate<String> exists) {
-    String truncated = truncateName(name);
-    return truncated.equals(name) || exists.test(name) ? name : truncated;
+    String truncated = cutName(name);
+    if (truncated.equals(name) || exists.test(name)) {
+      return name;
+    }
+    return exists.test(truncated) ? truncated : truncateName(name);
   }
 }

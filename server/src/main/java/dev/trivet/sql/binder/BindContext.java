@@ -8,6 +8,7 @@ import dev.trivet.expression.Casts;
 import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.planner.PlanContext;
@@ -132,7 +133,9 @@ final class BindContext {
     try {
       String zoneId = view.timeZone();
       return Casts.parseLiteralsIn(
-          zoneId == null ? session.getTimeZone() : ZoneId.of(zoneId), step::get);
+          zoneId == null ? session.getTimeZone() : ZoneId.of(zoneId),
+          // The release that stored no zone truncated no name either.
+          () -> Identifiers.readText(zoneId == null, step));
     } catch (TrivetException error) {
       if (enclosing != null || !error.getSqlState().isCausedByStatementText()) {
         throw error;

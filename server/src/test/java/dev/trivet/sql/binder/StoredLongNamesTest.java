@@ -12,6 +12,8 @@ import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.storage.TableLayout;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A catalog from before identifiers were truncated can have names that differ only after byte 63.
@@ -20,6 +22,28 @@ final class StoredLongNamesTest {
   private static final String FIRST = "a".repeat(63) + "_first";
   private static final String SECOND = "a".repeat(63) + "_second";
   private static final String VIEW = "a".repeat(63) + "_view";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (SELECT #_first FROM (SELECT 'x' AS #_other) s) FROM #_first",
+        "WITH #_other AS (SELECT 'x') SELECT * FROM #_first"
+      })
+  void aliasesOfAStoredViewCaptureNoNameThatDiffersAfterTheLimit(String sql) {
+    TableLayout layout =
+        TableLayout.of(
+            List.of(new TableLayout.ColumnLayout(FIRST, DataType.INTEGER, false)),
+            TableLayout.Distribution.RANDOM,
+            List.of());
+    CatalogSnapshot snapshot =
+        CatalogSnapshot.of(
+            Placement.create(List.of(new Placement.Node("w0", "a", 1))),
+            List.of(Table.createEmpty(1, FIRST, layout)),
+            List.of(new View("v", sql.replace("#", "a".repeat(63)), List.of("c"), List.of(FIRST))));
+
+    assertThat(TestCatalogs.bindQuery(snapshot, "TABLE v").declaredTypes())
+        .containsExactly(DataType.INTEGER);
+  }
 
   @Test
   void resolvesWholeNames() {
