@@ -64,3 +64,22 @@ FROM matched_items, generate_series(1, 5) n GROUP BY ROLLUP (f);
 SELECT percentile_disc(f) WITHIN GROUP (ORDER BY f), percentile_disc((SELECT f)) WITHIN GROUP (ORDER BY q) FROM matched_items GROUP BY CUBE (f);
 --> 0.5|0
 --> NULL|NULL
+-- A key is identified by its parameters and session functions, and not by their values.
+SELECT coalesce(current_date::text, 'Total') = 'Total', count(current_date) FROM matched_items GROUP BY ROLLUP (current_date);
+--> f|1
+--> t|1
+SELECT is_total FROM (SELECT current_date AS day, current_date IS NULL AS is_total FROM matched_items GROUP BY ROLLUP (day)) t;
+--> f
+--> t
+PREPARE two_levels (int, int) AS SELECT q + $1, q + $2, (q + $1) * 2, grouping(q + $1, q + $2), sum(q + $2) FROM matched_items m GROUP BY ROLLUP (m.q + $1, q + $2);
+EXECUTE two_levels (1, 1);
+--> 1|1|2|0|1
+--> 1|NULL|2|1|1
+--> NULL|NULL|NULL|3|1
+PREPARE nested_keys (int, int) AS SELECT q + $1 + $2, q + $1 FROM matched_items GROUP BY q, CUBE (1, q + $1) ORDER BY 1, q + $1;
+EXECUTE nested_keys (1, 1);
+--> 2|1
+--> 2|NULL
+--> NULL|1
+--> NULL|NULL
+DEALLOCATE ALL;

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of one clause. Subqueries and aggregate calls become placeholders. */
 final class ExpressionBinder {
@@ -34,9 +35,20 @@ final class ExpressionBinder {
   private final Typing typing;
   private final Scope scope;
   private final String clause;
+  private final @Nullable ParameterizedKeys parameterizedKeys;
 
   /** {@code clause} names the clause in error messages. */
   ExpressionBinder(BindContext context, Scope scope, String clause) {
+    this(context, scope, clause, null);
+  }
+
+  /** {@code parameterizedKeys} is null unless the block has several grouping sets. */
+  ExpressionBinder(
+      BindContext context,
+      Scope scope,
+      String clause,
+      @Nullable ParameterizedKeys parameterizedKeys) {
+    this.parameterizedKeys = parameterizedKeys;
     this.context = context;
     this.typing = context.getTyping();
     this.scope = scope;
@@ -54,7 +66,8 @@ final class ExpressionBinder {
   Expression bind(SqlExpression syntax) {
     try {
       Expression bound =
-          context.bindNested(syntax.position(), () -> locateErrors(syntax, () -> bindNode(syntax)));
+          context.bindNested(
+              syntax.position(), () -> locateErrors(syntax, () -> bindNodeOrKey(syntax)));
       if (scope.calls() != null) {
         context.getWrittenForms().recordWritten(bound);
       }
@@ -112,6 +125,12 @@ final class ExpressionBinder {
       throw SqlException.unsupported("a column or a subquery in " + clause, position);
     }
     return expression instanceof Constant constant ? constant : ConstantFolder.evaluate(expression);
+  }
+
+  private Expression bindNodeOrKey(SqlExpression syntax) {
+    return parameterizedKeys == null
+        ? bindNode(syntax)
+        : parameterizedKeys.bindNode(syntax, () -> bindNode(syntax));
   }
 
   private Expression bindNode(SqlExpression syntax) {

@@ -11,9 +11,11 @@ import dev.trivet.sql.planner.Plans;
 import dev.trivet.sql.planner.Subquery;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -24,6 +26,7 @@ import java.util.stream.IntStream;
 final class ExpressionMatcher {
   private final PlanContext context;
   private final WrittenForms writtenForms;
+  private final Set<Column> opaqueValues = new HashSet<>();
   private final Map<Column, Record> volatileCalls = new HashMap<>();
 
   ExpressionMatcher(PlanContext context, WrittenForms writtenForms) {
@@ -39,6 +42,11 @@ final class ExpressionMatcher {
     volatileCalls.put(output, call);
   }
 
+  /** Makes an isolated value match only itself. */
+  void addOpaqueValue(Column placeholder) {
+    opaqueValues.add(placeholder);
+  }
+
   /** Returns the candidate that equals {@code expression}, or else the first that matches it. */
   Optional<Expression> findMatch(Expression expression, Collection<Expression> candidates) {
     return candidates.contains(expression)
@@ -49,6 +57,9 @@ final class ExpressionMatcher {
   boolean isMatch(Expression first, Expression second) {
     if (first.equals(second)) {
       return true;
+    }
+    if (isOpaque(first) || isOpaque(second)) {
+      return false;
     }
     Subquery firstSubquery = context.findSubquery(first);
     Subquery secondSubquery = context.findSubquery(second);
@@ -87,6 +98,10 @@ final class ExpressionMatcher {
                     ? cast.argument()
                     : operand)
         .toList();
+  }
+
+  private boolean isOpaque(Expression expression) {
+    return expression instanceof Column column && opaqueValues.contains(column);
   }
 
   /** Two bindings of one text differ in the columns that they define. */

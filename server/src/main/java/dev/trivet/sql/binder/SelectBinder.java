@@ -16,12 +16,14 @@ import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.Plans;
 import dev.trivet.sql.planner.Subquery;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds one SELECT. All clauses are first bound against the FROM clause, because any of them can
@@ -34,6 +36,7 @@ final class SelectBinder {
   private final Scope scope;
   private final BlockCalls calls;
   private final PlanBuilder builder;
+  private final @Nullable ParameterizedKeys parameterizedKeys;
 
   SelectBinder(BindContext context, SelectBlock block, Scope outer) {
     this.context = context;
@@ -43,9 +46,14 @@ final class SelectBinder {
         outer.nest(source.namespace()).markUnreachableIf(context.isEmptyCatalogPlan(source.plan()));
     this.calls = BlockCalls.create(block.windows());
     this.builder = new PlanBuilder(context.getPlans(), source.plan());
+    this.parameterizedKeys =
+        block.groupingSets().size() > 1 ? new ParameterizedKeys(context) : null;
   }
 
   Relation bind(List<Query.OrderItem> orderItems) {
+    if (parameterizedKeys != null) {
+      addParameterizedKeys(parameterizedKeys);
+    }
     SelectList list = SelectList.bind(context, block.items(), createBinder("SELECT"));
     if (block.where() != null) {
       builder.addFilter(new ExpressionBinder(context, scope, "WHERE").bindCondition(block.where()));
@@ -83,11 +91,22 @@ final class SelectBinder {
   }
 
   private ExpressionBinder createBinder(String clause) {
-    return new ExpressionBinder(context, scope.withCalls(calls), clause);
+    return new ExpressionBinder(context, scope.withCalls(calls), clause, parameterizedKeys);
+  }
+
+  private void addParameterizedKeys(ParameterizedKeys keys) {
+    ExpressionBinder binder = new ExpressionBinder(context, scope, "GROUP BY", keys);
+    block.groupingSets().stream()
+        .flatMap(List::stream)
+        .distinct()
+        .flatMap(key -> SelectList.findKeySyntax(key, block.items(), scope).stream())
+        .filter(key -> !(key instanceof SqlExpression.ColumnName))
+        .sorted(Comparator.comparingInt(key -> key.toString().length()))
+        .forEach(key -> keys.addKey(() -> binder.bind(key)));
   }
 
   private List<List<Expression>> bindGroupingSets(SelectList list) {
-    ExpressionBinder binder = new ExpressionBinder(context, scope, "GROUP BY");
+    ExpressionBinder binder = new ExpressionBinder(context, scope, "GROUP BY", parameterizedKeys);
     Map<SqlExpression, Expression> keys = new HashMap<>();
     List<List<Expression>> sets = new ArrayList<>();
     for (List<SqlExpression> set : block.groupingSets()) {

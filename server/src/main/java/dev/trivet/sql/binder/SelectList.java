@@ -121,13 +121,43 @@ final class SelectList {
 
   /** Binds a key of GROUP BY, where an input column hides an output name. */
   Expression bindGroupingKey(SqlExpression key, ExpressionBinder binder, boolean hasSeveralSets) {
-    boolean isInputColumn =
-        key instanceof SqlExpression.ColumnName column
-            && column.qualifiers().isEmpty()
-            && Namespace.findColumn(
-                    binder.getScope().namespace().columns(), column.name(), key.position())
-                .isPresent();
-    return isInputColumn ? binder.bind(key) : resolveKey(key, binder, hasSeveralSets);
+    return isInputColumn(key, binder.getScope())
+        ? binder.bind(key)
+        : resolveKey(key, binder, hasSeveralSets);
+  }
+
+  /** Returns what a key of GROUP BY stands for, unless it is invalid or a column of the input. */
+  static Optional<SqlExpression> findKeySyntax(
+      SqlExpression key, List<SelectItem> items, Scope scope) {
+    if (!(key instanceof SqlExpression.Literal || key instanceof SqlExpression.ColumnName)) {
+      return Optional.of(key);
+    }
+    int number = 0;
+    for (SelectItem item : items) {
+      if (item.expression() instanceof SqlExpression.Star star) {
+        number += expandStar(star, scope).size();
+        continue;
+      }
+      number++;
+      boolean isNamed =
+          key instanceof SqlExpression.ColumnName column
+              && column.qualifiers().isEmpty()
+              && !isInputColumn(key, scope)
+              && column.name().equals(OutputNames.getName(item));
+      if (isNamed
+          || (key instanceof SqlExpression.Literal literal
+              && literal.text().equals(Integer.toString(number)))) {
+        return Optional.of(item.expression());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isInputColumn(SqlExpression key, Scope scope) {
+    return key instanceof SqlExpression.ColumnName column
+        && column.qualifiers().isEmpty()
+        && Namespace.findColumn(scope.namespace().columns(), column.name(), key.position())
+            .isPresent();
   }
 
   private Optional<Integer> findItemIndex(SqlExpression key, String clause) {
