@@ -14,11 +14,14 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -37,6 +40,9 @@ public final class Disk {
     T run() throws IOException;
   }
 
+  /** A system call in progress, which writes back up to {@code syncBytes}. */
+  record RunningOperation(long id, long syncBytes) {}
+
   private final Path root;
   private final Clock clock;
   private final DiskThrottle throttle;
@@ -44,6 +50,8 @@ public final class Disk {
   private final DiskQueue queue;
   private final ExecutorService syncExecutor = createExecutor("disk-sync", SYNC_THREAD_COUNT);
   private final UnsyncedWrites unsyncedWrites = new UnsyncedWrites();
+  private final Set<RunningOperation> runningOperations = ConcurrentHashMap.newKeySet();
+  private final AtomicLong lastOperationId = new AtomicLong();
   private volatile DiskFault fault = DiskFault.NONE;
 
   /** Opens or creates an unthrottled disk. */
@@ -200,6 +208,7 @@ public final class Disk {
   private void syncPath(String name, Runnable onSynced) {
     runSync(
         name,
+        0,
         () -> {
           try (FileChannel channel = FileChannel.open(resolve(name))) {
             channel.force(true);
@@ -276,6 +285,7 @@ public final class Disk {
   }
 
   <T> T runOperation(String verb, String name, FileOperation<T> operation) {
+    RunningOperation running = beginOperation(0);
     try {
       checkDevice();
       T result = operation.run();
@@ -291,6 +301,27 @@ public final class Disk {
       return result;
     } catch (IOException e) {
       throw translateError(verb, name, e);
+    } finally {
+      runningOperations.remove(running);
+    }
+  }
+
+  List<RunningOperation> listRunningOperations() {
+    return List.copyOf(runningOperations);
+  }
+
+  private RunningOperation beginOperation(long syncBytes) {
+    RunningOperation operation = new RunningOperation(lastOperationId.incrementAndGet(), syncBytes);
+    runningOperations.add(operation);
+    return operation;
+  }
+
+  private void trackOperation(long syncBytes, Runnable operation) {
+    RunningOperation running = beginOperation(syncBytes);
+    try {
+      operation.run();
+    } finally {
+      runningOperations.remove(running);
     }
   }
 
@@ -304,10 +335,12 @@ public final class Disk {
   }
 
   /** Runs an fsync on a platform thread, because it would stall a virtual thread's carrier. */
-  void runSync(String name, FileOperation<?> operation) {
+  void runSync(String name, long syncBytes, FileOperation<?> operation) {
     awaitEndOfStall();
     Futures.await(
-        CompletableFuture.runAsync(() -> runOperation("sync", name, operation), syncExecutor));
+        CompletableFuture.runAsync(
+            () -> trackOperation(syncBytes, () -> runOperation("sync", name, operation)),
+            syncExecutor));
   }
 
   /** Synchronized so that no thread uses a new directory before its own entry is durable. */
@@ -323,9 +356,13 @@ public final class Disk {
   }
 
   private void awaitEndOfStall() {
-    while (fault == DiskFault.STALLED) {
-      clock.sleep(STALL_POLL_INTERVAL);
-    }
+    trackOperation(
+        0,
+        () -> {
+          while (fault == DiskFault.STALLED) {
+            clock.sleep(STALL_POLL_INTERVAL);
+          }
+        });
   }
 
   private void checkDevice() throws IOException {

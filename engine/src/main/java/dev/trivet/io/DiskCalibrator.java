@@ -1,14 +1,18 @@
 package dev.trivet.io;
 
+import dev.trivet.columnar.TrivetException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Measures a disk's rate and seek time from the elapsed time of uncached reads of a new file. */
 final class DiskCalibrator {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskCalibrator.class);
   private static final String FILE_NAME = "calibration.tmp";
   private static final int PAGE_BYTES = DiskFile.ALIGNMENT_BYTES;
   private static final int MIN_REQUEST_COUNT = 4;
@@ -28,8 +32,21 @@ final class DiskCalibrator {
     clock = disk.getClock();
   }
 
-  /** Replaces the disk's rates with newly measured ones. */
+  /**
+   * Replaces the disk's rates with newly measured ones. A full or failed disk keeps its rates,
+   * which real work corrects, so that its worker can still serve reads and delete files.
+   */
   DiskRates calibrateDisk() {
+    try {
+      measureRates();
+    } catch (TrivetException e) {
+      Futures.checkInterrupted();
+      LOG.warn("could not calibrate disk {}: {}", disk.getRoot(), e.getMessage());
+    }
+    return disk.getRates();
+  }
+
+  private void measureRates() {
     try (DiskFile file = disk.createUncached(FILE_NAME)) {
       fillFile(file);
       long pageCount = file.getSize() / PAGE_BYTES;
@@ -40,7 +57,6 @@ final class DiskCalibrator {
           random.longs(RANDOM_REQUEST_COUNT, 0, pageCount / 2).map(i -> 2 * i * PAGE_BYTES);
       double seekSeconds = timeReads(file, pageStarts, PAGE_BYTES) - PAGE_BYTES / bytesPerSecond;
       disk.setRates(new DiskRates(bytesPerSecond, Math.max(0, seekSeconds)));
-      return disk.getRates();
     } finally {
       disk.delete(FILE_NAME);
     }

@@ -131,6 +131,7 @@ public final class DiskFile implements AutoCloseable {
     Futures.await(appends);
     disk.runSync(
         name,
+        syncedSize,
         () -> {
           channel.force(true);
           if (writeState != null) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.exchange.ExchangeService;
+import dev.trivet.io.DiskWatchdog;
 import dev.trivet.io.Futures;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Transport;
@@ -17,6 +18,8 @@ import dev.trivet.node.NodeMessages.WorkerDescription;
 import dev.trivet.plan.Routing;
 import dev.trivet.storage.HistoryFile;
 import dev.trivet.storage.RoundFence;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +35,11 @@ public final class MembershipAgent implements AutoCloseable {
   /** A multiple of the idle interval, so that the first idle heartbeat announces the gap. */
   private static final int QUIET_INTERVALS_UNTIL_IDLE = Heartbeat.IDLE_INTERVAL_COUNT;
 
+  private static final int DISK_STALL_TIMEOUT_FACTOR = 5;
+
+  /** One sync on a saturated machine takes seconds, however short the failure timeout is. */
+  private static final Duration MIN_DISK_STALL_TIMEOUT = Duration.ofSeconds(20);
+
   private final Node node;
   private final Transport transport;
   private final WorkerDescription description;
@@ -41,6 +49,7 @@ public final class MembershipAgent implements AutoCloseable {
   private final Set<String> unreachableIds = ConcurrentHashMap.newKeySet();
   private final PeriodicTask heartbeats;
   private final CarrierWatchdog watchdog;
+  private final List<DiskWatchdog> diskWatchdogs;
   private final AtomicInteger quietIntervalCount = new AtomicInteger();
   private long sequence;
   private long lastLinkBytes;
@@ -69,6 +78,15 @@ public final class MembershipAgent implements AutoCloseable {
             node.getDisks().size(),
             config.memoryBytes());
     watchdog = new CarrierWatchdog(config.timing());
+    Duration stallTimeout =
+        Collections.max(
+            List.of(
+                MIN_DISK_STALL_TIMEOUT,
+                config.timing().failureTimeout().multipliedBy(DISK_STALL_TIMEOUT_FACTOR)));
+    diskWatchdogs =
+        node.getDisks().stream()
+            .map(disk -> new DiskWatchdog(disk, config.timing().heartbeatInterval(), stallTimeout))
+            .toList();
     heartbeats =
         new PeriodicTask("heartbeat", config.timing().heartbeatInterval(), this::sendHeartbeats);
     transport.registerAction(
@@ -101,6 +119,13 @@ public final class MembershipAgent implements AutoCloseable {
     if (watchdog.advanceTick()) {
       LOG.error("omitting a heartbeat, because no carrier thread accepts new work");
       return;
+    }
+    for (DiskWatchdog diskWatchdog : diskWatchdogs) {
+      if (diskWatchdog.advanceTick()) {
+        LOG.error(
+            "omitting a heartbeat, because disk {} has stalled", diskWatchdog.getDisk().getRoot());
+        return;
+      }
     }
     sequence++;
     long clusterId = historyFile.getHistory().clusterId();

@@ -154,7 +154,7 @@ public final class Node implements AutoCloseable {
         opened.add(openDisk(directory));
       } catch (TrivetException e) {
         boolean isLastChance = opened.isEmpty() && directory.equals(directories.getLast());
-        if (e.getSqlState() != SqlState.IO_ERROR
+        if (e.getSqlState() == SqlState.CONFIG_FILE_ERROR
             || isLastChance
             || config.coordinatorOptions() != null) {
           throw e;
@@ -170,13 +170,26 @@ public final class Node implements AutoCloseable {
     Disk disk = new Disk(directory, clock, throttles.diskBytesPerSecond(), throttles.seekBytes());
     lockDirectory(directory);
     if (disk.exists(OWNER_FILE_NAME)) {
-      checkOwner(TomlTable.read(directory.resolve(OWNER_FILE_NAME)));
+      checkOwner(readOwner(directory.resolve(OWNER_FILE_NAME)));
     } else {
       String owner =
           "format_version = %d%nnode_id = \"%s\"%n".formatted(FORMAT_VERSION, config.getNodeId());
       disk.replaceFile(OWNER_FILE_NAME, owner.getBytes(UTF_8), new IoAccount());
     }
     return disk;
+  }
+
+  /** A file without the keys that its version has is damage to the disk, not a wrong setting. */
+  private static TomlTable readOwner(Path file) {
+    try {
+      TomlTable owner = TomlTable.read(file);
+      if (owner.getLong("format_version", 1, Long.MAX_VALUE) == FORMAT_VERSION) {
+        var _ = owner.getString("node_id");
+      }
+      return owner;
+    } catch (TrivetException e) {
+      throw new TrivetException(SqlState.DATA_CORRUPTED, e.getMessage(), e);
+    }
   }
 
   private void checkOwner(TomlTable owner) {

@@ -5,8 +5,6 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.encoding.ChunkEncoder;
 import dev.trivet.io.Futures;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -49,7 +47,8 @@ final class DeletionBitmap {
 
   /**
    * Starts reading the words of {@code section} from {@code startWord} up to {@code endWord}. The
-   * first reads are queued before this returns, so they precede those of the section's rows.
+   * first reads of large deletion loads are queued before this returns, so they precede those of
+   * the section's rows.
    */
   static CompletableFuture<DeletionBitmap> startRead(
       ScanRequest scan,
@@ -60,11 +59,8 @@ final class DeletionBitmap {
     long loadId = section.load().loadId();
     long key = section.getSectionKey(scan.table());
     TableVersion table = scan.table().selectDeletionLoads(section.load().deletions().loadIds());
-    List<CompletableFuture<Map<SharedDeletions.Target, Batch>>> sharedReads =
-        table.loads().stream()
-            .filter(SharedDeletions::isSmall)
-            .map(load -> resources.deletions().readWords(scan, resources, table, load, key))
-            .toList();
+    TableVersion smallLoads =
+        table.withLoads(table.loads().stream().filter(SharedDeletions::isSmall).toList());
     ScanRequest request =
         new ScanRequest(
             table.withLoads(
@@ -89,10 +85,7 @@ final class DeletionBitmap {
               bitmap.addWords(batch);
             }
             var target = new SharedDeletions.Target(loadId, key);
-            Futures.awaitAll(sharedReads).stream()
-                .map(shared -> shared.get(target))
-                .filter(Objects::nonNull)
-                .forEach(bitmap::addWords);
+            resources.deletions().readWords(scan, resources, smallLoads, target, bitmap::addWords);
             return bitmap;
           }
         });

@@ -56,6 +56,10 @@ final class DiskSet {
         disks.stream().mapToLong(disk -> disk.getRates().getRequestBytes()).max().orElseThrow());
   }
 
+  long getFreeBytes() {
+    return disks.stream().mapToLong(disk -> disk.getRoot().toFile().getUsableSpace()).sum();
+  }
+
   List<Disk> getDisks() {
     return disks;
   }

@@ -30,7 +30,7 @@ final class FileEncoder {
   void addSection(int bucket, SectionSorter sorter) {
     SectionIndex.Builder index = new SectionIndex.Builder();
     sorter.sortBatches(
-        load.openBucket(bucket).listBatches(),
+        load.openBucket(bucket).listBatches(load),
         batches ->
             queue.submitTask(
                 getWorkingBytes(batches),

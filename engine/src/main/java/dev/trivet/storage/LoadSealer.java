@@ -97,8 +97,8 @@ final class LoadSealer {
 
   /** Throws unless the bucket has {@code expectedRowCount} staged rows. */
   private BucketSize measureBucket(long loadId, int bucket, long expectedRowCount) {
-    List<StagedBatch> batches = staging.openLoad(loadId).openBucket(bucket).listBatches();
-    long rowCount = StagedBatch.countRows(batches);
+    StagedBucket.Size size = staging.openLoad(loadId).openBucket(bucket).getSize();
+    long rowCount = size.rowCount();
     if (rowCount != expectedRowCount || rowCount == 0) {
       // A restart discards the staged rows, so only an excess shows corruption.
       throw new TrivetException(
@@ -106,8 +106,8 @@ final class LoadSealer {
           "the worker staged %d rows of load %d for bucket %d, but the writers sent %d"
               .formatted(rowCount, loadId, bucket, expectedRowCount));
     }
-    long bytes = StagedBatch.countBytes(batches);
-    return new BucketSize(bucket, bytes, SectionSorter.fitsRowGroup(batches) ? 0 : bytes);
+    return new BucketSize(
+        bucket, size.bytes(), SectionSorter.fitsRowGroup(size.weight()) ? 0 : size.bytes());
   }
 
   private List<ObservedDomain> writeFile(SealLoad request, List<BucketSize> buckets) {

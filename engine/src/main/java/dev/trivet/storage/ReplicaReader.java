@@ -170,16 +170,16 @@ final class ReplicaReader {
       } catch (TrivetException e) {
         PeerCalls.checkNotCanceled(e);
         failures.put(nodeId, e.getMessage());
-        if (!DiskSet.isDiskFailure(e)) {
+        if (e.getSqlState() == SqlState.SNAPSHOT_TOO_OLD) {
+          state = state == SqlState.CONNECTION_FAILURE ? state : SqlState.SNAPSHOT_TOO_OLD;
+        } else if (!DiskSet.isDiskFailure(e)) {
           unreachableNodes.add(nodeId);
           state = SqlState.CONNECTION_FAILURE;
         }
       }
     }
-    throw new TrivetException(
-        state,
-        "no replica of %s can supply bucket %d of load %d: %s"
-            .formatted(location.owner(), location.bucket(), location.loadId(), failures));
+    throw new UnreadableSection(location.loadId(), location.bucket())
+        .createError(state, location.owner(), failures);
   }
 
   /** Puts a node that failed recently last, so that a frozen one costs one timeout, not many. */
@@ -252,10 +252,6 @@ final class ReplicaReader {
   private Section getSection(long loadId, int bucket) {
     // Peers ask every recorded replica, and the ids of loads from old catalog formats can repeat.
     historyFile.checkClusterConfirmed();
-    Section section = store.findSection(loadId, bucket);
-    if (section == null) {
-      throw new TrivetException(SqlState.UNDEFINED_FILE, "the node does not store the section");
-    }
-    return section;
+    return store.getSection(loadId, bucket);
   }
 }

@@ -55,7 +55,8 @@ final class ReplicaSender {
     }
     awaitReply();
     if (failure == null) {
-      inFlight = transport.call(nodeId, nextRequest, message.toByteArray(), account);
+      inFlight =
+          AppendPermits.sendRows(transport, nodeId, nextRequest, message.toByteArray(), account);
       nextRequest =
           new AppendRows(nextRequest.loadId(), nextRequest.writerId(), nextRequest.sequence() + 1);
     }

@@ -2,6 +2,7 @@ package dev.trivet.storage;
 
 import dev.trivet.io.Disk;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** What all scans of a worker share. */
 record ScanResources(
@@ -10,9 +11,13 @@ record ScanResources(
     ReplicaReader replicas,
     BufferCache cache,
     ScanBuffers buffers,
-    SharedDeletions deletions) {
-  /** Returns the resources of one scan or compaction, which retains its own {@code deletions}. */
+    SharedDeletions deletions,
+    long scanId) {
+  private static final AtomicLong LAST_SCAN_ID = new AtomicLong();
+
+  /** Returns the resources of one scan or compaction, which reuses only its own deletion reads. */
   ScanResources withNewDeletions() {
-    return new ScanResources(store, disks, replicas, cache, buffers, new SharedDeletions());
+    return new ScanResources(
+        store, disks, replicas, cache, buffers, deletions, LAST_SCAN_ID.incrementAndGet());
   }
 }

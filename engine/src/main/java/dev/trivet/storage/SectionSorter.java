@@ -53,8 +53,8 @@ final class SectionSorter {
     this.stageBatch = stageBatch;
   }
 
-  static boolean fitsRowGroup(List<StagedBatch> batches) {
-    return sumWeights(batches) <= MAX_ROW_GROUP_WEIGHT;
+  static boolean fitsRowGroup(long weight) {
+    return weight <= MAX_ROW_GROUP_WEIGHT;
   }
 
   /** Passes the batches of each row group to {@code consumer}, in key order. */
@@ -65,7 +65,7 @@ final class SectionSorter {
   /** May clear {@code batches}, so that their memory is freed as they are partitioned. */
   private void sortRange(
       List<StagedBatch> batches, boolean isResident, Consumer<List<StagedBatch>> consumer) {
-    if (fitsRowGroup(batches)) {
+    if (fitsRowGroup(sumWeights(batches))) {
       consumer.accept(batches);
     } else if (!isResident && StagedBatch.countBytes(batches) <= sortBytes) {
       // A partitioning pass waits for all queued tasks, so the encoders start after the last one.
@@ -154,7 +154,7 @@ final class SectionSorter {
     return batches.stream().mapToLong(SectionSorter::getWeight).sum();
   }
 
-  private static long getWeight(StagedBatch batch) {
+  static long getWeight(StagedBatch batch) {
     return Math.max(
         (long) batch.summary.rowCount() * ROW_WEIGHT,
         Math.max(batch.length, batch.summary.expandedBytes()));

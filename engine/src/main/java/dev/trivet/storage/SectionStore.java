@@ -71,6 +71,7 @@ final class SectionStore {
   private final DiskSet disks;
   private final StorageMemory memory;
   private final Map<Long, LoadFiles> loads = new HashMap<>();
+  private final DeletedSections deletedSections = new DeletedSections();
   private final AtomicBoolean hasNewCorruption = new AtomicBoolean();
 
   /** Starts from the time, so that identifiers also grow across a disk that was absent. */
@@ -112,6 +113,15 @@ final class SectionStore {
   synchronized @Nullable Section findSection(long loadId, int bucket) {
     LoadFiles load = loads.get(loadId);
     return load == null ? null : load.sections.get(bucket);
+  }
+
+  /** Like {@link #findSection}, but throws in place of returning null. */
+  Section getSection(long loadId, int bucket) {
+    Section section = findSection(loadId, bucket);
+    if (section == null) {
+      throw deletedSections.createMissingError(loadId, bucket);
+    }
+    return section;
   }
 
   synchronized boolean isIntact(long loadId, int bucket) {
@@ -220,6 +230,7 @@ final class SectionStore {
       if (load == null) {
         return;
       }
+      deletedSections.addSections(loadId, buckets);
       load.sections.keySet().removeIf(buckets::test);
       load.corruptBuckets.removeIf(buckets::test);
       if (releasesRetainedFiles) {

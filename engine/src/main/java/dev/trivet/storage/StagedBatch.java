@@ -2,6 +2,8 @@ package dev.trivet.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.columnar.encoding.ByteInput;
+import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.io.DiskFile;
 import java.util.Comparator;
 import java.util.List;
@@ -25,11 +27,39 @@ final class StagedBatch {
   private volatile @Nullable Location location;
 
   StagedBatch(long writerId, int sequence, BatchSummary summary, byte[] bytes) {
+    this(writerId, sequence, summary, bytes.length);
+    this.bytes = bytes;
+  }
+
+  private StagedBatch(long writerId, int sequence, BatchSummary summary, int length) {
     this.writerId = writerId;
     this.sequence = sequence;
     this.summary = summary;
-    this.bytes = bytes;
-    length = bytes.length;
+    this.length = length;
+  }
+
+  /** Returns the spilled batch that {@link #writeEntry} has described. */
+  static StagedBatch readEntry(ByteInput input, List<DiskFile> files) {
+    StagedBatch batch =
+        new StagedBatch(
+            input.readSignedVarLong(),
+            input.readVarInt(),
+            BatchSummary.read(input),
+            input.readVarInt());
+    batch.location =
+        new Location(files.get(input.readVarInt()), input.readVarLong(), input.readInt());
+    return batch;
+  }
+
+  /** Describes this batch, which has been spilled to one of {@code files}. */
+  void writeEntry(ByteOutput output, List<DiskFile> files) {
+    output.writeSignedVarLong(writerId);
+    output.writeVarLong(sequence);
+    summary.write(output);
+    output.writeVarLong(length);
+    output.writeVarLong(files.indexOf(getLocation().file));
+    output.writeVarLong(getLocation().offset);
+    output.writeInt(getLocation().checksum);
   }
 
   static long countRows(List<StagedBatch> batches) {

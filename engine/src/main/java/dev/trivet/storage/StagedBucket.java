@@ -13,28 +13,34 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
  * The unsealed rows of one load in one bucket. It has spill files of its own, so that a seal reads
  * them sequentially and frees their space bucket by bucket. No lock is held during disk I/O.
  */
 final class StagedBucket {
-  private static final int BATCH_OVERHEAD_BYTES = 16;
+  /** The heap of a batch beside its bytes: its objects and its keys. */
+  private static final int BATCH_OVERHEAD_BYTES = 160;
 
   /** Bounds the time for which a spill delays an append, whatever the worker's memory. */
   private static final int MAX_REQUESTS_PER_SPILL = 16;
 
   private static final AtomicLong LAST_FILE_ID = new AtomicLong();
 
+  /** The totals of all batches; {@code weight} is that of {@link SectionSorter}. */
+  record Size(long rowCount, long bytes, long weight) {}
+
   private final long loadId;
   private final DiskSet disks;
   private final IoAccount account;
   private final LongConsumer addMemoryBytes;
-  private final List<StagedBatch> batches = new ArrayList<>();
+  private final SpillIndex spillIndex = new SpillIndex();
   private final List<StagedBatch> unspilledBatches = new ArrayList<>();
 
   private final Map<Disk, DiskFile> spillFiles = new ConcurrentHashMap<>();
 
+  private Size size = new Size(0, 0, 0);
   private long memoryBytes;
   private boolean isSpilling;
   private boolean isDiscarded;
@@ -58,13 +64,32 @@ final class StagedBucket {
     if (isDiscarded) {
       throw StagedLoad.createClosedError(loadId);
     }
-    batches.add(batch);
+    size =
+        new Size(
+            size.rowCount + batch.summary.rowCount(),
+            size.bytes + batch.length,
+            size.weight + SectionSorter.getWeight(batch));
     unspilledBatches.add(batch);
     changeMemory(batch.length + BATCH_OVERHEAD_BYTES);
   }
 
-  synchronized List<StagedBatch> listBatches() {
-    return batches.stream().sorted(StagedBatch.WRITER_ORDER).toList();
+  synchronized Size getSize() {
+    return size;
+  }
+
+  /** Lists the batches of this bucket of {@code load}, which reads the spilled descriptions. */
+  List<StagedBatch> listBatches(StagedLoad load) {
+    List<StagedBatch> entries;
+    synchronized (this) {
+      if (isDiscarded) {
+        throw StagedLoad.createClosedError(loadId);
+      }
+      entries =
+          Stream.concat(spillIndex.listEntries().stream(), unspilledBatches.stream()).toList();
+    }
+    return spillIndex.expandBlocks(entries, load).stream()
+        .sorted(StagedBatch.WRITER_ORDER)
+        .toList();
   }
 
   /** Moves batches to disk, after any spill of this bucket that is running. */
@@ -84,7 +109,6 @@ final class StagedBucket {
       boolean ownsFiles = !isDiscarded && !isSpilling;
       changeMemory(-memoryBytes);
       isDiscarded = true;
-      batches.clear();
       unspilledBatches.clear();
       if (!ownsFiles) {
         return;
@@ -109,7 +133,7 @@ final class StagedBucket {
   private synchronized boolean endSpill() {
     isSpilling = false;
     notifyAll();
-    unspilledBatches.removeIf(batch -> batch.getBytes() == null);
+
     return isDiscarded;
   }
 
@@ -130,6 +154,16 @@ final class StagedBucket {
             _ ->
                 disk.create(
                     StagedLoad.DIRECTORY + "/" + loadId + "-" + LAST_FILE_ID.incrementAndGet()));
+    appendBatches(file, request, buffer);
+    synchronized (this) {
+      spillIndex.addBatches(request);
+      unspilledBatches.removeIf(batch -> batch.getBytes() == null);
+      changeMemory(-(buffer.getSize() + (long) request.size() * BATCH_OVERHEAD_BYTES));
+    }
+    spillIndex.writeBlocks(block -> appendBatches(file, List.of(block), buffer));
+  }
+
+  private void appendBatches(DiskFile file, List<StagedBatch> request, ByteOutput buffer) {
     buffer.clear();
     request.forEach(batch -> buffer.writeBytes(requireNonNull(batch.getBytes()), 0, batch.length));
     long offset = file.getSize();
@@ -138,7 +172,6 @@ final class StagedBucket {
       batch.moveTo(file, offset);
       offset += batch.length;
     }
-    changeMemory(-(buffer.getSize() + (long) request.size() * BATCH_OVERHEAD_BYTES));
   }
 
   private synchronized void changeMemory(long bytes) {

@@ -35,8 +35,10 @@ import java.util.stream.Stream;
 public final class Storage implements AutoCloseable {
   private final HistoryFile historyFile;
   private final RoundFence fence = new RoundFence();
+  private final DiskSet diskSet;
   private final SectionStore store;
   private final StagingArea staging;
+  private final AppendPermits appendPermits;
   private final ScanResources scanResources;
   private final List<Thread> backgroundThreads;
 
@@ -54,7 +56,7 @@ public final class Storage implements AutoCloseable {
       LongFunction<Runnable> awaitMemory,
       BufferCache cache,
       CpuScheduler cpu) {
-    DiskSet diskSet = new DiskSet(disks, sizing);
+    diskSet = new DiskSet(disks, sizing);
     StorageMemory memory = new StorageMemory(sizing, resizeReservation);
     IoAccount loadAccount = BackgroundAccounts.createForLoads();
     IoAccount maintenanceAccount = BackgroundAccounts.createForMaintenance();
@@ -64,11 +66,13 @@ public final class Storage implements AutoCloseable {
     ReplicaReader replicas = new ReplicaReader(transport, store, historyFile, sizing);
     scanResources =
         new ScanResources(
-            store, disks, replicas, cache, new ScanBuffers(sizing), new SharedDeletions());
+            store, disks, replicas, cache, new ScanBuffers(sizing), new SharedDeletions(sizing), 0);
     WriteMemory writeMemory = new WriteMemory(sizing, awaitMemory);
     LoadSealer sealer =
         new LoadSealer(
             staging, store, new EncoderSlots(sizing, awaitMemory), writeMemory, sizing, cpu);
+    appendPermits = new AppendPermits(staging, sizing);
+    transport.registerForTokens(AppendPermits.AcquirePermit.class, this::acquirePermit);
     transport.registerForTokens(AppendRows.class, this::appendRows);
     transport.register(SealLoad.class, sealer::seal);
     transport.register(
@@ -143,19 +147,35 @@ public final class Storage implements AutoCloseable {
     staging.listLoadIds().forEach(staging::closeLoad);
   }
 
-  private Reply<Void> appendRows(Call<AppendRows> call) {
-    long loadId = call.request().loadId();
+  private static void checkTokenScope(Call<?> call, long loadId) {
     if (call.tokenScope() != null && !call.tokenScope().equals(LoadWriter.getTokenScope(loadId))) {
       throw new TrivetException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "the token for " + call.tokenScope() + " does not permit rows of load " + loadId);
     }
-    staging.appendRows(call.request(), call.payload());
+  }
+
+  private Reply<Void> acquirePermit(Call<AppendPermits.AcquirePermit> call) {
+    checkTokenScope(call, call.request().loadId());
+    appendPermits.acquirePermit(call.request());
+    return Reply.ofPayload(Reply.NO_PAYLOAD);
+  }
+
+  private Reply<Void> appendRows(Call<AppendRows> call) {
+    checkTokenScope(call, call.request().loadId());
+    if (call.payload().length > 0) {
+      try {
+        staging.appendRows(call.request(), call.payload());
+      } finally {
+        appendPermits.releasePermit(call.request().writerId());
+      }
+    }
     return Reply.ofPayload(Reply.NO_PAYLOAD);
   }
 
   private Inventory listInventory() {
-    return new Inventory(store.listLoads(), staging.listLoadIds(), historyFile.getHistory());
+    return new Inventory(
+        store.listLoads(), staging.listLoadIds(), historyFile.getHistory(), diskSet.getFreeBytes());
   }
 
   private Inventory beginRound(BeginRound request) {

@@ -108,9 +108,13 @@ public final class StorageMessages {
    *
    * @param stagedLoadIds the loads with rows that are not sealed yet
    * @param history the catalog entries that the worker knows of
+   * @param freeBytes the free space of all its disks
    */
   public record Inventory(
-      List<LoadInventory> loads, List<Long> stagedLoadIds, CatalogHistory history) {}
+      List<LoadInventory> loads,
+      List<Long> stagedLoadIds,
+      CatalogHistory history,
+      long freeBytes) {}
 
   /**
    * What a worker stores of one load.

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Request;
@@ -74,6 +76,20 @@ class DiskFailureTest {
     cluster.restartNode("a");
     assertExactScan("a");
     assertThat(listIntactBuckets("a")).hasSize(4);
+  }
+
+  @Test
+  void aReadTriesTheOtherReplicaOfAPeerWithoutMemory() {
+    loadRows(1000);
+    cluster
+        .getNode("a")
+        .transport()
+        .register(
+            ReplicaReader.ReadSlices.class,
+            _ -> {
+              throw new TrivetException(SqlState.OUT_OF_MEMORY, "out of memory");
+            });
+    assertExactScan("c");
   }
 
   @Test

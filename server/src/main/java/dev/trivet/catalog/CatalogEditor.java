@@ -398,6 +398,7 @@ final class CatalogEditor {
   private void compactLoads(Change.CompactLoads compact) {
     boolean hasRowChange =
         runningLoads.values().stream()
+            .filter(load -> !compact.unaffectedLoadIds().contains(load.loadId()))
             .anyMatch(load -> load.deletion() && load.tableId() == compact.tableId());
     runningLoads.remove(compact.load().loadId());
     putLoads(

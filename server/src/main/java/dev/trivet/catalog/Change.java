@@ -7,6 +7,7 @@ import dev.trivet.storage.TableLayout;
 import dev.trivet.storage.TableStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * One step of a catalog entry. An entry's changes apply together or not at all. The record names
@@ -83,9 +84,23 @@ public sealed interface Change {
   record MoveReplicas(long tableId, long loadId, long oldMapId, ReplicaMap replicas)
       implements Change {}
 
-  /** Replaces loads by one that has their live rows, or deletion loads by their merge. */
-  record CompactLoads(long tableId, List<Long> sourceIds, StoredLoad load, ReplicaMap replicas)
-      implements Change {}
+  /**
+   * Replaces loads by one that has their live rows, or deletion loads by their merge.
+   *
+   * @param unaffectedLoadIds running deletion loads that are known to mark no row of the sources
+   */
+  record CompactLoads(
+      long tableId,
+      List<Long> sourceIds,
+      StoredLoad load,
+      ReplicaMap replicas,
+      List<Long> unaffectedLoadIds)
+      implements Change {
+    public CompactLoads {
+      // Entries of formats 1 to 4 have none.
+      unaffectedLoadIds = Objects.requireNonNullElse(unaffectedLoadIds, List.of());
+    }
+  }
 
   /**
    * Deletes the rows that the deletion load {@code load} marks.

@@ -8,6 +8,7 @@ import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
+import dev.trivet.coordinator.maintenance.RetiringWorkers;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Transport;
@@ -22,9 +23,11 @@ import dev.trivet.storage.TableLayout;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -65,8 +68,7 @@ record SystemTables(StatementContext context) implements CatalogSource {
     return switch (tableName) {
       case "nodes" ->
           Stream.concat(
-              describeCoordinators(session.getServices()),
-              session.getServices().membership().getWorkers().stream().map(this::describeWorker));
+              describeCoordinators(session.getServices()), describeWorkers(session.getServices()));
       case "worker_usage" -> WorkerUsageTable.readRows(session.getServices());
       case "queries" ->
           session
@@ -123,12 +125,28 @@ record SystemTables(StatementContext context) implements CatalogSource {
   }
 
   /** It reads this coordinator's own copy of the catalog, so that it needs no quorum. */
-  private CatalogRow describeWorker(WorkerStatus worker) {
+  private static Stream<CatalogRow> describeWorkers(Services services) {
+    CatalogState catalog = services.catalog().getLocalState();
+    List<WorkerStatus> workers = services.membership().getWorkers();
+    Set<String> spareIds =
+        workers.stream()
+            .map(WorkerStatus::getNodeId)
+            .filter(nodeId -> !catalog.usesWorker(nodeId))
+            .collect(Collectors.toCollection(HashSet::new));
+    spareIds.removeAll(
+        new RetiringWorkers(
+                services.transport(),
+                services.coordinators().stream().map(NodeAddress::nodeId).toList())
+            .findUsedWorkers(List.copyOf(spareIds)));
+    return workers.stream().map(worker -> describeWorker(worker, catalog, spareIds));
+  }
+
+  private static CatalogRow describeWorker(
+      WorkerStatus worker, CatalogState catalog, Set<String> spareIds) {
     String nodeId = worker.getNodeId();
-    CatalogState catalog = context.getSession().getServices().catalog().getLocalState();
     Placement placement = Objects.requireNonNull(catalog.placement());
     String membership =
-        placement.isMember(nodeId) ? "member" : catalog.usesWorker(nodeId) ? "retiring" : "spare";
+        placement.isMember(nodeId) ? "member" : spareIds.contains(nodeId) ? "spare" : "retiring";
     return describeNode(worker.address(), "worker", worker.state())
         .setValue("membership", membership)
         .setValue(

@@ -1,24 +1,20 @@
 package dev.trivet.coordinator.maintenance;
 
-import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.coordinator.membership.Membership;
-import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Transport;
 import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -44,22 +40,18 @@ final class Compactor {
   private final CompactionTier tier;
   private final Clock clock;
   private final LoadMerger merger;
+  private final Supplier<MergeSpace> getSpace;
 
-  Compactor(
-      CompactionTier tier,
-      Catalog catalog,
-      Transactions transactions,
-      Membership membership,
-      Transport transport,
-      Clock clock) {
+  Compactor(CompactionTier tier, LoadMerger merger, Supplier<MergeSpace> getSpace) {
     this.tier = tier;
-    this.clock = clock;
-    merger = new LoadMerger(catalog, transactions, membership, transport, clock);
+    this.merger = merger;
+    this.getSpace = getSpace;
+    clock = merger.clock();
   }
 
   /**
-   * Compacts each table once. The snapshot's lease keeps the sources on disk, so the large tier
-   * stops after one table, and goes on in the round that its commit causes.
+   * Compacts each table once. The large tier stops after one table, and goes on in the round that
+   * its commit causes.
    */
   void compactTables(CatalogSnapshot snapshot, Set<Long> format1LoadIds) {
     observations
@@ -97,42 +89,63 @@ final class Compactor {
   private boolean compactTable(CatalogSnapshot snapshot, Table table, Set<Long> format1LoadIds) {
     boolean isQuiet = isQuiet(table);
     int bucketCount = snapshot.getPlacement().getBucketCount();
-    Predicate<StoredLoad> isOutdated =
+    Predicate<StoredLoad> needsRewrite =
         load ->
-            format1LoadIds.contains(load.loadId())
-                || snapshot.getState().getReplicaMap(load).getBucketCount() < bucketCount
+            snapshot.getState().getReplicaMap(load).getBucketCount() < bucketCount
                 || load.deletions().rowCount()
                     > (isQuiet && load.isTiny() ? 0 : MAX_DELETED_FRACTION * load.rowCount());
-    boolean mergedRows =
-        compactLoads(
-            table.loads(),
-            tier.chooseSources(table.loads(), isQuiet),
-            isOutdated,
-            sources -> merger.mergeRows(table, sources));
+    Predicate<List<StoredLoad>> reserveMerge =
+        sources -> getSpace.get().tryReserve(snapshot, sources, MergeSpace.OPTIONAL_FRACTION);
+    Predicate<StoredLoad> reserveRewrite =
+        load ->
+            needsRewrite.test(load)
+                ? getSpace.get().tryReserve(snapshot, List.of(load), MergeSpace.REQUIRED_FRACTION)
+                : format1LoadIds.contains(load.loadId()) && reserveMerge.test(List.of(load));
+    // Deletions come first, so that a rewrite of rows reads few of them.
     boolean mergedDeletions =
         compactLoads(
             table.deletionLoads(),
-            chooseDeletionSources(table, isQuiet),
-            isOutdated,
+            limitSources(chooseDeletionSources(table, isQuiet), reserveMerge),
+            reserveRewrite,
             sources -> merger.mergeDeletions(table, sources));
+    OpenRowChanges openChanges = merger.findOpenRowChanges(table);
+    List<StoredLoad> loads = openChanges.selectMovableLoads(table.loads());
+    boolean mergedRows =
+        compactLoads(
+            loads,
+            limitSources(tier.chooseSources(loads, isQuiet), reserveMerge),
+            reserveRewrite,
+            sources -> merger.mergeRows(table, sources, openChanges.getDeletionLoadIds()));
     return mergedRows || mergedDeletions;
+  }
+
+  /** Returns {@code sources}, or a merge of their smaller ones for which space is reserved. */
+  private List<StoredLoad> limitSources(
+      List<StoredLoad> sources, Predicate<List<StoredLoad>> reserveMerge) {
+    return sources.isEmpty() || reserveMerge.test(sources)
+        ? sources
+        : limitSources(
+            tier.chooseSources(sources.subList(0, sources.size() * 7 / 8), false), reserveMerge);
   }
 
   private boolean compactLoads(
       List<StoredLoad> loads,
       List<StoredLoad> sources,
-      Predicate<StoredLoad> isOutdated,
+      Predicate<StoredLoad> reserveRewrite,
       Consumer<List<Long>> merge) {
     if (!sources.isEmpty()) {
       merge.accept(sources.stream().map(StoredLoad::loadId).toList());
     }
-    Optional<StoredLoad> outdated =
-        loads.stream()
-            .filter(load -> CompactionTier.findTier(load) == tier && !sources.contains(load))
-            .filter(isOutdated)
-            .max(Comparator.comparingLong(StoredLoad::rowCount));
-    outdated.ifPresent(load -> merge.accept(List.of(load.loadId())));
-    return !sources.isEmpty() || outdated.isPresent();
+    for (StoredLoad load :
+        loads.stream().sorted(Comparator.comparingLong(StoredLoad::rowCount).reversed()).toList()) {
+      if (CompactionTier.findTier(load) == tier
+          && !sources.contains(load)
+          && reserveRewrite.test(load)) {
+        merge.accept(List.of(load.loadId()));
+        return true;
+      }
+    }
+    return !sources.isEmpty();
   }
 
   /**

@@ -1,11 +1,11 @@
 package dev.trivet.coordinator.maintenance;
 
-import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.Table;
+import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.transaction.CompactionBarrier;
 import dev.trivet.coordinator.transaction.LoadReplicas;
@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
  * ALTER TABLE, so that none of them fails.
  */
 record LoadMerger(
-    Catalog catalog,
+    RaftCatalog catalog,
     Transactions transactions,
     Membership membership,
     Transport transport,
@@ -38,26 +38,37 @@ record LoadMerger(
   /**
    * Merges those of the loads {@code sourceIds} that the table still has, without their deleted
    * rows.
+   *
+   * @param unaffectedIds running deletion loads that mark no row of the sources
    */
-  void mergeRows(Table table, List<Long> sourceIds) {
-    CompactionBarrier barrier = transactions.getBarrier(table);
+  void mergeRows(Table table, List<Long> sourceIds, List<Long> unaffectedIds) {
+    CompactionBarrier barrier = transactions.getBarrier(table, unaffectedIds);
     if (!barrier.hasLongRowChange()) {
       runAsLoad(
           table,
-          loadId -> barrier.awaitRowChanges() && writeRows(table.id(), sourceIds, loadId, barrier));
+          loadId ->
+              barrier.awaitRowChanges()
+                  && writeRows(table.id(), sourceIds, unaffectedIds, loadId, barrier));
     }
+  }
+
+  /** Returns the row changes that a merge must avoid, because it cannot wait for their end. */
+  OpenRowChanges findOpenRowChanges(Table table) {
+    return transactions.getBarrier(table, List.of()).hasLongRowChange()
+        ? OpenRowChanges.fetch(transport, catalog.getLocalState(), table.id())
+        : OpenRowChanges.NONE;
   }
 
   /** Merges the deletion loads {@code sourceIds}, if the table still has them all. */
   void mergeDeletions(Table table, List<Long> sourceIds) {
-    try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+    try (CatalogSnapshot snapshot = openTableSnapshot(table.id())) {
       if (snapshot.getState().getStoredLoads().keySet().containsAll(sourceIds)) {
         TableVersion source = snapshot.getTableVersion(table.id()).selectDeletionLoads(sourceIds);
         runAsLoad(
             table,
             loadId ->
                 new Merge(snapshot, source, Deletions.LAYOUT, loadId)
-                    .commit(StoredColumns.IDENTITY, List.of()));
+                    .commit(List.of(), StoredColumns.IDENTITY, List.of()));
       }
     }
   }
@@ -79,10 +90,32 @@ record LoadMerger(
     }
   }
 
+  /** Its other tables are empty, so that their replaced files are deleted during a long merge. */
+  private CatalogSnapshot openTableSnapshot(long tableId) {
+    return catalog
+        .getLeases()
+        .openSnapshot(
+            catalog.getLocalState(),
+            () -> {
+              try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+                List<Table> emptyTables =
+                    snapshot.getTables().stream()
+                        .filter(table -> table.id() != tableId)
+                        .map(table -> Table.createEmpty(table.id(), table.name(), table.layout()))
+                        .toList();
+                return snapshot.getState().replaceTables(emptyTables, List.of());
+              }
+            });
+  }
+
   private boolean writeRows(
-      long tableId, List<Long> sourceIds, long loadId, CompactionBarrier barrier) {
+      long tableId,
+      List<Long> sourceIds,
+      List<Long> unaffectedIds,
+      long loadId,
+      CompactionBarrier barrier) {
     long startNanos = clock.getNanoTime();
-    try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+    try (CatalogSnapshot snapshot = openTableSnapshot(tableId)) {
       Table table = snapshot.getTable(tableId);
       Map<Long, StoredLoad> loads = snapshot.getState().getStoredLoads();
       List<StoredLoad> sources =
@@ -108,6 +141,7 @@ record LoadMerger(
       try {
         return barrier.awaitRowChanges()
             && merge.commit(
+                unaffectedIds,
                 hasLabels ? StoredColumns.ofStoredLabels(table.layout()) : StoredColumns.IDENTITY,
                 List.of(
                     Precondition.SameDefinition.of(table),
@@ -147,7 +181,8 @@ record LoadMerger(
     }
 
     /** Returns true, or throws. */
-    boolean commit(StoredColumns columns, List<Precondition> preconditions) {
+    boolean commit(
+        List<Long> unaffectedIds, StoredColumns columns, List<Precondition> preconditions) {
       replicas.confirmCopies(placement);
       StoredLoad merged = replicas.getStoredLoad().withColumns(columns);
       List<Long> sourceIds = source.loads().stream().map(StoredLoad::loadId).toList();
@@ -158,7 +193,11 @@ record LoadMerger(
                   new Change.RequireRunning(merged.loadId()),
                   new Change.Require(preconditions),
                   new Change.CompactLoads(
-                      source.tableId(), sourceIds, merged, replicas.getReplicaMap())));
+                      source.tableId(),
+                      sourceIds,
+                      merged,
+                      replicas.getReplicaMap(),
+                      unaffectedIds)));
       transactions.recordCommit(version, replicas.streamHolderIds());
       return true;
     }

@@ -55,6 +55,7 @@ public final class Maintenance implements AutoCloseable {
   private final List<PeriodicTask> compactions = new ArrayList<>();
 
   private volatile Set<Long> format1LoadIds = Set.of();
+  private volatile MergeSpace mergeSpace = new MergeSpace(Map.of());
 
   private @Nullable Leadership leadership;
 
@@ -81,10 +82,18 @@ public final class Maintenance implements AutoCloseable {
                     transactions.findAbandonedLoads(request.runningLoadIds()),
                     PinnedLoads.collectLocal(
                         catalog.getLeases(), transactions, request.version())));
+    node.getTransport()
+        .register(
+            OpenRowChanges.ListRowChanges.class,
+            _ -> new OpenRowChanges(transactions.getAddressedLoadIds()));
+    RetiringWorkers.registerHandler(node.getTransport(), catalog.getLeases(), transactions);
     for (CompactionTier tier : CompactionTier.values()) {
       Compactor compactor =
           new Compactor(
-              tier, catalog, transactions, membership, node.getTransport(), node.getClock());
+              tier,
+              new LoadMerger(
+                  catalog, transactions, membership, node.getTransport(), node.getClock()),
+              () -> mergeSpace);
       compactions.add(
           new PeriodicTask("compaction", Duration.ofDays(1), () -> compactTables(compactor)));
     }
@@ -103,9 +112,10 @@ public final class Maintenance implements AutoCloseable {
 
   private void compactTables(Compactor compactor) {
     if (catalog.isLeader()) {
-      try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
-        compactor.compactTables(snapshot, format1LoadIds);
-      }
+      // It only chooses the sources. Each merge holds a lease of its own table.
+      CatalogSnapshot snapshot = catalog.openSnapshot();
+      snapshot.close();
+      compactor.compactTables(snapshot, format1LoadIds);
     }
   }
 
@@ -264,6 +274,7 @@ public final class Maintenance implements AutoCloseable {
                 .count()
             < snapshot.getPlacement().getReplicaCount()) {
           format1LoadIds = inventory.findFormat1Loads();
+          mergeSpace = inventory.createMergeSpace();
           compactions.forEach(PeriodicTask::trigger);
         }
         return repairs.loadIds().isEmpty()

@@ -178,7 +178,7 @@ final class DistributedQuery {
       execution.abortReleasedAttempts(null);
       changeWorkers();
     } else {
-      throw error;
+      throw resources.tables().translateScanError(error);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.trivet.coordinator.query;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.PlanNode;
@@ -9,6 +10,7 @@ import dev.trivet.plan.Plans;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StoredLoad;
 import dev.trivet.storage.TableVersion;
+import dev.trivet.storage.UnreadableSection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +41,33 @@ final class TableVersions {
         .distinct()
         .map(tableId -> versions.computeIfAbsent(tableId, this::restrict))
         .toList();
+  }
+
+  /** Reports a section as unavailable, not as corrupt, if the scan could not ask every replica. */
+  TrivetException translateScanError(TrivetException error) {
+    List<String> absentIds =
+        UnreadableSection.parseError(error).map(this::findAbsentReplicas).orElse(List.of());
+    return absentIds.isEmpty()
+        ? error
+        : new TrivetException(
+            SqlState.SYSTEM_ERROR,
+            "%s; its other replica is on %s, which cannot be reached"
+                .formatted(error.getMessage(), String.join(" and ", absentIds)),
+            error);
+  }
+
+  private List<String> findAbsentReplicas(UnreadableSection section) {
+    StoredLoad load =
+        snapshot.getTables().stream()
+            .flatMap(Table::streamStoredLoads)
+            .filter(stored -> stored.loadId() == section.loadId())
+            .findAny()
+            .orElse(null);
+    return load == null
+        ? List.of()
+        : snapshot.getState().getReplicaMap(load).getReplicas(section.bucket()).stream()
+            .filter(nodeId -> !workerIds.contains(nodeId))
+            .toList();
   }
 
   private TableVersion restrict(long tableId) {

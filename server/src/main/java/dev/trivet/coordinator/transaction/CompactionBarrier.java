@@ -6,6 +6,7 @@ import dev.trivet.catalog.Table;
 import dev.trivet.io.Clock;
 import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -23,11 +24,13 @@ public final class CompactionBarrier {
   private final Catalog catalog;
   private final Clock clock;
   private final long tableId;
+  private final List<Long> ignoredLoadIds;
 
   /** How long after its start a compaction delays new row changes. It grows with the backlog. */
   private final long pauseMillis;
 
-  CompactionBarrier(Catalog catalog, Clock clock, Table table) {
+  CompactionBarrier(Catalog catalog, Clock clock, Table table, List<Long> ignoredLoadIds) {
+    this.ignoredLoadIds = ignoredLoadIds;
     this.catalog = catalog;
     this.clock = clock;
     tableId = table.id();
@@ -73,6 +76,7 @@ public final class CompactionBarrier {
 
   private boolean isRunning(Predicate<LoadRecord> predicate) {
     return catalog.getLocalState().runningLoads().values().stream()
+        .filter(load -> !ignoredLoadIds.contains(load.loadId()))
         .anyMatch(load -> load.tableId() == tableId && predicate.test(load));
   }
 

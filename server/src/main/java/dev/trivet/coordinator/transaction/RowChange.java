@@ -124,6 +124,20 @@ public final class RowChange {
     transaction.abortLoads(definitions);
   }
 
+  /**
+   * Lets compaction merge the loads that this change has not marked. With {@code hasFixedSnapshot},
+   * later statements may mark any load of the snapshot, so only newer ones are released.
+   */
+  void releaseOtherLoads(Transactions transactions, boolean hasFixedSnapshot) {
+    Set<Long> loadIds = new HashSet<>(rowCounts.keySet());
+    if (hasFixedSnapshot) {
+      transaction
+          .findCommittedTable(table.id())
+          .ifPresent(committed -> loadIds.addAll(committed.getDeletions().keySet()));
+    }
+    transactions.setAddressedLoadIds(deletionLoad.getRecord().loadId(), loadIds);
+  }
+
   long getTableId() {
     return table.id();
   }

@@ -241,6 +241,8 @@ public final class Transaction implements AutoCloseable {
       // No result has come from it yet, so the transaction may as well begin now.
       firstSnapshot.close();
       firstSnapshot = null;
+    } else if (firstSnapshot != null) {
+      firstSnapshot = CompactedSnapshots.followMerges(firstSnapshot, catalog, table.id());
     }
     return change;
   }
@@ -295,6 +297,7 @@ public final class Transaction implements AutoCloseable {
   /** Throws if another transaction has already committed a change of the same rows. */
   void stageRowChange(RowChange change) {
     rowChanges.add(change);
+    change.releaseOtherLoads(transactions, repeatableRead);
     stagedChanges.add(change::createPrecondition);
     stagedChanges.add(change::createChange);
     openSnapshot(_ -> {}).close();

@@ -44,6 +44,7 @@ public final class Transactions {
   private final Clock clock;
   private final Set<Long> activeLoadIds = ConcurrentHashMap.newKeySet();
   private final Map<Long, LoadReplicas> openLoads = new ConcurrentHashMap<>();
+  private final Map<Long, Set<Long>> addressedLoadIds = new ConcurrentHashMap<>();
   private final AtomicInteger registeringCount = new AtomicInteger();
 
   public Transactions(
@@ -128,6 +129,16 @@ public final class Transactions {
   public void releaseLoad(long loadId) {
     activeLoadIds.remove(loadId);
     openLoads.remove(loadId);
+    addressedLoadIds.remove(loadId);
+  }
+
+  /** Returns, by the id of each staged deletion load, the loads whose rows must not move. */
+  public Map<Long, Set<Long>> getAddressedLoadIds() {
+    return Map.copyOf(addressedLoadIds);
+  }
+
+  void setAddressedLoadIds(long deletionLoadId, Set<Long> loadIds) {
+    addressedLoadIds.put(deletionLoadId, Set.copyOf(loadIds));
   }
 
   /** Returns the loads of this coordinator's open transactions. */
@@ -184,8 +195,13 @@ public final class Transactions {
     }
   }
 
-  public CompactionBarrier getBarrier(Table table) {
-    return new CompactionBarrier(catalog, clock, table);
+  CompactionBarrier getBarrier(Table table) {
+    return getBarrier(table, List.of());
+  }
+
+  /** Returns a barrier that does not wait for the row changes {@code ignoredLoadIds}. */
+  public CompactionBarrier getBarrier(Table table, List<Long> ignoredLoadIds) {
+    return new CompactionBarrier(catalog, clock, table, ignoredLoadIds);
   }
 
   Catalog getCatalog() {

@@ -1,0 +1,55 @@
+package dev.trivet.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(60)
+class ImpairedDiskTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @EnumSource(names = {"FULL", "FAILED"})
+  void calibrationKeepsTheRatesOfADiskThatRefusesWrites(DiskFault fault) {
+    Disk disk = new Disk(directory);
+    disk.setFault(fault);
+    assertThat(new DiskCalibrator(disk).calibrateDisk()).isEqualTo(DiskRates.UNMEASURED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 30", "1000000000, 130"})
+  void aSyncHasStalledAfterATimeThatGrowsWithItsBytes(long syncBytes, int toleratedTickCount) {
+    Disk disk = new Disk(directory);
+    DiskWatchdog watchdog = new DiskWatchdog(disk, Duration.ofSeconds(1), Duration.ofSeconds(30));
+    CompletableFuture<Void> start = new CompletableFuture<>();
+    CompletableFuture<Boolean> end = new CompletableFuture<>();
+    Future<?> sync =
+        CompletableFuture.runAsync(
+            () ->
+                disk.runSync(
+                    "file",
+                    syncBytes,
+                    () -> {
+                      start.complete(null);
+                      return end.join();
+                    }),
+            Thread::startVirtualThread);
+    start.join();
+
+    for (int tick = 0; tick < toleratedTickCount; tick++) {
+      assertThat(watchdog.advanceTick()).isFalse();
+    }
+    assertThat(watchdog.advanceTick()).isTrue();
+    end.complete(true);
+    Futures.await(sync);
+    assertThat(watchdog.advanceTick()).isFalse();
+  }
+}

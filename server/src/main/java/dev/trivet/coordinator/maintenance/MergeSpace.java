@@ -1,0 +1,69 @@
+package dev.trivet.coordinator.maintenance;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Placement;
+import dev.trivet.storage.StoredLoad;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The workers' free space at one inventory, less what merges have reserved since. A merge keeps its
+ * sources until it commits, and must not fill a disk that loads and spills need. Thread-safe.
+ */
+final class MergeSpace {
+  /** The part of the free space for a merge or rewrite that only makes scans faster. */
+  static final double OPTIONAL_FRACTION = 0.5;
+
+  /** The part for a rewrite that frees deleted rows or completes a split. */
+  static final double REQUIRED_FRACTION = 0.8;
+
+  private final Map<String, Long> freeBytesByNode;
+
+  MergeSpace(Map<String, Long> freeBytesByNode) {
+    this.freeBytesByNode = new HashMap<>(freeBytesByNode);
+  }
+
+  /**
+   * Reserves the space of the merge of {@code sources}, unless it exceeds {@code fraction} of what
+   * a worker has. Tiny loads always fit, because their count delays new loads.
+   */
+  synchronized boolean tryReserve(
+      CatalogSnapshot snapshot, List<StoredLoad> sources, double fraction) {
+    if (sources.stream().allMatch(StoredLoad::isTiny)) {
+      return true;
+    }
+    Map<String, Long> neededBytes = estimateBytes(snapshot, sources);
+    neededBytes.keySet().retainAll(freeBytesByNode.keySet());
+    if (neededBytes.entrySet().stream()
+        .anyMatch(
+            needed ->
+                needed.getValue() > fraction * freeBytesByNode.getOrDefault(needed.getKey(), 0L))) {
+      return false;
+    }
+    neededBytes.forEach((nodeId, bytes) -> freeBytesByNode.merge(nodeId, -bytes, Long::sum));
+    return true;
+  }
+
+  private static Map<String, Long> estimateBytes(
+      CatalogSnapshot snapshot, List<StoredLoad> sources) {
+    Placement placement = snapshot.getPlacement();
+    long[] bucketBytes = new long[placement.getBucketCount()];
+    for (StoredLoad load : sources) {
+      int childCount =
+          bucketBytes.length / snapshot.getState().getReplicaMap(load).getBucketCount();
+      double liveFraction = (double) load.getLiveRowCount() / load.rowCount();
+      long childBytes = (long) (liveFraction * load.getSectionBytes() / childCount);
+      for (int bucket = 0; bucket < bucketBytes.length; bucket++) {
+        bucketBytes[bucket] += load.buckets().contains(bucket / childCount) ? childBytes : 0;
+      }
+    }
+    Map<String, Long> bytesByNode = new HashMap<>();
+    for (int bucket = 0; bucket < bucketBytes.length; bucket++) {
+      for (String nodeId : placement.getReplicas(bucket)) {
+        bytesByNode.merge(nodeId, bucketBytes[bucket], Long::sum);
+      }
+    }
+    return bytesByNode;
+  }
+}

@@ -1,0 +1,51 @@
+package dev.trivet.coordinator.maintenance;
+
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.LoadRecord;
+import dev.trivet.io.Request;
+import dev.trivet.io.Transport;
+import dev.trivet.storage.StoredLoad;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The finished DELETE and UPDATE statements of open transactions. Other loads of their tables can
+ * be merged, however long the transactions last.
+ *
+ * @param addressedLoadIds by the id of each deletion load, the loads whose rows must not move
+ */
+record OpenRowChanges(Map<Long, Set<Long>> addressedLoadIds) {
+  static final OpenRowChanges NONE = new OpenRowChanges(Map.of());
+
+  /** Asks a coordinator for those of its transactions. */
+  record ListRowChanges() implements Request<OpenRowChanges> {}
+
+  /** Leaves out those of a silent coordinator, which thus still prevent every merge of rows. */
+  static OpenRowChanges fetch(Transport transport, CatalogState state, long tableId) {
+    List<String> coordinatorIds =
+        state.runningLoads().values().stream()
+            .filter(load -> load.deletion() && load.tableId() == tableId)
+            .map(LoadRecord::coordinatorId)
+            .distinct()
+            .toList();
+    Map<Long, Set<Long>> loadIds = new HashMap<>();
+    NodePolls.pollNodes(transport, coordinatorIds, new ListRowChanges())
+        .values()
+        .forEach(reply -> loadIds.putAll(reply.addressedLoadIds));
+    return new OpenRowChanges(loadIds);
+  }
+
+  List<Long> getDeletionLoadIds() {
+    return List.copyOf(addressedLoadIds.keySet());
+  }
+
+  List<StoredLoad> selectMovableLoads(List<StoredLoad> loads) {
+    return loads.stream()
+        .filter(
+            load ->
+                addressedLoadIds.values().stream().noneMatch(ids -> ids.contains(load.loadId())))
+        .toList();
+  }
+}

@@ -1,0 +1,50 @@
+package dev.trivet.coordinator.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.Table;
+import dev.trivet.storage.BucketSet;
+import dev.trivet.storage.Deletions;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MergeSpaceTest {
+  private static final Placement PLACEMENT =
+      Placement.create(
+          List.of(new Placement.Node("a", "host", 1), new Placement.Node("b", "host", 1)));
+  private static final StoredLoad LOAD =
+      new StoredLoad(1, 100, BucketSet.of(IntStream.range(0, 32)), 1, 32_000_000);
+  private static final CatalogSnapshot SNAPSHOT =
+      CatalogSnapshot.of(
+          PLACEMENT,
+          List.of(
+              Table.createEmpty(1, "t", Deletions.LAYOUT)
+                  .withLoads(
+                      List.of(LOAD), TableStatistics.createEmpty(Deletions.LAYOUT.getTypes()))),
+          List.of());
+
+  private final MergeSpace space = new MergeSpace(Map.of("a", 1_000_000_000L, "b", 70_000_000L));
+
+  @Test
+  void mergesLeaveHalfOfTheFullestWorkersFreeSpace() {
+    assertThat(tryReserve(LOAD, LOAD)).isFalse();
+    assertThat(tryReserve(LOAD)).isTrue();
+    assertThat(tryReserve(LOAD)).isFalse();
+  }
+
+  @Test
+  void deletedRowsNeedNoSpace() {
+    StoredLoad halfDeleted = LOAD.withDeletions(new Deletions(50, List.of(2L)));
+    assertThat(tryReserve(halfDeleted, halfDeleted)).isTrue();
+  }
+
+  private boolean tryReserve(StoredLoad... sources) {
+    return space.tryReserve(SNAPSHOT, List.of(sources), MergeSpace.OPTIONAL_FRACTION);
+  }
+}

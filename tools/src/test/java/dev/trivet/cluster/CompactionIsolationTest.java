@@ -1,0 +1,109 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.io.Futures;
+import dev.trivet.knownbugs.ExpectedFailure;
+import dev.trivet.pgwire.SqlClient;
+import dev.trivet.storage.StorageMessages;
+import dev.trivet.storage.StorageMessages.SealedSections;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Merges and open transactions neither fail nor block each other. */
+class CompactionIsolationTest extends LoadFixture {
+  private static final String BEGIN_READ = "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t";
+  private static final String UPDATE = "UPDATE t SET id = 0 WHERE id < 10";
+
+  private SqlClient client;
+
+  @BeforeEach
+  void startClusterWithLoad() throws SQLException {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    client = new SqlClient(cluster.connect());
+  }
+
+  @AfterEach
+  void closeClient() throws SQLException {
+    client.close();
+  }
+
+  @Test
+  void repeatableReadUpdatesRowsThatARewriteHasMoved() throws SQLException {
+    client.execute(BEGIN_READ);
+    ResizeClient operator = new ResizeClient(cluster.getUrl());
+    operator.splitBuckets();
+    InProcessCluster.waitUntil("the load is rewritten", operator::isBalanced);
+    client.execute(UPDATE);
+    commitLoad(1);
+    client.assertRows("SELECT count(*), sum(id) FROM t", "1000|499455");
+    client.execute("COMMIT");
+    client.assertRows("SELECT count(*), sum(id) FROM t", "2000|1998955");
+  }
+
+  @Test
+  void repeatableReadUpdatesRowsThatWereMergedWithNewerOnes() throws SQLException {
+    client.execute(BEGIN_READ);
+    IntStream.range(1, 8).forEach(this::commitLoad);
+    waitForLoadCount(1);
+    ExpectedFailure.assertBugShows(
+        70, "could not serialize access", () -> client.execute(UPDATE + "; COMMIT"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN", BEGIN_READ})
+  void openUpdateDelaysNoMergeOfOtherLoads(String beginSql) throws SQLException {
+    client.execute(beginSql + "; " + UPDATE);
+    IntStream.rangeClosed(1, 8).forEach(this::commitLoad);
+    waitForLoadCount(2);
+    client.execute("DELETE FROM t WHERE id < 1000; COMMIT");
+    assertLoads(1, 2, 3, 4, 5, 6, 7, 8);
+  }
+
+  @Test
+  void runningMergeKeepsNoFilesOfOtherTables() throws SQLException {
+    Set<String> ownSections = listStoredSections();
+    client.execute("CREATE TABLE other AS TABLE t");
+    Set<String> otherSections = listStoredSections();
+    otherSections.removeAll(ownSections);
+    CompletableFuture<Void> start = new CompletableFuture<>();
+    CompletableFuture<SealedSections> end = new CompletableFuture<>();
+    cluster
+        .getNode("worker-0")
+        .getTransport()
+        .register(
+            StorageMessages.CompactLoads.class,
+            _ -> {
+              start.complete(null);
+              return Futures.await(end);
+            });
+    try {
+      IntStream.range(1, 8).forEach(this::commitLoad);
+      Futures.await(start);
+      client.execute("DROP TABLE other");
+      InProcessCluster.waitUntil(
+          "the dropped table has no files",
+          () -> Collections.disjoint(listStoredSections(), otherSections));
+      assertThat(listStoredSections()).containsAll(ownSections);
+    } finally {
+      end.cancel(false);
+    }
+  }
+
+  private void waitForLoadCount(int loadCount) {
+    InProcessCluster.waitUntil(
+        "the table has " + loadCount + " loads",
+        () ->
+            cluster.getCoordinator(COORDINATOR).getCatalog().getLocalState().getStoredLoads().size()
+                == loadCount);
+  }
+}
