@@ -12,6 +12,9 @@ import java.util.Map;
  * never comes to contain the ids that it has lost, however far its version advances. A load's id is
  * that of the entry that began it.
  *
+ * <p>The empty entry with which a process starts has a <em>start offset</em> instead, so the
+ * history also tells which processes have submitted anything else.
+ *
  * @param clusterId the first id offset, or {@link #NO_ID}
  * @param lastVersions by id offset, the version of that process's last entry
  */
@@ -20,6 +23,13 @@ public record CatalogHistory(long clusterId, Map<Long, Long> lastVersions) {
   public static final long NO_ID = 0;
 
   public static final CatalogHistory EMPTY = new CatalogHistory(NO_ID, Map.of());
+
+  /** Exceeds every version and every start offset. */
+  public static final long MIN_ID_OFFSET = 1L << 48;
+
+  public static long toStartOffset(long idOffset) {
+    return idOffset >>> 16;
+  }
 
   public CatalogHistory withEntry(long idOffset, long version) {
     return merge(new CatalogHistory(idOffset, Map.of(idOffset, version)));
@@ -34,6 +44,20 @@ public record CatalogHistory(long clusterId, Map<Long, Long> lastVersions) {
   /** Returns the version of the last entry, or 0. */
   public long findLastVersion() {
     return lastVersions.values().stream().reduce(0L, Math::max);
+  }
+
+  /**
+   * Returns whether a process of which {@code other} knows nothing has submitted more than its
+   * start entry, and nothing since {@code version}.
+   */
+  public boolean hasWriterUnknownTo(CatalogHistory other, long version) {
+    return lastVersions.entrySet().stream()
+        .anyMatch(
+            last ->
+                last.getKey() >= MIN_ID_OFFSET
+                    && last.getValue() < version
+                    && !other.lastVersions.containsKey(last.getKey())
+                    && !other.lastVersions.containsKey(toStartOffset(last.getKey())));
   }
 
   public boolean containsEntry(long entryId) {

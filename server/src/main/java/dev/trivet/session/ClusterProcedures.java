@@ -41,13 +41,14 @@ record ClusterProcedures(StatementContext context) {
   static boolean isDefined(Statement.Call call) {
     return switch (call.procedure().toString()) {
       case ADD_WORKERS, RETIRE_WORKERS -> !call.arguments().isEmpty();
-      case SPLIT_BUCKETS, RELEASE_FOREIGN_FILES, MEASURE_NODES -> call.arguments().isEmpty();
+      case RELEASE_FOREIGN_FILES -> true;
+      case SPLIT_BUCKETS, MEASURE_NODES -> call.arguments().isEmpty();
       default -> false;
     };
   }
 
   @Nullable List<ResultColumn> describeCall(Statement.Call call) {
-    List<String> _ = bindNodeIds(call);
+    List<String> _ = bindNames(call);
     return call.procedure().toString().equals(MEASURE_NODES) ? FOOTPRINT_COLUMNS : null;
   }
 
@@ -61,18 +62,18 @@ record ClusterProcedures(StatementContext context) {
     Transaction _ = context.beginWrite(name);
     ClusterResizer resizer = new ClusterResizer(services.catalog(), services.membership());
     switch (name) {
-      case ADD_WORKERS -> resizer.addWorkers(bindNodeIds(call));
-      case RETIRE_WORKERS -> resizer.retireWorkers(bindNodeIds(call));
+      case ADD_WORKERS -> resizer.addWorkers(bindNames(call));
+      case RETIRE_WORKERS -> resizer.retireWorkers(bindNames(call));
       case RELEASE_FOREIGN_FILES ->
           new ForeignFiles(services.catalog(), services.membership(), services.transport())
-              .releaseFiles();
+              .releaseFiles(bindNames(call));
       default -> resizer.splitBuckets();
     }
     return Result.ofTag("CALL");
   }
 
-  /** A NULL becomes the empty string, which is no node's id. */
-  private List<String> bindNodeIds(Statement.Call call) {
+  /** A NULL becomes the empty string, which names no node or table. */
+  private List<String> bindNames(Statement.Call call) {
     return call.arguments().stream()
         .map(argument -> context.createBinder().bindConstant(argument, DataType.TEXT))
         .map(constant -> Objects.toString(constant.bytesValue(), ""))

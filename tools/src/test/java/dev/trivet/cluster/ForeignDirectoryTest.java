@@ -119,6 +119,47 @@ class ForeignDirectoryTest extends LoadFixture {
     assertThat(listStoredSections()).containsAll(sections);
   }
 
+  @Test
+  void releaseKeepsRewrittenRowsUnlessTheirTableIsNamed() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    backUpNodes(List.of(COORDINATOR));
+    executeSql("CALL trivet.split_buckets()");
+    InProcessCluster.waitUntil(
+        "the load is rewritten", new ResizeClient(cluster.getUrl())::isBalanced);
+    waitForExactlyTwoCopies();
+    List<Path> files = rollBackCatalog();
+    cluster.getWorkerIds().forEach(cluster::startNode);
+    Catalog catalog = cluster.getCoordinator(COORDINATOR).getCatalog();
+    InProcessCluster.waitUntil(
+        "both workers are recorded", () -> catalog.getLocalState().isBehind());
+
+    assertThatThrownBy(() -> executeSql(RELEASE)).hasMessageContaining("tables [t] lack rows");
+    assertThat(files).isNotEmpty().allMatch(Files::exists);
+    executeSql("CALL trivet.release_foreign_files('t')");
+    executeSql("DROP TABLE t");
+    assertThat(files).noneMatch(Files::exists);
+  }
+
+  @Test
+  void catalogThatARestoreHasMissedDeletesNoRestoredFile() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    backUpNodes(cluster.getNodeIds());
+    executeSql("DROP TABLE t");
+    cluster.getNodeIds().forEach(cluster::killNode);
+    for (String nodeId : cluster.getWorkerIds()) {
+      restoreDisks(nodeId);
+    }
+    restartNode(COORDINATOR);
+    startWorkersAndAssertKept(listDataFiles());
+
+    cluster.killNode(COORDINATOR);
+    restoreDisks(COORDINATOR);
+    restartNode(COORDINATOR);
+    assertLoads(0);
+  }
+
   /** Without its log, the stored catalog ends at its snapshot, which predates four loads. */
   @Test
   void oldCatalogOfAnEarlierReleaseDeletesNothing() throws Exception {

@@ -62,13 +62,16 @@ final class CatalogStateMachine extends BaseStateMachine {
 
   /**
    * Has a snapshot of the image replace the earlier snapshots and closed log segments, after the
-   * next entry. A restart would discard the image, which may be the only complete copy.
+   * next entry. A restart would discard the image, which may be the only complete copy. Returns
+   * false if that was already requested.
    */
-  void requestRewrite(String damagedPart) {
-    if (!needsRewrite) {
-      LOG.error("{} of the catalog in {} is unreadable; replacing it", damagedPart, disk.getRoot());
+  boolean requestRewrite(String damagedPart) {
+    if (needsRewrite) {
+      return false;
     }
+    LOG.error("{} of the catalog in {} is unreadable; replacing it", damagedPart, disk.getRoot());
     needsRewrite = true;
+    return true;
   }
 
   /** Must precede every acknowledgment of an entry, a term or a vote. */

@@ -32,6 +32,8 @@ final class MemberSupervisor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
   private static final String CORRUPT_DIRECTORY_NAME = RaftMember.DIRECTORY_NAME + ".corrupt";
   private static final String PROBE_FILE_NAME = RaftMember.DIRECTORY_NAME + ".probe";
+  private static final String RESTORE_HINT =
+      "; to restore a backup, first empty the data directories of all nodes";
   private static final int PROBE_BYTES = 1 << 20;
 
   /** Why the files do not open, and what {@link RestartGuard#hasPeerWithCatalog} needs of them. */
@@ -69,7 +71,8 @@ final class MemberSupervisor implements AutoCloseable {
     Corruption current = corruption;
     if (current != null) {
       return "its catalog is corrupt, and it has found no coordinator with a complete copy: "
-          + current.message;
+          + current.message
+          + RESTORE_HINT;
     }
     if (findMember().filter(RaftMember::hasFailed).isPresent()) {
       return "it cannot write its catalog log; check its disk";
@@ -132,7 +135,13 @@ final class MemberSupervisor implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       if (memberIds.size() == 1 || !isCorruption(e)) {
         throw new TrivetException(
-            SqlState.IO_ERROR, "cannot open the catalog in " + disk.getRoot() + ": " + e, e);
+            SqlState.IO_ERROR,
+            "cannot open the catalog in "
+                + disk.getRoot()
+                + ": "
+                + e
+                + (isCorruption(e) ? RESTORE_HINT : ""),
+            e);
       }
       LOG.error(
           "the catalog in {} is corrupt; waiting for a coordinator that has a complete copy",

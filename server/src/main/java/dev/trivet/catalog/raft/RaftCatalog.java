@@ -14,6 +14,7 @@ import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
+import dev.trivet.storage.CatalogHistory;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -36,9 +37,12 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
   private record Attempt(String leaderId, QuorumDeadline deadline) {}
 
-  /** Exceeds every version, and leaves room to add one. */
-  private final long idOffset = new SecureRandom().nextLong(1L << 48, Long.MAX_VALUE - (1L << 48));
+  /** Leaves room to add a version. */
+  private final long idOffset =
+      new SecureRandom()
+          .nextLong(CatalogHistory.MIN_ID_OFFSET, Long.MAX_VALUE - CatalogHistory.MIN_ID_OFFSET);
 
+  private final long startOffset = CatalogHistory.toStartOffset(idOffset);
   private final Transport transport;
   private final Clock clock;
   private final List<String> memberIds;
@@ -78,7 +82,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   @Override
   public long commitChanges(List<? extends Change> changes) {
     Futures.checkInterrupted();
-    SubmitEntry request = new SubmitEntry(encodeEntry(changes));
+    SubmitEntry request = new SubmitEntry(encodeEntry(idOffset, changes));
     AtomicBoolean mayBeAppended = new AtomicBoolean();
     CatalogEntry.Outcome outcome;
     try {
@@ -150,11 +154,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     return supervisor.findMember().map(RaftMember::getStateMachine);
   }
 
-  private byte[] encodeEntry(List<? extends Change> changes) {
+  private byte[] encodeEntry(long offset, List<? extends Change> changes) {
     byte[] entry =
         StoredFormat.encode(
             new CatalogEntry(
-                UUID.randomUUID(), idOffset, getLocalState().version(), List.copyOf(changes)));
+                UUID.randomUUID(), offset, getLocalState().version(), List.copyOf(changes)));
     if (entry.length > RaftSettings.MAX_ENTRY_BYTES) {
       throw new TrivetException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -175,7 +179,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
       return state;
     }
     if (!hasOwnEntry(state)) {
-      var _ = callLeader(attempt, new SubmitEntry(encodeEntry(List.of())));
+      var _ = callLeader(attempt, new SubmitEntry(encodeEntry(startOffset, List.of())));
       state = awaitLeaderVersion(attempt, incarnations);
     }
     if (!hasOwnEntry(state)) {
@@ -188,7 +192,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   }
 
   private boolean hasOwnEntry(CatalogState state) {
-    return state.history().lastVersions().containsKey(idOffset);
+    return state.history().lastVersions().containsKey(startOffset);
   }
 
   /** Adds the confirming quorum to {@code incarnations}. */

@@ -249,7 +249,7 @@ final class RaftMember implements AutoCloseable {
       try {
         var _ = log.get(index);
       } catch (RaftLogIOException _) {
-        stateMachine.requestRewrite("log entry " + index);
+        var _ = stateMachine.requestRewrite("log entry " + index);
         return;
       }
     }

@@ -160,8 +160,9 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
     boolean isPeerFailure =
         error.getCause() instanceof TrivetException cause
             && cause.getSqlState() != SqlState.DATA_CORRUPTED;
-    if (!isPeerFailure && stateMachine.getStateMachineStorage().isLatestCorrupt()) {
-      stateMachine.requestRewrite("the latest snapshot");
+    if (!isPeerFailure
+        && stateMachine.getStateMachineStorage().isLatestCorrupt()
+        && stateMachine.requestRewrite("the latest snapshot")) {
       followers.startNewTerm(peerId.toString());
     }
     LockSupport.parkNanos(RETRY_DELAY.toNanos());

@@ -4,17 +4,23 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
+import dev.trivet.catalog.Table;
+import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.CatalogHistory;
+import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StorageMessages.ReleaseForeignFiles;
+import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -22,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the workers that know of entries which this catalog lacks. Another catalog may need any of
- * their files, including those of loads that this one has aborted, merged or dropped, so nothing is
+ * Finds the workers whose files belong to another catalog, newer or older. It may need any of those
+ * files, including those of loads that this one has aborted, merged or dropped, so nothing is
  * deleted there until an operator releases them.
  */
 public record ForeignFiles(Catalog catalog, Membership membership, Transport transport) {
@@ -32,14 +38,21 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
 
   /**
    * Deletes the foreign loads of the workers that are up, and returns once the leader has noticed.
+   *
+   * @param lostTableNames the tables that may lack sections
    */
-  public void releaseFiles() {
+  public void releaseFiles(List<String> lostTableNames) {
     membership.awaitStableView();
+    CatalogState earlier = readState();
     ClusterInventory inventory =
         ClusterInventory.fetch(transport, membership, membership.getUpWorkers());
     CatalogState state = readState();
     Map<String, ReleaseForeignFiles> requests = new TreeMap<>();
-    for (String nodeId : inventory.findForeignNodes(state.history())) {
+    Set<String> nodeIds = findWorkers(inventory, state);
+    if (!nodeIds.isEmpty()) {
+      checkTablesAreStored(earlier, state, inventory, lostTableNames);
+    }
+    for (String nodeId : nodeIds) {
       List<Long> loadIds = inventory.findForeignLoads(nodeId, state.history());
       LOG.warn("releasing the foreign files of worker {}: loads {}", nodeId, loadIds);
       requests.put(nodeId, new ReleaseForeignFiles(loadIds, state.history()));
@@ -63,12 +76,11 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
   CatalogState recordWorkers(ClusterInventory inventory) {
     // This snapshot follows the inventory, so it has every entry of this history that a worker has.
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
-      CatalogHistory history = snapshot.getState().history();
       List<String> recordedIds = snapshot.getState().foreignNodeIds();
       Set<String> nodeIds = new TreeSet<>(recordedIds);
       nodeIds.removeAll(inventory.getNodeIds());
       nodeIds.removeIf(nodeId -> !snapshot.getPlacement().isMember(nodeId));
-      nodeIds.addAll(inventory.findForeignNodes(history));
+      nodeIds.addAll(findWorkers(inventory, snapshot.getState()));
       if (List.copyOf(nodeIds).equals(recordedIds)) {
         return snapshot.getState();
       }
@@ -78,6 +90,78 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
       catalog.commitChanges(List.of(new Change.SetForeignNodes(List.copyOf(nodeIds))));
     }
     return readState();
+  }
+
+  /** Returns the workers with foreign files. {@code state} must follow {@code inventory}. */
+  Set<String> findWorkers(ClusterInventory inventory, CatalogState state) {
+    Set<String> nodeIds = new TreeSet<>(inventory.findForeignNodes(state.history()));
+    nodeIds.addAll(findRestoredWorkers(inventory, state));
+    return nodeIds;
+  }
+
+  /**
+   * If no worker knows of an earlier coordinator process that has committed changes, the workers
+   * have been restored without this catalog. Returns those on which it would delete loads, unless
+   * they are so few that one old disk explains them.
+   */
+  private List<String> findRestoredWorkers(ClusterInventory inventory, CatalogState state) {
+    CatalogHistory workerHistory =
+        inventory.replies().values().stream()
+            .map(Inventory::history)
+            .distinct()
+            .reduce(CatalogHistory.EMPTY, CatalogHistory::merge);
+    long startVersion =
+        state
+            .history()
+            .lastVersions()
+            .getOrDefault(CatalogHistory.toStartOffset(catalog.getIdOffset()), 0L);
+    if (!state.history().hasWriterUnknownTo(workerHistory, startVersion)) {
+      return List.of();
+    }
+    Set<Long> usedIds = new HashSet<>(state.getStoredLoads().keySet());
+    usedIds.addAll(state.runningLoads().keySet());
+    List<String> nodeIds =
+        inventory.loadsByNode().entrySet().stream()
+            .filter(loads -> !usedIds.containsAll(loads.getValue().keySet()))
+            .map(Map.Entry::getKey)
+            .toList();
+    return nodeIds.size() < Objects.requireNonNull(state.placement()).getReplicaCount()
+        ? List.of()
+        : nodeIds;
+  }
+
+  /** The other catalog may have merged or rewritten the missing sections into its own loads. */
+  private static void checkTablesAreStored(
+      CatalogState earlier,
+      CatalogState state,
+      ClusterInventory inventory,
+      List<String> lostTableNames) {
+    Set<Long> listedIds = earlier.getStoredLoads().keySet();
+    List<String> names =
+        state.tables().values().stream()
+            .filter(
+                table ->
+                    table
+                        .streamStoredLoads()
+                        .anyMatch(
+                            load ->
+                                listedIds.contains(load.loadId()) && lacksSection(load, inventory)))
+            .map(Table::name)
+            .filter(name -> !lostTableNames.contains(name))
+            .sorted()
+            .toList();
+    if (!names.isEmpty()) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          ("tables %s lack rows on the running workers, and the foreign files may be their only copy:"
+                  + " start all workers and restore the matching data directories, or pass these table"
+                  + " names as arguments to give up those rows")
+              .formatted(names));
+    }
+  }
+
+  private static boolean lacksSection(StoredLoad load, ClusterInventory inventory) {
+    return !load.buckets().stream().allMatch(inventory.getHolders(load.loadId())::containsKey);
   }
 
   private CatalogState readState() {

@@ -123,21 +123,24 @@ public final class RollbackGuard implements AutoCloseable {
     ClusterInventory inventory = ClusterInventory.fetch(transport, membership, workers);
     // This snapshot follows the inventory, so it has every entry of this history that a worker has.
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
-      List<String> newerIds = inventory.findForeignNodes(snapshot.getState().history());
-      if (newerIds.size() >= snapshot.getPlacement().getReplicaCount()) {
+      Set<String> foreignIds =
+          new ForeignFiles(catalog, membership, transport)
+              .findWorkers(inventory, snapshot.getState());
+      if (foreignIds.size() >= snapshot.getPlacement().getReplicaCount()) {
         throw new TrivetException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, CatalogState.describeForeignNodes(newerIds));
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            CatalogState.describeForeignNodes(foreignIds));
       }
-      checkUncomparedWorkers(snapshot.getPlacement(), inventory.replies().keySet(), newerIds);
+      checkUncomparedWorkers(snapshot.getPlacement(), inventory.replies().keySet(), foreignIds);
     }
   }
 
   private static void checkUncomparedWorkers(
-      Placement placement, Collection<String> comparedIds, List<String> newerIds) {
+      Placement placement, Collection<String> comparedIds, Collection<String> foreignIds) {
     Set<String> nodeIds = new TreeSet<>(placement.getNodeIds());
     comparedIds.forEach(nodeIds::remove);
     placement.replacedNodeIds().forEach(nodeIds::remove);
-    nodeIds.addAll(newerIds);
+    nodeIds.addAll(foreignIds);
     if (nodeIds.size() >= placement.getReplicaCount()) {
       throw new TrivetException(
           SqlState.CANNOT_CONNECT_NOW,

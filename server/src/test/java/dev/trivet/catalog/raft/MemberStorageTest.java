@@ -70,13 +70,29 @@ class MemberStorageTest extends RaftGroupFixture {
     stopAllMembers();
     replaceText(findSegment(FIRST, "torn"), "torn", "\0\0\0\0");
 
-    assertThatThrownBy(() -> startMember(FIRST)).hasMessageContaining("committed version 2");
+    assertThatThrownBy(() -> startMember(FIRST))
+        .hasMessageContaining("expected the committed version");
     stopAllMembers();
     Files.write(historyFile, earlierHistory);
     startGroup("kept");
     createView(FIRST, "later");
     stopAllMembers();
     startGroup("kept,later");
+  }
+
+  @Test
+  void backupOverNewerFilesIsRefusedWithItsRemedy() throws IOException {
+    memberIds = List.of(FIRST);
+    startGroup("");
+    createView(FIRST, "kept");
+    stopAllMembers();
+    Path segment = findSegment(FIRST, "kept");
+    byte[] backup = Files.readAllBytes(segment);
+    startGroup("kept");
+    stopAllMembers();
+    Files.write(segment, backup);
+
+    assertThatThrownBy(() -> startMember(FIRST)).hasMessageContaining("empty the data directories");
   }
 
   /** The peers report empty logs, so only the voter's files know of its vote. */
