@@ -3,6 +3,7 @@ package dev.trivet.io;
 import dev.trivet.columnar.TrivetException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -33,6 +34,10 @@ final class DeliveryProber {
   private final ScheduledExecutorService eventLoop;
   private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
   private final CongestionTimeout timeout = new CongestionTimeout(PROBE_TIMEOUT_TICKS);
+
+  /** The nodes whose last session failed its probes. Used only on the event loop. */
+  private final Set<String> silentNodeIds = new HashSet<>();
+
   private volatile Duration interval = Duration.ofSeconds(1);
 
   DeliveryProber(Network network, Collection<Peer> peers, ScheduledExecutorService eventLoop) {
@@ -64,6 +69,16 @@ final class DeliveryProber {
     var _ = eventLoop.schedule(this::probePeers, interval.toNanos(), TimeUnit.NANOSECONDS);
   }
 
+  /** A path that was silent may still accept connections, as a proxy does. */
+  private void checkRedial(Peer peer) {
+    if (peer.isConnected()) {
+      silentNodeIds.remove(peer.getNodeId());
+    } else if (silentNodeIds.contains(peer.getNodeId())
+        && peer.getDeliveries().countHandshakeTick() >= timeout.getTicks()) {
+      network.failPeer(peer, "it is still silent on a new connection");
+    }
+  }
+
   private void probePeers() {
     scheduleTick();
     timeout.advanceTick();
@@ -75,7 +90,11 @@ final class DeliveryProber {
       if (peer.isConnected() && deliveries.advanceTick(peer.hasPendingCalls(), watchedSinceNanos)) {
         network.writeFrame(peer, new Frame(Frame.Type.PROBE, 0));
       }
+      checkRedial(peer);
       if (deliveries.hasFailed(timeout.getTicks())) {
+        if (peer.getTokenScope() == null) {
+          silentNodeIds.add(peer.getNodeId());
+        }
         network.failPeer(peer, "it does not receive what this node sends");
       }
     }

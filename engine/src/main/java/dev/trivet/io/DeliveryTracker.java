@@ -27,6 +27,7 @@ final class DeliveryTracker {
   private long markedCounts;
 
   private int unconfirmedTicks;
+  private int handshakeTicks;
   private int silentTicks;
   private int unansweredTicks;
   private int shortReplyCount;
@@ -91,6 +92,11 @@ final class DeliveryTracker {
     awaitingReply =
         silentTicks >= PROBE_DELAY_TICKS || (isAwaited && unconfirmedTicks >= PROBE_DELAY_TICKS);
     return awaitingReply;
+  }
+
+  /** Returns the ticks so far in which the session had no connection. */
+  synchronized int countHandshakeTick() {
+    return ++handshakeTicks;
   }
 
   synchronized boolean hasFailed(long timeoutTicks) {
