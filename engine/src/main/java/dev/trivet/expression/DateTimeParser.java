@@ -62,7 +62,7 @@ final class DateTimeParser {
   private DateTimeParser() {}
 
   static long parse(DataType type, String text, ZoneId sessionZone) {
-    String input = normalizeLayout(text.strip().toLowerCase(Locale.ROOT));
+    String input = normalizeLayout(SqlWhitespace.stripText(text).toLowerCase(Locale.ROOT));
     if (input.equals("epoch")) {
       return 0;
     }
@@ -100,7 +100,7 @@ final class DateTimeParser {
   }
 
   private static TrivetException createLayoutError(DataType type, String text) {
-    return LONE_FIELD_OUT_OF_RANGE.matcher(text.strip()).matches()
+    return LONE_FIELD_OUT_OF_RANGE.matcher(SqlWhitespace.stripText(text)).matches()
         ? createFieldOverflow(text)
         : Errors.createInvalidText(type, text);
   }

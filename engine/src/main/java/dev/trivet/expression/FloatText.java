@@ -23,7 +23,7 @@ final class FloatText {
   }
 
   static double parse(DataType type, String text) {
-    String trimmed = text.strip().toLowerCase(Locale.ROOT);
+    String trimmed = SqlWhitespace.stripText(text).toLowerCase(Locale.ROOT);
     return switch (trimmed) {
       case "nan" -> Double.NaN;
       case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;

@@ -95,7 +95,7 @@ final class IntervalText {
   }
 
   private Interval parseFields() {
-    String input = text.strip().toLowerCase(Locale.ROOT);
+    String input = SqlWhitespace.stripText(text).toLowerCase(Locale.ROOT);
     Matcher iso = ISO.matcher(input);
     if (iso.matches()) {
       for (int index = 0; index < ISO_FIELDS.size(); index++) {
@@ -103,7 +103,9 @@ final class IntervalText {
       }
       return total;
     }
-    input = LONE_POINT.matcher(PUNCTUATION.matcher(input).replaceAll(" ")).replaceAll("0").strip();
+    input =
+        SqlWhitespace.stripText(
+            LONE_POINT.matcher(PUNCTUATION.matcher(input).replaceAll(" ")).replaceAll("0"));
     boolean isNegated = input.endsWith(" ago");
     int end = input.replaceFirst("(?<! ) ++ago$", "").length();
     int offset = 0;

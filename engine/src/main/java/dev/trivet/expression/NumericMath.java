@@ -91,7 +91,7 @@ public final class NumericMath {
 
   /** Parses PostgreSQL's numeric syntax. The result's scale is not negative. */
   static BigDecimal parse(String text) {
-    String trimmed = text.strip();
+    String trimmed = SqlWhitespace.stripText(text);
     if (NON_FINITE.matcher(trimmed).matches()) {
       throw Errors.createUnsupported("the numeric value \"" + trimmed + "\"");
     }

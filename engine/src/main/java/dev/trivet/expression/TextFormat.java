@@ -100,7 +100,7 @@ public record TextFormat(DataType type, ZoneId zone) {
   }
 
   private long parseBoolean(String text) {
-    return switch (text.strip().toLowerCase(Locale.ROOT)) {
+    return switch (SqlWhitespace.stripText(text).toLowerCase(Locale.ROOT)) {
       case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> 1;
       case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> 0;
       default -> throw Errors.createInvalidText(type, text);
@@ -108,7 +108,7 @@ public record TextFormat(DataType type, ZoneId zone) {
   }
 
   private long parseInteger(String text) {
-    String trimmed = text.strip();
+    String trimmed = SqlWhitespace.stripText(text);
     int firstDigit = trimmed.startsWith("-") || trimmed.startsWith("+") ? 1 : 0;
     int end = firstDigit;
     while (end < trimmed.length() && trimmed.charAt(end) >= '0' && trimmed.charAt(end) <= '9') {

@@ -31,7 +31,10 @@ final class StatementContext implements SessionContext, AutoCloseable {
   private @Nullable User user;
 
   StatementContext(SessionState session, Parameters parameters) {
-    this(session, parameters, session.memory().reserveBytes(0, "reading views and system tables"));
+    this(
+        session,
+        parameters,
+        session.memory().reserveBytes(0, "binding views, arrays and system tables"));
   }
 
   private StatementContext(

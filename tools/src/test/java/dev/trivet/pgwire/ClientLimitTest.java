@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.catalog.PasswordVerifier;
 import dev.trivet.cluster.InProcessCluster;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,5 +68,13 @@ class ClientLimitTest extends SqlClientTestBase {
     }
     assertThat(client.selectRows("SELECT query, error FROM system.queries"))
         .noneMatch(row -> row.contains("unlisted-secret"));
+  }
+
+  @Test
+  void refusesAnArrayWhoseElementsDoNotFit() throws SQLException {
+    try (PreparedStatement statement = client.connection().prepareStatement("SELECT 1 = ANY(?)")) {
+      statement.setString(1, "{" + "1,".repeat(4_000_000) + "1}");
+      SqlClient.assertFailure(statement::execute, "53200", "this session holds");
+    }
   }
 }

@@ -130,4 +130,35 @@ class PreparedStatementTest extends SqlClientTestBase {
   void namesUnsupportedSessionStatements(String sql) {
     client.assertError(sql, "0A000");
   }
+
+  @Test
+  void takesAParameterTypeFromTheFirstBoundOfBetween() throws SQLException {
+    client.execute(
+        "PREPARE ranged AS SELECT $2 BETWEEN TIMESTAMP '2024-01-05 10:00' AND DATE '2024-02-01' AND $1");
+    client.assertRows("EXECUTE ranged(true, '2024-01-05 12:00')", "t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO two_types (day, moment) VALUES ($1, $1)",
+        "INSERT INTO two_types (id, code) VALUES ($1, $1)",
+        "SELECT $1 IN (day, moment) FROM two_types"
+      })
+  void refusesAParameterWithTwoInferredTypes(String sql) throws SQLException {
+    client.execute("BEGIN; CREATE TABLE two_types (id int, code text, day date, moment timestamp)");
+    client.assertError("PREPARE ambiguous AS " + sql, "42P08");
+  }
+
+  @Test
+  void stripsOnlyUnescapedAsciiWhitespaceFromAnElement() {
+    client.assertRows(
+        "SELECT '<' || x || '>' FROM unnest('{ a\u3000 ,\u2003b, c\\,d\\  ,\\NULL, null}'::text[]) x",
+        "<a\u3000>",
+        "<\u2003b>",
+        "<c,d >",
+        "<NULL>",
+        "null");
+    client.assertError("SELECT '1\u3000'::int", "22P02");
+  }
 }

@@ -1,7 +1,6 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.ConstantFolder;
 import dev.trivet.io.TimeSlice;
@@ -17,17 +16,9 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Lists the elements of a one-dimensional array. There is no array type, so they must be known. */
 final class ArrayBinder {
-  private static final Pattern ELEMENT =
-      Pattern.compile(
-          "\\G\\s*+(?:\"(?<quoted>(?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|(?<plain>[^\"{},\\\\]++))(?<end>[,}])",
-          Pattern.DOTALL);
-  private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
-
   /** An element's constant, its cast, its comparison or row, and their copies in the plan. */
   private static final long BYTES_PER_ELEMENT = 768;
 
@@ -131,7 +122,7 @@ final class ArrayBinder {
         DataType.UNKNOWN,
         text.bytesValue() == null
             ? List.of()
-            : parseLiteral(text.bytesValue().toString().strip(), position),
+            : parseLiteral(text.bytesValue().toString(), position),
         text.isNull());
   }
 
@@ -141,39 +132,16 @@ final class ArrayBinder {
 
   private List<Expression> parseLiteral(String text, int position) {
     List<Expression> elements = new ArrayList<>();
-    if (text.matches("\\{\\s*}")) {
-      return elements;
-    }
-    if (text.startsWith("{")) {
-      Matcher matcher = ELEMENT.matcher(text).region(1, text.length());
-      while (matcher.find()) {
-        TimeSlice.checkpoint();
-        if (elements.size() % RESERVED_ELEMENT_COUNT == RESERVED_ELEMENT_COUNT - 1) {
-          context.getSession().reserveWorkingBytes(RESERVED_ELEMENT_COUNT * BYTES_PER_ELEMENT);
-        }
-        elements.add(createElement(matcher));
-        if (matcher.group("end").equals("}")) {
-          if (matcher.end() == text.length()) {
-            return elements;
-          }
-          break;
-        }
-      }
-    }
-    throw new SqlException(
-        SqlState.INVALID_TEXT_REPRESENTATION,
-        "malformed array literal: \"%.1000s\"".formatted(text),
-        position);
-  }
-
-  private static Constant createElement(Matcher element) {
-    if (element.group("quoted") != null) {
-      return Constant.ofString(
-          DataType.UNKNOWN, ESCAPE.matcher(element.group("quoted")).replaceAll("$1"));
-    }
-    String text = element.group("plain").strip();
-    return text.equalsIgnoreCase("null")
-        ? Constant.ofNull(DataType.UNKNOWN)
-        : Constant.ofString(DataType.UNKNOWN, text);
+    new ArrayLiteralParser(text, position)
+        .parseElements(
+            element -> {
+              elements.add(element);
+              if (elements.size() % RESERVED_ELEMENT_COUNT == 0) {
+                context
+                    .getSession()
+                    .reserveWorkingBytes(RESERVED_ELEMENT_COUNT * BYTES_PER_ELEMENT);
+              }
+            });
+    return elements;
   }
 }

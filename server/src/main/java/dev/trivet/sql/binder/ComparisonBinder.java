@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Binds operators and predicates. A scalar operand is treated as a row of one field. */
@@ -173,7 +174,15 @@ final class ComparisonBinder {
   private Expression testRange(
       List<Expression> operand, List<Expression> low, List<Expression> high) {
     return new Expression.And(
-        List.of(compareRows(">=", operand, low), compareRows("<=", operand, high)));
+        List.of(compareBound(">=", operand, low), compareBound("<=", operand, high)));
+  }
+
+  /** As in PostgreSQL, a parameter takes its type from the first comparison of BETWEEN. */
+  private Expression compareBound(
+      String operator, List<Expression> operand, List<Expression> bound) {
+    UnaryOperator<Expression> typer = context.getParameters()::applyInferredType;
+    return compareRows(
+        operator, operand.stream().map(typer).toList(), bound.stream().map(typer).toList());
   }
 
   private Expression compareRows(String operator, List<Expression> left, List<Expression> right) {

@@ -93,11 +93,27 @@ final class ExpressionBinder {
     return locateErrors(syntax, () -> typing.castToBoolean(bind(syntax), construct));
   }
 
-  Expression bindForAssignment(SqlExpression syntax, Column target) {
-    return syntax instanceof SqlExpression.DefaultValue
-        ? Constant.ofNull(target.type())
-        : locateErrors(
-            syntax, () -> typing.castForAssignment(bind(syntax), target.type(), target.name()));
+  /**
+   * Binds all values of a row before it converts any, so that one target's type is not imposed on a
+   * parameter that another target also takes.
+   */
+  List<Expression> bindForAssignment(List<SqlExpression> row, List<Column> targets) {
+    List<Expression> values = new ArrayList<>(row.size());
+    for (SqlExpression syntax : row) {
+      values.add(
+          syntax instanceof SqlExpression.DefaultValue
+              ? Constant.ofNull(targets.get(values.size()).type())
+              : bind(syntax));
+    }
+    for (int index = 0; index < row.size(); index++) {
+      Expression value = values.get(index);
+      Column target = targets.get(index);
+      values.set(
+          index,
+          locateErrors(
+              row.get(index), () -> typing.castForAssignment(value, target.type(), target.name())));
+    }
+    return values;
   }
 
   /** Binds an operand that the caller will use more than once, but that has only one value. */

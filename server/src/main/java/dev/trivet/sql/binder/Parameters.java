@@ -2,6 +2,7 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -20,6 +21,7 @@ public final class Parameters {
   private final List<DataType> types;
   private final @Nullable List<Constant> values;
   private final Map<Integer, DataType> elementTypes;
+  private boolean hasUntypedUse;
 
   private Parameters(
       List<DataType> types, @Nullable List<Constant> values, Map<Integer, DataType> elementTypes) {
@@ -74,7 +76,8 @@ public final class Parameters {
    * without a value is a column whose identifier is minus its number.
    */
   Expression inferTypes(Expression expression) {
-    if (values != null || !types.contains(DataType.UNKNOWN)) {
+    if (!hasUntypedUse
+        || Expressions.findColumns(expression).stream().noneMatch(Parameters::isUntypedParameter)) {
       return expression;
     }
     return replaceCasts(expression);
@@ -82,14 +85,36 @@ public final class Parameters {
 
   private Expression replaceCasts(Expression expression) {
     if (expression instanceof Expression.Cast(Column column, DataType type)
-        && column.id() < 0
-        && Typing.isUntyped(column)) {
-      boolean isDecimal = type.kind() == DataType.Kind.DECIMAL;
-      types.set(-column.id() - 1, isDecimal ? DataType.NUMERIC : DataType.of(type.kind()));
+        && isUntypedParameter(column)) {
+      assignType(-column.id(), type.withoutModifiers());
       Expression typed = bindParameter(-column.id(), 0);
       return typed.type().equals(type) ? typed : new Expression.Cast(typed, type);
     }
     return Expressions.mapChildren(expression, this::replaceCasts);
+  }
+
+  /** Throws if two uses that were bound without a type would read the value differently. */
+  private void assignType(int number, DataType type) {
+    DataType previous = types.get(number - 1);
+    if (previous.equals(DataType.UNKNOWN)) {
+      types.set(number - 1, type);
+    } else if (!previous.equals(type) && !(type.isCanonical() && previous.isKeyCompatible(type))) {
+      throw new TrivetException(
+          SqlState.AMBIGUOUS_PARAMETER,
+          "inconsistent types deduced for parameter $%d: %s versus %s"
+              .formatted(number, previous, type));
+    }
+  }
+
+  /** Returns {@code operand} as a new binding would: a parameter may have got its type since. */
+  Expression applyInferredType(Expression operand) {
+    return operand instanceof Column column && isUntypedParameter(column)
+        ? bindParameter(-column.id(), 0)
+        : operand;
+  }
+
+  private static boolean isUntypedParameter(Column column) {
+    return column.id() < 0 && Typing.isUntyped(column);
   }
 
   /** Replaces the parameters without a value, in an expression that must be a constant. */
@@ -107,6 +132,7 @@ public final class Parameters {
       while (types.size() < number) {
         types.add(DataType.UNKNOWN);
       }
+      hasUntypedUse |= types.get(number - 1).equals(DataType.UNKNOWN);
       return new Column(-number, "$" + number, types.get(number - 1));
     }
     if (number > values.size()) {

@@ -15,7 +15,8 @@ import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.Plans;
 import dev.trivet.storage.HiddenColumn;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -108,7 +109,7 @@ record RowChangeBinder(BindContext context, Table table) {
   private List<Expression> bindValues(
       List<Statement.Assignment> assignments, Relation target, Scope scope) {
     List<Expression> values = new ArrayList<>(target.columns());
-    Set<Integer> assignedIndexes = new HashSet<>();
+    Set<Integer> assignedIndexes = new LinkedHashSet<>();
     for (Statement.Assignment assignment : assignments) {
       int index =
           TableDefinitions.findColumnIndexes(table, List.of(assignment.columnName())).getFirst();
@@ -118,11 +119,14 @@ record RowChangeBinder(BindContext context, Table table) {
             "multiple assignments to same column \"" + assignment.columnName() + "\"",
             assignment.value().position());
       }
-      values.set(
-          index,
-          new ExpressionBinder(context, scope, "UPDATE")
-              .bindForAssignment(assignment.value(), target.columns().get(index)));
     }
+    Iterator<Expression> assignedValues =
+        new ExpressionBinder(context, scope, "UPDATE")
+            .bindForAssignment(
+                assignments.stream().map(Statement.Assignment::value).toList(),
+                assignedIndexes.stream().map(target.columns()::get).toList())
+            .iterator();
+    assignedIndexes.forEach(index -> values.set(index, assignedValues.next()));
     return values;
   }
 

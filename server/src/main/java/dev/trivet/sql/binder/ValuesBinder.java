@@ -42,10 +42,7 @@ final class ValuesBinder {
   Relation bindForAssignment(QueryBody.ValueRows values, List<Column> targets) {
     List<List<Expression>> rows = new ArrayList<>(values.rows().size());
     for (List<SqlExpression> row : values.rows()) {
-      rows.add(
-          IntStream.range(0, row.size())
-              .mapToObj(index -> expressions.bindForAssignment(row.get(index), targets.get(index)))
-              .toList());
+      rows.add(expressions.bindForAssignment(row, targets));
     }
     return createRelation(targets, rows);
   }
