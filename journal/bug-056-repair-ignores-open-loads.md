@@ -12,7 +12,7 @@ uncommitted loads, with their replica maps (`PinnedLoads`). The leader restores 
 worker that lacks one is `catching_up`. The poll now precedes the inventory, or a load that was sealed in between would
 seem to be missing.
 
-**Limit.** A snapshot's map is fixed, so its copies on a worker that stays away get no substitute. An open transaction
+**Limit.** A load that only a snapshot still has gets no substitute for a worker that stays away. An open transaction
 gets substitutes at its commit.
 
 **Cost.** A larger reply to the poll. A frozen coordinator delays a round's copies by 2 s, where it delayed the next

@@ -8,7 +8,7 @@
 
 **Fix, in part.** Once a row change is registered, no merge of its table commits. If the table's rows and definition
 are then still those of the snapshot, the transaction takes over the table's current loads, which have the same rows
-(`CompactedSnapshots`). That costs one more read of the catalog for each such statement.
+(`FixedSnapshots`). That costs one more read of the catalog for each such statement.
 
 **Still open.** If another transaction has also added or deleted rows of the table, the current loads are not the
 snapshot's rows, and a change of a moved row gets 40001 as before. Two options were considered and not built. Deferring

@@ -51,9 +51,7 @@ final class LoadEdits {
             load.loadId() == move.loadId() && load.replicaMapId() == move.oldMapId()
                 ? load.withReplicaMapId(move.replicas().id())
                 : load;
-    return table
-        .withLoads(table.loads().stream().map(mover).toList(), table.statistics())
-        .withDeletionLoads(table.deletionLoads().stream().map(mover).toList());
+    return table.mapStoredLoads(mover);
   }
 
   /**

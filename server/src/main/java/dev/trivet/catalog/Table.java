@@ -1,5 +1,6 @@
 package dev.trivet.catalog;
 
+import java.util.function.UnaryOperator;
 import dev.trivet.storage.Deletions;
 import dev.trivet.storage.StoredLoad;
 import dev.trivet.storage.TableLayout;
@@ -77,7 +78,12 @@ public record Table(
         alterationCount);
   }
 
-  Table withRowsVersion(long version) {
+  /** Returns this table with {@code mapper}, which keeps ids and rows, applied to every load. */
+public Table mapStoredLoads(UnaryOperator<StoredLoad> mapper) {
+return withLoads(loads.stream().map(mapper).toList(), statistics).withDeletionLoads(deletionLoads.stream().map(mapper).toList());
+}
+
+Table withRowsVersion(long version) {
     return new Table(id, name, layout, loads, deletionLoads, statistics, version, alterationCount);
   }
 

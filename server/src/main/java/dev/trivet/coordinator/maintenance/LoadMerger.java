@@ -98,7 +98,8 @@ record LoadMerger(
             catalog.getLocalState(),
             () -> {
               try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
-                List<Table> emptyTables =
+                snapshot.checkNotBehind();
+List<Table> emptyTables =
                     snapshot.getTables().stream()
                         .filter(table -> table.id() != tableId)
                         .map(table -> Table.createEmpty(table.id(), table.name(), table.layout()))

@@ -86,7 +86,7 @@ public final class Maintenance implements AutoCloseable {
         .register(
             OpenRowChanges.ListRowChanges.class,
             _ -> new OpenRowChanges(transactions.getAddressedLoadIds()));
-    RetiringWorkers.registerHandler(node.getTransport(), catalog.getLeases(), transactions);
+    RetiringWorkers.registerHandler(node.getTransport(), catalog, transactions);
     for (CompactionTier tier : CompactionTier.values()) {
       Compactor compactor =
           new Compactor(

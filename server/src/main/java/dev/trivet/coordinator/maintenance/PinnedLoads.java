@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.maintenance;
 
+import java.util.stream.Collectors;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.SnapshotLeases;
@@ -49,7 +50,12 @@ record PinnedLoads(Set<PinnedLoad> loads, Map<Long, ReplicaMap> replicaMaps) {
     replicaMaps.putAll(other.replicaMaps);
   }
 
-  /** Returns the loads that {@code current} lacks, or has with another map. */
+  /** Returns the workers in the maps of all loads but {@code loadIds}. */
+Set<String> findHoldersOfOtherLoads(Set<Long> loadIds) {
+return loads.stream().filter(load -> !loadIds.contains(load.loadId)).map(PinnedLoad::replicaMapId).distinct().map(replicaMaps::get).flatMap(map -> map.nodeIds().stream()).collect(Collectors.toSet());
+}
+
+/** Returns the loads that {@code current} lacks, or has with another map. */
   List<PinnedLoad> findUnrecordedLoads(CatalogState current) {
     Map<Long, StoredLoad> liveLoads = current.getStoredLoads();
     return loads.stream()
@@ -94,9 +100,7 @@ record PinnedLoads(Set<PinnedLoad> loads, Map<Long, ReplicaMap> replicaMaps) {
   }
 
   private void addLoad(StoredLoad load, ReplicaMap map) {
-    if (load.rowCount() > 0) {
-      loads.add(new PinnedLoad(load.loadId(), load.buckets(), map.id(), load.storedBytes()));
-      replicaMaps.put(map.id(), map);
-    }
+    loads.add(new PinnedLoad(load.loadId(), load.buckets(), map.id(), load.storedBytes()));
+replicaMaps.put(map.id(), map);
   }
 }

@@ -1,5 +1,7 @@
 package dev.trivet.coordinator.maintenance;
 
+import java.util.stream.Stream;
+import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.SnapshotLeases;
 import dev.trivet.coordinator.transaction.LoadReplicas;
@@ -20,22 +22,18 @@ public record RetiringWorkers(Transport transport, List<String> coordinatorIds) 
   record FindUsedWorkers(List<String> nodeIds) implements Request<List<String>> {}
 
   static void registerHandler(
-      Transport transport, SnapshotLeases leases, Transactions transactions) {
-    transport.register(
-        FindUsedWorkers.class,
-        request -> {
-          // In this order, because a load is opened under a snapshot.
-          Collection<CatalogState> states = leases.listOpenStates();
-          List<LoadReplicas.OpenLoad> loads = transactions.listOpenLoads();
-          return request.nodeIds.stream()
-              .filter(
-                  nodeId ->
-                      states.stream().anyMatch(state -> state.usesWorker(nodeId))
-                          || loads.stream()
-                              .anyMatch(load -> load.replicaMap().nodeIds().contains(nodeId)))
-              .toList();
-        });
-  }
+      Transport transport, RaftCatalog catalog, Transactions transactions) {
+transport.register(FindUsedWorkers.class, request -> findLocalUses(request.nodeIds, catalog, transactions));
+}
+
+/** An idle snapshot follows the moves of live loads, so it needs only those that are gone. */
+private static List<String> findLocalUses(List<String> nodeIds, RaftCatalog catalog, Transactions transactions) {
+CatalogState current = catalog.getLocalState();
+// Before the open loads, because a statement opens them.
+List<CatalogState> states = Stream.concat(Stream.of(current), transactions.listStatementStates().stream()).toList();
+Set<String> holderIds = PinnedLoads.collectLocal(catalog.getLeases(), transactions, Long.MAX_VALUE).findHoldersOfOtherLoads(current.getStoredLoads().keySet());
+return nodeIds.stream().filter(nodeId -> holderIds.contains(nodeId) || states.stream().anyMatch(state -> state.usesWorker(nodeId))).toList();
+}
 
   /**
    * Returns those of {@code nodeIds} that are in use. While a coordinator does not answer, that

@@ -73,10 +73,7 @@ public final class Transaction implements AutoCloseable {
     if (repeatableRead && firstSnapshot == null) {
       firstSnapshot = catalog.openSnapshot();
     }
-    CatalogSnapshot base =
-        firstSnapshot == null
-            ? catalog.openSnapshot()
-            : firstSnapshot.withState(firstSnapshot.getState(), () -> {});
+CatalogSnapshot base = transactions.openStatementSnapshot(firstSnapshot);
     try {
       transactions.getMembership().awaitStableView();
       onCommittedState.accept(base.getState());
@@ -242,7 +239,7 @@ public final class Transaction implements AutoCloseable {
       firstSnapshot.close();
       firstSnapshot = null;
     } else if (firstSnapshot != null) {
-      firstSnapshot = CompactedSnapshots.followMerges(firstSnapshot, catalog, table.id());
+      firstSnapshot = FixedSnapshots.followMerges(firstSnapshot, catalog, table.id());
     }
     return change;
   }

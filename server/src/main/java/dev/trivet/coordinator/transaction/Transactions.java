@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.transaction;
 
+import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
@@ -45,7 +46,8 @@ public final class Transactions {
   private final Set<Long> activeLoadIds = ConcurrentHashMap.newKeySet();
   private final Map<Long, LoadReplicas> openLoads = new ConcurrentHashMap<>();
   private final Map<Long, Set<Long>> addressedLoadIds = new ConcurrentHashMap<>();
-  private final AtomicInteger registeringCount = new AtomicInteger();
+  private final Set<CatalogSnapshot> statementSnapshots = ConcurrentHashMap.newKeySet();
+private final AtomicInteger registeringCount = new AtomicInteger();
 
   public Transactions(
       Catalog catalog,
@@ -141,7 +143,23 @@ public final class Transactions {
     addressedLoadIds.put(deletionLoadId, Set.copyOf(loadIds));
   }
 
-  /** Returns the loads of this coordinator's open transactions. */
+  /** Returns the states that running statements read. */
+public List<CatalogState> listStatementStates() {
+return statementSnapshots.stream().map(CatalogSnapshot::getState).toList();
+}
+
+/** Returns a statement's snapshot: a new one, or the rows of {@code fixed} where they are now. */
+CatalogSnapshot openStatementSnapshot(@Nullable CatalogSnapshot fixed) {
+CatalogSnapshot snapshot = fixed == null ? catalog.openSnapshot()
+  : fixed.withState(FixedSnapshots.followMoves(fixed.getState(), catalog.getLocalState()), () -> {});
+statementSnapshots.add(snapshot);
+return snapshot.withState(snapshot.getState(), () -> {
+statementSnapshots.remove(snapshot);
+snapshot.close();
+});
+}
+
+/** Returns the loads of this coordinator's open transactions. */
   public List<LoadReplicas.OpenLoad> listOpenLoads() {
     return openLoads.values().stream().map(LoadReplicas::getOpenLoad).toList();
   }

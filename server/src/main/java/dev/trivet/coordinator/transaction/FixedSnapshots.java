@@ -1,0 +1,68 @@
+package dev.trivet.coordinator.transaction;
+
+import java.util.HashMap;
+import java.util.Map;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.catalog.CatalogState;
+import java.util.function.UnaryOperator;
+import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Table;
+import dev.trivet.storage.ReplicaMap;
+import java.util.List;
+
+/** Lets a fixed snapshot follow merges and moves, which change only where its rows are stored. */
+final class FixedSnapshots {
+  private FixedSnapshots() {}
+
+  /**
+   * Returns a snapshot that owns {@code fixed} and has the same rows, with the table in its current
+   * loads. If another transaction has changed the table, returns {@code fixed} itself.
+   */
+  static CatalogSnapshot followMerges(CatalogSnapshot fixed, Catalog catalog, long tableId) {
+    CatalogSnapshot latest = catalog.openSnapshot();
+    for (Table current : latest.getTables()) {
+      Table seen = fixed.getState().tables().get(current.name());
+      if (current.id() == tableId && seen != null && differsOnlyByMerges(seen, current)) {
+        List<ReplicaMap> maps = List.copyOf(latest.getState().replicaMaps().values());
+        return fixed.withState(
+            fixed.getState().replaceTables(List.of(current), maps),
+            () -> {
+              fixed.close();
+              latest.close();
+            });
+      }
+    }
+    latest.close();
+    return fixed;
+  }
+
+  /**
+ * Returns {@code fixed} with the placement of {@code current}, and its replicas of the loads that
+ * both have. The lease of {@code fixed} covers them: no copy of a load is deleted while a snapshot
+ * has another map of it.
+ */
+static CatalogState followMoves(CatalogState fixed, CatalogState current) {
+if (current.version() <= fixed.version()) {
+  return fixed;
+}
+Map<Long, StoredLoad> liveLoads = current.getStoredLoads();
+Map<Long, ReplicaMap> maps = new HashMap<>();
+UnaryOperator<StoredLoad> moveLoad = load -> {
+  StoredLoad live = liveLoads.get(load.loadId());
+  ReplicaMap map = live == null ? fixed.getReplicaMap(load) : current.getReplicaMap(live);
+  maps.put(map.id(), map);
+  return load.withReplicaMapId(map.id());
+};
+Map<String, Table> tables = new HashMap<>(fixed.tables());
+tables.replaceAll((_, table) -> table.mapStoredLoads(moveLoad));
+return new CatalogState(fixed.version(), fixed.history(), fixed.foreignNodeIds(), current.placement(), tables, fixed.views(), fixed.users(), maps, fixed.runningLoads(), fixed.loadHistory(), fixed.labels());
+}
+
+private static boolean differsOnlyByMerges(Table seen, Table current) {
+    return seen.id() == current.id()
+        && seen.rowsVersion() == current.rowsVersion()
+        && seen.alterationCount() == current.alterationCount()
+        && !current.getDeletions().keySet().containsAll(seen.getDeletions().keySet());
+  }
+}
