@@ -52,4 +52,5 @@ after the step does, and repair follows.
 | `FileRewriter` | Goes through `writeFile` | It copies only sections that the worker still has. A deletion waits for it. A suspect section keeps the old file. |
 | `StripedFileWriter.close` | Its own parts, after a failed write | The file id is new, and nothing has reported the file. |
 | `FileRecovery.deleteUnfinishedParts` | `.tmp` parts, at the start | A file is reported only after all its parts are renamed and synced. The directory is locked. |
+| `Disk.retryDeletions` | Files that one of these operations could not delete | They are in no inventory, and their names are never used again. A restart forgets the list. |
 | `StagingArea` | `staging/` at the start, and a load's staged rows after its seal | A seal checks its row counts, so missing rows fail it. |

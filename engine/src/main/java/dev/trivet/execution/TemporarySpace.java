@@ -102,7 +102,7 @@ public final class TemporarySpace {
   void deleteFile(@Nullable File file) {
     if (file != null) {
       runCleanup(file.contents()::close);
-      runCleanup(() -> file.disk().delete(file.contents().getName()));
+      file.disk().discardFile(file.contents().getName());
     }
   }
 

@@ -24,6 +24,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A data directory on its own device. Names are relative paths such as {@code loads/17.data}; the
@@ -32,6 +34,7 @@ import java.util.stream.Stream;
  * <p>A file survives power loss after {@link DiskFile#sync} and {@link #syncDirectory}.
  */
 public final class Disk {
+  private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
   private static final int SYNC_THREAD_COUNT = 2;
   private static final Duration STALL_POLL_INTERVAL = Duration.ofMillis(10);
   private static final String NO_SPACE_MESSAGE = "No space left on device";
@@ -52,6 +55,7 @@ public final class Disk {
   private final UnsyncedWrites unsyncedWrites = new UnsyncedWrites();
   private final Set<RunningOperation> runningOperations = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastOperationId = new AtomicLong();
+  private final Set<String> undeletedNames = ConcurrentHashMap.newKeySet();
   private volatile DiskFault fault = DiskFault.NONE;
 
   /** Opens or creates an unthrottled disk. */
@@ -140,6 +144,32 @@ public final class Disk {
   public void delete(String name) {
     runOperation("delete", name, () -> Files.deleteIfExists(resolve(name)));
     unsyncedWrites.onDelete(resolve(name));
+  }
+
+  /**
+   * Deletes a file whose name is never used again. After a failure, the next successful call or
+   * {@link #retryDeletions} does.
+   */
+  public void discardFile(String name) {
+    try {
+      delete(name);
+      retryDeletions();
+    } catch (TrivetException e) {
+      LOG.warn("{}; it will be retried", e.getMessage());
+      undeletedNames.add(name);
+    }
+  }
+
+  /** Repeats the deletions of {@link #discardFile} that have failed. */
+  public void retryDeletions() {
+    for (String name : List.copyOf(undeletedNames)) {
+      try {
+        delete(name);
+        undeletedNames.remove(name);
+      } catch (TrivetException e) {
+        LOG.debug("{}; it will be retried", e.getMessage());
+      }
+    }
   }
 
   /** Deletes a directory and its contents, if it exists. */

@@ -39,7 +39,7 @@ final class FileRecovery {
     for (Disk disk : disks) {
       for (String name : listNames(disk)) {
         if (name.endsWith(StripedFileWriter.TEMPORARY_SUFFIX)) {
-          DiskSet.runCleanup(() -> disk.delete(StripedFile.DIRECTORY + "/" + name));
+          disk.discardFile(StripedFile.DIRECTORY + "/" + name);
         }
       }
     }

@@ -125,6 +125,7 @@ final class Scrubber {
   private void pause(Duration duration) {
     for (Duration left = duration; left.isPositive(); left = left.minus(POLL_INTERVAL)) {
       clock.sleep(left.compareTo(POLL_INTERVAL) < 0 ? left : POLL_INTERVAL);
+      disks.forEach(Disk::retryDeletions);
       if (store.takeNewCorruption()) {
         probeFiles();
       }

@@ -183,11 +183,9 @@ final class StagedBucket {
 
   private void deleteFiles() {
     spillFiles.forEach(
-        (disk, file) ->
-            DiskSet.runCleanup(
-                () -> {
-                  file.close();
-                  disk.delete(file.getName());
-                }));
+        (disk, file) -> {
+          DiskSet.runCleanup(file::close);
+          disk.discardFile(file.getName());
+        });
   }
 }

@@ -59,7 +59,7 @@ record StripedFile(
   }
 
   void delete() {
-    parts.forEach((part, disk) -> DiskSet.runCleanup(() -> disk.delete(getPartName(part))));
+    parts.forEach((part, disk) -> disk.discardFile(getPartName(part)));
   }
 
   /** Queues the disk requests for {@code ranges}. */

@@ -113,8 +113,7 @@ final class StripedFileWriter implements AutoCloseable {
   public void close() {
     partFiles.values().forEach(partFile -> DiskSet.runCleanup(partFile::close));
     if (!isCommitted) {
-      file.parts()
-          .forEach((part, disk) -> DiskSet.runCleanup(() -> disk.delete(getTemporaryName(part))));
+      file.parts().forEach((part, disk) -> disk.discardFile(getTemporaryName(part)));
       file.delete();
     }
   }

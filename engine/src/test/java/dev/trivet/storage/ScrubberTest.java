@@ -3,6 +3,7 @@ package dev.trivet.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.io.Disk;
+import dev.trivet.io.DiskFault;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.ManualClock;
@@ -104,6 +105,25 @@ class ScrubberTest {
     Files.delete(files.getLast());
     scrubber.probeFiles();
     assertThat(store.listIntactSections()).isEmpty();
+  }
+
+  @Test
+  @Timeout(60)
+  void repeatsADeletionThatHasFailed() {
+    disks.forEach(disk -> disk.setFault(DiskFault.FAILED));
+    store.deleteSections(store.listLoads().getFirst().loadId(), _ -> true, true);
+    disks.forEach(disk -> disk.setFault(DiskFault.NONE));
+    assertThat(files).allMatch(Files::exists);
+
+    Thread thread = Thread.startVirtualThread(scrubber::runUntilInterrupted);
+    try {
+      while (files.stream().anyMatch(Files::exists)) {
+        Futures.checkInterrupted();
+        clock.advance(Duration.ofSeconds(1));
+      }
+    } finally {
+      thread.interrupt();
+    }
   }
 
   private void openStore() {

@@ -1,6 +1,5 @@
 package dev.trivet.catalog;
 
-import java.util.function.UnaryOperator;
 import dev.trivet.storage.Deletions;
 import dev.trivet.storage.StoredLoad;
 import dev.trivet.storage.TableLayout;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -79,11 +79,12 @@ public record Table(
   }
 
   /** Returns this table with {@code mapper}, which keeps ids and rows, applied to every load. */
-public Table mapStoredLoads(UnaryOperator<StoredLoad> mapper) {
-return withLoads(loads.stream().map(mapper).toList(), statistics).withDeletionLoads(deletionLoads.stream().map(mapper).toList());
-}
+  public Table mapStoredLoads(UnaryOperator<StoredLoad> mapper) {
+    return withLoads(loads.stream().map(mapper).toList(), statistics)
+        .withDeletionLoads(deletionLoads.stream().map(mapper).toList());
+  }
 
-Table withRowsVersion(long version) {
+  Table withRowsVersion(long version) {
     return new Table(id, name, layout, loads, deletionLoads, statistics, version, alterationCount);
   }
 

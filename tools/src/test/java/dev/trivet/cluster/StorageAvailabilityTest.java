@@ -16,9 +16,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One impaired worker stops no statement, and the error of several names its real cause. */
 class StorageAvailabilityTest extends LoadFixture {
   private static final String SUM_QUERY = "SELECT sum(id) FROM t";
-private static final String SPARE_QUERY = "SELECT node_id FROM system.nodes WHERE membership = 'spare'";
+  private static final String SPARE_QUERY =
+      "SELECT node_id FROM system.nodes WHERE membership = 'spare'";
 
-@Test
+  @Test
   void workerStartsWithoutADiskWhoseOwnerFileIsDamaged() throws IOException {
     startClusterWithTable(InProcessOptions.ofWorkers(2).withDiskCounts(2, 2));
     commitLoad(0);
@@ -80,12 +81,12 @@ private static final String SPARE_QUERY = "SELECT node_id FROM system.nodes WHER
   void retiredWorkersAreSpareOnlyAfterTheTransactionsThatUseThem(String sql) throws SQLException {
     startClusterWithTable(InProcessOptions.ofWorkers(4));
     commitLoad(0);
-    
+
     try (SqlClient client = new SqlClient(cluster.connect());
         SqlClient operator = new SqlClient(cluster.connect())) {
       client.execute(sql);
       operator.execute("UPDATE t SET id = 999 - id");
-operator.execute("CALL trivet.retire_workers('worker-2', 'worker-3')");
+      operator.execute("CALL trivet.retire_workers('worker-2', 'worker-3')");
       InProcessCluster.waitUntil(
           "the catalog does not use worker-2",
           () ->
@@ -104,20 +105,21 @@ operator.execute("CALL trivet.retire_workers('worker-2', 'worker-3')");
     }
   }
 
-@Test
-void repeatableReadOutlivesAllWorkersOfItsSnapshot() throws SQLException {
-startClusterWithTable(InProcessOptions.ofWorkers(2));
-commitLoad(0);
-List<String> oldIds = List.copyOf(cluster.getWorkerIds());
-ResizeClient operator = new ResizeClient(cluster.getUrl());
-try (SqlClient client = new SqlClient(cluster.connect())) {
-client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t");
-operator.addWorkers(List.of(cluster.addWorker(1), cluster.addWorker(1)));
-operator.retireWorkers(oldIds);
-InProcessCluster.waitUntil("the old workers are spare", operator::isBalanced);
-oldIds.forEach(cluster::killNode);
+  @Test
+  void repeatableReadOutlivesAllWorkersOfItsSnapshot() throws SQLException {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    List<String> oldIds = List.copyOf(cluster.getWorkerIds());
+    ResizeClient operator = new ResizeClient(cluster.getUrl());
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t");
+      operator.addWorkers(List.of(cluster.addWorker(1), cluster.addWorker(1)));
+      operator.retireWorkers(oldIds);
+      InProcessCluster.waitUntil("the old workers are spare", operator::isBalanced);
+      oldIds.forEach(cluster::killNode);
 
-client.execute("INSERT INTO t TABLE t; COMMIT");
-client.assertRows(SUM_QUERY, "999000");
-}}
+      client.execute("INSERT INTO t TABLE t; COMMIT");
+      client.assertRows(SUM_QUERY, "999000");
+    }
+  }
 }

@@ -99,7 +99,7 @@ record LoadMerger(
             () -> {
               try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
                 snapshot.checkNotBehind();
-List<Table> emptyTables =
+                List<Table> emptyTables =
                     snapshot.getTables().stream()
                         .filter(table -> table.id() != tableId)
                         .map(table -> Table.createEmpty(table.id(), table.name(), table.layout()))

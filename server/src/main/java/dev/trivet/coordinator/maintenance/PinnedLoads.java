@@ -1,6 +1,5 @@
 package dev.trivet.coordinator.maintenance;
 
-import java.util.stream.Collectors;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.SnapshotLeases;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The loads that open snapshots read and open transactions have sealed. Their replica maps are
@@ -51,11 +51,17 @@ record PinnedLoads(Set<PinnedLoad> loads, Map<Long, ReplicaMap> replicaMaps) {
   }
 
   /** Returns the workers in the maps of all loads but {@code loadIds}. */
-Set<String> findHoldersOfOtherLoads(Set<Long> loadIds) {
-return loads.stream().filter(load -> !loadIds.contains(load.loadId)).map(PinnedLoad::replicaMapId).distinct().map(replicaMaps::get).flatMap(map -> map.nodeIds().stream()).collect(Collectors.toSet());
-}
+  Set<String> findHoldersOfOtherLoads(Set<Long> loadIds) {
+    return loads.stream()
+        .filter(load -> !loadIds.contains(load.loadId))
+        .map(PinnedLoad::replicaMapId)
+        .distinct()
+        .map(replicaMaps::get)
+        .flatMap(map -> map.nodeIds().stream())
+        .collect(Collectors.toSet());
+  }
 
-/** Returns the loads that {@code current} lacks, or has with another map. */
+  /** Returns the loads that {@code current} lacks, or has with another map. */
   List<PinnedLoad> findUnrecordedLoads(CatalogState current) {
     Map<Long, StoredLoad> liveLoads = current.getStoredLoads();
     return loads.stream()
@@ -101,6 +107,6 @@ return loads.stream().filter(load -> !loadIds.contains(load.loadId)).map(PinnedL
 
   private void addLoad(StoredLoad load, ReplicaMap map) {
     loads.add(new PinnedLoad(load.loadId(), load.buckets(), map.id(), load.storedBytes()));
-replicaMaps.put(map.id(), map);
+    replicaMaps.put(map.id(), map);
   }
 }

@@ -1,15 +1,15 @@
 package dev.trivet.coordinator.transaction;
 
-import java.util.HashMap;
-import java.util.Map;
-import dev.trivet.storage.StoredLoad;
-import dev.trivet.catalog.CatalogState;
-import java.util.function.UnaryOperator;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Table;
 import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.StoredLoad;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** Lets a fixed snapshot follow merges and moves, which change only where its rows are stored. */
 final class FixedSnapshots {
@@ -38,28 +38,40 @@ final class FixedSnapshots {
   }
 
   /**
- * Returns {@code fixed} with the placement of {@code current}, and its replicas of the loads that
- * both have. The lease of {@code fixed} covers them: no copy of a load is deleted while a snapshot
- * has another map of it.
- */
-static CatalogState followMoves(CatalogState fixed, CatalogState current) {
-if (current.version() <= fixed.version()) {
-  return fixed;
-}
-Map<Long, StoredLoad> liveLoads = current.getStoredLoads();
-Map<Long, ReplicaMap> maps = new HashMap<>();
-UnaryOperator<StoredLoad> moveLoad = load -> {
-  StoredLoad live = liveLoads.get(load.loadId());
-  ReplicaMap map = live == null ? fixed.getReplicaMap(load) : current.getReplicaMap(live);
-  maps.put(map.id(), map);
-  return load.withReplicaMapId(map.id());
-};
-Map<String, Table> tables = new HashMap<>(fixed.tables());
-tables.replaceAll((_, table) -> table.mapStoredLoads(moveLoad));
-return new CatalogState(fixed.version(), fixed.history(), fixed.foreignNodeIds(), current.placement(), tables, fixed.views(), fixed.users(), maps, fixed.runningLoads(), fixed.loadHistory(), fixed.labels());
-}
+   * Returns {@code fixed} with the placement of {@code current}, and its replicas of the loads that
+   * both have. The lease of {@code fixed} covers them: no copy of a load is deleted while a
+   * snapshot has another map of it.
+   */
+  static CatalogState followMoves(CatalogState fixed, CatalogState current) {
+    if (current.version() <= fixed.version()) {
+      return fixed;
+    }
+    Map<Long, StoredLoad> liveLoads = current.getStoredLoads();
+    Map<Long, ReplicaMap> maps = new HashMap<>();
+    UnaryOperator<StoredLoad> moveLoad =
+        load -> {
+          StoredLoad live = liveLoads.get(load.loadId());
+          ReplicaMap map = live == null ? fixed.getReplicaMap(load) : current.getReplicaMap(live);
+          maps.put(map.id(), map);
+          return load.withReplicaMapId(map.id());
+        };
+    Map<String, Table> tables = new HashMap<>(fixed.tables());
+    tables.replaceAll((_, table) -> table.mapStoredLoads(moveLoad));
+    return new CatalogState(
+        fixed.version(),
+        fixed.history(),
+        fixed.foreignNodeIds(),
+        current.placement(),
+        tables,
+        fixed.views(),
+        fixed.users(),
+        maps,
+        fixed.runningLoads(),
+        fixed.loadHistory(),
+        fixed.labels());
+  }
 
-private static boolean differsOnlyByMerges(Table seen, Table current) {
+  private static boolean differsOnlyByMerges(Table seen, Table current) {
     return seen.id() == current.id()
         && seen.rowsVersion() == current.rowsVersion()
         && seen.alterationCount() == current.alterationCount()

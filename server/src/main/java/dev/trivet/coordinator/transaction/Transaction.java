@@ -73,7 +73,7 @@ public final class Transaction implements AutoCloseable {
     if (repeatableRead && firstSnapshot == null) {
       firstSnapshot = catalog.openSnapshot();
     }
-CatalogSnapshot base = transactions.openStatementSnapshot(firstSnapshot);
+    CatalogSnapshot base = transactions.openStatementSnapshot(firstSnapshot);
     try {
       transactions.getMembership().awaitStableView();
       onCommittedState.accept(base.getState());

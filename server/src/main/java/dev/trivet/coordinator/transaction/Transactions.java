@@ -1,7 +1,7 @@
 package dev.trivet.coordinator.transaction;
 
-import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
@@ -47,7 +47,7 @@ public final class Transactions {
   private final Map<Long, LoadReplicas> openLoads = new ConcurrentHashMap<>();
   private final Map<Long, Set<Long>> addressedLoadIds = new ConcurrentHashMap<>();
   private final Set<CatalogSnapshot> statementSnapshots = ConcurrentHashMap.newKeySet();
-private final AtomicInteger registeringCount = new AtomicInteger();
+  private final AtomicInteger registeringCount = new AtomicInteger();
 
   public Transactions(
       Catalog catalog,
@@ -144,22 +144,27 @@ private final AtomicInteger registeringCount = new AtomicInteger();
   }
 
   /** Returns the states that running statements read. */
-public List<CatalogState> listStatementStates() {
-return statementSnapshots.stream().map(CatalogSnapshot::getState).toList();
-}
+  public List<CatalogState> listStatementStates() {
+    return statementSnapshots.stream().map(CatalogSnapshot::getState).toList();
+  }
 
-/** Returns a statement's snapshot: a new one, or the rows of {@code fixed} where they are now. */
-CatalogSnapshot openStatementSnapshot(@Nullable CatalogSnapshot fixed) {
-CatalogSnapshot snapshot = fixed == null ? catalog.openSnapshot()
-  : fixed.withState(FixedSnapshots.followMoves(fixed.getState(), catalog.getLocalState()), () -> {});
-statementSnapshots.add(snapshot);
-return snapshot.withState(snapshot.getState(), () -> {
-statementSnapshots.remove(snapshot);
-snapshot.close();
-});
-}
+  /** Returns a statement's snapshot: a new one, or the rows of {@code fixed} where they are now. */
+  CatalogSnapshot openStatementSnapshot(@Nullable CatalogSnapshot fixed) {
+    CatalogSnapshot snapshot =
+        fixed == null
+            ? catalog.openSnapshot()
+            : fixed.withState(
+                FixedSnapshots.followMoves(fixed.getState(), catalog.getLocalState()), () -> {});
+    statementSnapshots.add(snapshot);
+    return snapshot.withState(
+        snapshot.getState(),
+        () -> {
+          statementSnapshots.remove(snapshot);
+          snapshot.close();
+        });
+  }
 
-/** Returns the loads of this coordinator's open transactions. */
+  /** Returns the loads of this coordinator's open transactions. */
   public List<LoadReplicas.OpenLoad> listOpenLoads() {
     return openLoads.values().stream().map(LoadReplicas::getOpenLoad).toList();
   }
