@@ -48,3 +48,11 @@ SELECT '###'::interval;
 --> ERROR 22007: invalid input syntax for type interval: "###"
 SELECT '1,5'::interval;
 --> ERROR 22007: invalid input syntax for type interval: "1,5"
+-- A literal beyond the scale of a numeric can still be a floating-point value.
+CREATE TABLE tiny_floats (p float8);
+INSERT INTO tiny_floats VALUES (1e-300), (-2.5e-310);
+SELECT p, p < 1e-305, 1e-300::float8 * 2, coalesce(p, 1e-290) FROM tiny_floats;
+--> -2.5e-310|t|2e-300|-2.5e-310
+--> 1e-300|f|2e-300|1e-300
+SELECT date '01/02/44 BC', date 'Jan 2 44 AD';
+--> 0044-01-02 BC|2044-01-02

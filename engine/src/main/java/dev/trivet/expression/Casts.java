@@ -84,6 +84,16 @@ public final class Casts {
     return convert(argument, BOOLEAN, ZoneOffset.UTC);
   }
 
+  /**
+   * Resolves a number literal. One beyond the scale of a NUMERIC stays a cast of its text, which
+   * fails unless {@link #convert} redirects it to a floating-point type.
+   */
+  public static Expression resolveNumber(String literal) {
+    return NumericMath.parse(literal).scale() > NumericMath.MAX_SCALE
+        ? new Cast(Constant.ofString(TEXT, literal), DataType.NUMERIC)
+        : Constants.parseNumber(literal);
+  }
+
   /** Returns whether PostgreSQL converts {@code source} to {@code target} in any context. */
   public static boolean isImplicit(DataType source, DataType target) {
     return source.kind() == Kind.UNKNOWN
@@ -120,6 +130,13 @@ public final class Casts {
     }
     if (argument instanceof Constant constant && constant.isNull()) {
       return Constant.ofNull(type);
+    }
+    if (type.isFloatingPoint()
+        && source.kind() == Kind.NUMERIC
+        && argument instanceof Cast(Constant text, DataType _)
+        && text.type().equals(TEXT)
+        && NumericMath.isNumber(String.valueOf(text.bytesValue()))) {
+      return convert(text, type, zone);
     }
     if (source.kind() == Kind.UNKNOWN && argument instanceof Constant literal && !type.isString()) {
       DataType parsedType =

@@ -116,8 +116,9 @@ final class DateTimeParser {
   private static LocalDate parseDate(Matcher fields, DataType type, String text) {
     String yearText = fields.group("year");
     int civilYear = Integer.parseInt(yearText);
-    civilYear = yearText.length() == 2 ? expandYear(civilYear) : civilYear;
-    int year = "bc".equals(fields.group("era")) ? 1 - civilYear : civilYear;
+    boolean isBeforeCommonEra = "bc".equals(fields.group("era"));
+    civilYear = yearText.length() == 2 && !isBeforeCommonEra ? expandYear(civilYear) : civilYear;
+    int year = isBeforeCommonEra ? 1 - civilYear : civilYear;
     int month = parseMonth(fields.group("month"), type, text);
     int day = Integer.parseInt(fields.group("day"));
     if (civilYear == 0 || !DateTimes.isValidDate(year, month, day)) {

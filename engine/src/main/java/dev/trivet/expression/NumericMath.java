@@ -106,6 +106,10 @@ public final class NumericMath {
     return value.scale() < 0 ? value.setScale(0) : value;
   }
 
+  static boolean isNumber(String text) {
+    return NUMBER.matcher(text).matches();
+  }
+
   static void checkMagnitude(long integerDigits) {
     if (integerDigits > MAX_INTEGER_DIGITS) {
       throw createFormatOverflow();

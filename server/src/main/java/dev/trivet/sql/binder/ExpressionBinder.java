@@ -4,8 +4,8 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.Casts;
 import dev.trivet.expression.ConstantFolder;
-import dev.trivet.expression.Constants;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -196,7 +196,7 @@ final class ExpressionBinder {
 
   private static Expression bindLiteral(SqlExpression.Literal literal) {
     return switch (literal.kind()) {
-      case NUMBER -> Constants.parseNumber(literal.text());
+      case NUMBER -> Casts.resolveNumber(literal.text());
       case STRING -> Constant.ofString(DataType.UNKNOWN, literal.text());
       case BOOLEAN -> literal.text().equals("true") ? Constant.TRUE : Constant.FALSE;
       case NULL -> Constant.ofNull(DataType.UNKNOWN);
