@@ -39,7 +39,7 @@ final class DiskMeter {
   private TransferSample sample = new TransferSample();
   private boolean isSampleCacheable;
   private double minSampleSeconds = MIN_SAMPLE_SECONDS;
-  private double calibratedSeekSeconds;
+  private DiskRates calibratedRates = DiskRates.UNMEASURED;
   private Usage usage = Usage.NONE;
   private volatile DiskRates rates = DiskRates.UNMEASURED;
 
@@ -71,7 +71,7 @@ final class DiskMeter {
     pageCacheSpeedup.reset(1);
     sample = new TransferSample();
     threadId = 0;
-    calibratedSeekSeconds = newRates.seekSeconds();
+    calibratedRates = newRates;
     rates = newRates;
   }
 
@@ -119,12 +119,16 @@ final class DiskMeter {
       minSampleSeconds = MIN_FETCHED_SAMPLE_SECONDS;
       return;
     } else {
+      DiskRates fitted = sample.fitRates(rates);
+      // The seeks of a disk that has slowed as a whole may follow its transfers.
+      double slowdown = calibratedRates.bytesPerSecond() / fitted.bytesPerSecond();
       double fittedSeekSeconds =
           Math.clamp(
-              sample.fitRates(rates).seekSeconds(),
-              calibratedSeekSeconds,
-              calibratedSeekSeconds * MAX_FETCHED_SEEK_FACTOR);
-      addRates(sample.deriveRates((double) fetchedBytes, fittedSeekSeconds, rates));
+              fitted.seekSeconds(),
+              calibratedRates.seekSeconds(),
+              calibratedRates.seekSeconds() * Math.max(MAX_FETCHED_SEEK_FACTOR, slowdown));
+      DiskRates fallback = slowdown > MAX_FETCHED_SEEK_FACTOR ? fitted : rates;
+      addRates(sample.deriveRates((double) fetchedBytes, fittedSeekSeconds, fallback));
     }
     startSample(isSampleCacheable);
   }

@@ -33,6 +33,14 @@ class DiskMeterTest {
   }
 
   @Test
+  void followsASlowdownOfRequestsThatAllSeek() {
+    meter.setRates(ROTATING);
+    DiskRates slow = new DiskRates(50e6, 0.032);
+    addTransfers(slow, 1, true);
+    assertRates(slow);
+  }
+
+  @Test
   void pageCacheHitsChangeTheSpeedupAndNotTheRates() {
     meter.setRates(ROTATING);
     addTransfers(new DiskRates(4e9, 0), Integer.MAX_VALUE, false);

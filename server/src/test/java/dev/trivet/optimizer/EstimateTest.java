@@ -43,6 +43,14 @@ class EstimateTest {
   }
 
   @Test
+  void joinsOnTheMergedKeyOfAFullJoinAsOnEitherKey() {
+    assertThat(
+            estimateRows(
+                "SELECT 1 FROM baskets FULL JOIN returns USING (basket_id) JOIN sales USING (basket_id)"))
+        .isBetween(200e6, 500e6);
+  }
+
+  @Test
   void seesInTheSampleThatOneGroupingColumnDeterminesAnother() {
     assertThat(estimateRows("SELECT DISTINCT week_id, fiscal_year FROM calendar"))
         .isBetween(150.0, 170.0);
