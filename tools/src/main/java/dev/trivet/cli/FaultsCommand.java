@@ -83,6 +83,12 @@ final class FaultsCommand implements Callable<Integer> {
           "Inject no fault, but saturate this host's cores and the output directory's disk. Needs 4 GB there.")
   boolean saturatesHost;
 
+  @Option(
+      names = "--overlap",
+      description =
+          "Strike another node during each fault, and add a client whose updates and deletions last.")
+  boolean overlapsFaults;
+
   @Option(names = "--base-port", paramLabel = "N", description = "The first port of --profile.")
   int basePort = LocalCluster.DEFAULT_BASE_PORT;
 
@@ -125,6 +131,8 @@ final class FaultsCommand implements Callable<Integer> {
     try (FaultTarget target = startTarget(directory.toAbsolutePath(), seed)) {
       if (saturatesHost) {
         run.runSaturated(target, directory, Duration.ofSeconds(seconds));
+      } else if (overlapsFaults) {
+        run.runOverlapping(target, kinds, faultCount);
       } else {
         run.runSchedule(target, kinds, faultCount);
       }

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * The concurrent clients of a run: one that loads and one that queries on each coordinator, one
@@ -42,6 +43,9 @@ final class Clients {
   private final String labelPrefix = UUID.randomUUID().toString();
   private final AtomicInteger lastLoadId = new AtomicInteger();
   private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
+
+  private final List<String> dropStatements =
+      new ArrayList<>(Stream.of(FaultTable.values()).map(FaultTable::formatDrop).toList());
 
   /** For each client, when its last finished request began. */
   private final AtomicLongArray progressNanos = new AtomicLongArray(CLIENT_COUNT);
@@ -75,6 +79,32 @@ final class Clients {
     }
   }
 
+  /** Starts a {@link LedgerClient} too. After {@link #stopClients} it reads its table once more. */
+  void startLedger() {
+    ClientSession session = openSession("ledger", 1);
+    Event.Call call =
+        session.runRequest(connection -> Jdbc.execute(connection, LedgerClient.CREATE));
+    if (call.error() != null) {
+      throw new TrivetException(SqlState.SYSTEM_ERROR, "cannot create fault_ledger: " + call);
+    }
+    dropStatements.add(LedgerClient.DROP);
+    tasks.add(CompletableFuture.runAsync(() -> runLedger(session), Thread::startVirtualThread));
+  }
+
+  private void runLedger(ClientSession session) {
+    try (session) {
+      LedgerClient client = new LedgerClient(session);
+      for (int rowId = 1; !isStopping; rowId++) {
+        client.attemptRow(rowId);
+        clock.sleep(RETRY_PAUSE);
+      }
+      session.close();
+      if (!client.attemptRead()) {
+        history.addEvent(new Event.Residue(Promise.DURABILITY, "the final ledger read failed"));
+      }
+    }
+  }
+
   /** Waits until each client has finished a request that begins after this call. */
   void awaitProgress() {
     long startNanos = history.getNanos();
@@ -103,9 +133,8 @@ final class Clients {
 
   void dropTables() {
     try (ClientSession session = openSession("final", 0)) {
-      for (FaultTable table : FaultTable.values()) {
-        Event.Call call =
-            session.runRequest(connection -> Jdbc.execute(connection, table.formatDrop()));
+      for (String drop : dropStatements) {
+        Event.Call call = session.runRequest(connection -> Jdbc.execute(connection, drop));
         if (call.error() != null) {
           history.addEvent(new Event.Residue(Promise.AVAILABILITY, "DROP TABLE failed: " + call));
         }

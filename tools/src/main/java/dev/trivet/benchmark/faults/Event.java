@@ -29,6 +29,14 @@ sealed interface Event {
   record RowChange(FaultTable table, int part, Call call, @Nullable Long commitNanos)
       implements Event, Write {}
 
+  /** One statement of the {@link LedgerClient}, which gives a row {@code version}. */
+  record LedgerWrite(
+      int rowId, int version, int timeoutMillis, Call call, @Nullable Long commitNanos)
+      implements Event, Write {}
+
+  /** All rows of the {@link LedgerClient}, each as {@code id:version}. */
+  record LedgerRead(Call call, List<String> rows) implements Event {}
+
   /** The data files of a foreign directory, just before the operator removes them. */
   record ForeignFiles(String nodeId, int fileCount, List<String> deletedFiles) implements Event {}
 

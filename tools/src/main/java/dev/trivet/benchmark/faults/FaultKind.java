@@ -1,6 +1,6 @@
 package dev.trivet.benchmark.faults;
 
-/** The faults of a schedule. Each is healed, and the cluster recovers, before the next begins. */
+/** The faults of a schedule. */
 public enum FaultKind {
   KILL_WORKER(Scope.WORKER),
   FREEZE_WORKER(Scope.WORKER),
@@ -71,6 +71,19 @@ public enum FaultKind {
 
   Scope getScope() {
     return scope;
+  }
+
+  /** Returns whether the fault strikes one node, and needs no other node in order to end. */
+  boolean canOverlap() {
+    return switch (this) {
+      case REPLACE_WORKER,
+          KILL_WORKER_DURING_MOVE,
+          KILL_COORDINATOR_DURING_MOVE,
+          WORKER_DISK_OF_OTHER_CLUSTER,
+          WORKER_DISK_OF_OTHER_HISTORY ->
+          false;
+      default -> !scope.isOutage();
+    };
   }
 
   /** Returns whether the clients of the coordinator that the fault strikes may get errors. */

@@ -4,8 +4,10 @@ import dev.trivet.io.Clock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +23,20 @@ public record FaultRun(long seed, Path historyFile) {
       throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
     List<FaultStep> steps = FaultStep.generateSchedule(target, kinds, faultCount, random);
-    runSteps(target, steps, random, () -> {});
+    runSteps(target, steps.stream().map(List::of).toList(), random, _ -> {});
+  }
+
+  /**
+   * Like {@link #runSchedule}, with a second fault during each, and with a {@link LedgerClient}.
+   */
+  public void runOverlapping(FaultTarget target, List<FaultKind> kinds, int pairCount)
+      throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    runSteps(
+        target,
+        FaultStep.generatePairs(target, kinds, pairCount, random),
+        random,
+        Clients::startLedger);
   }
 
   /** Saturates the cores and the disk of {@code directory}. No fault excuses an error meanwhile. */
@@ -31,7 +46,7 @@ public record FaultRun(long seed, Path historyFile) {
         target,
         List.of(),
         new SplittableRandom(seed),
-        () -> {
+        _ -> {
           try (var _ = new HostSaturator(directory)) {
             Clock.getSystemClock().sleep(duration);
           }
@@ -39,20 +54,23 @@ public record FaultRun(long seed, Path historyFile) {
   }
 
   private void runSteps(
-      FaultTarget target, List<FaultStep> steps, SplittableRandom random, Runnable beforeSteps)
+      FaultTarget target,
+      List<List<FaultStep>> steps,
+      SplittableRandom random,
+      Consumer<Clients> beforeSteps)
       throws IOException {
     try (History history = new History(historyFile)) {
       history.addEvent(new Event.Start(seed, true));
       ClusterInspector inspector = new ClusterInspector(target, history);
       new ForeignDirectoryInjector(target, inspector)
-          .prepareDirectories(steps.stream().map(FaultStep::kind).toList());
+          .prepareDirectories(steps.stream().flatMap(List::stream).map(FaultStep::kind).toList());
       Clients clients = new Clients(target.getUrl(), target.getCoordinatorIds(), history);
       clients.startClients(random);
       FaultInjector injector = new FaultInjector(target, inspector, random);
       boolean isRecovered = true;
       try {
         clients.awaitProgress();
-        beforeSteps.run();
+        beforeSteps.accept(clients);
         for (int index = 0; index < steps.size() && isRecovered; index++) {
           isRecovered = runStep(steps.get(index), injector, clients, history);
         }
@@ -81,33 +99,47 @@ public record FaultRun(long seed, Path historyFile) {
     }
   }
 
-  /** Returns whether the cluster recovered. */
-  private boolean runStep(FaultStep step, FaultInjector injector, Clients clients, History history)
+  private record Injection(
+      FaultStep step, long startNanos, FaultInjector.Remedy remedy, long injectedNanos) {}
+
+  /**
+   * Injects {@code faults} in turn, and heals them together. Returns whether the cluster recovered.
+   */
+  private boolean runStep(
+      List<FaultStep> faults, FaultInjector injector, Clients clients, History history)
       throws IOException {
     Clock clock = Clock.getSystemClock();
-    clock.sleep(step.pause());
-    LOG.info("seed {}: {} on {}", seed, step.kind(), step.nodeIds().getFirst());
-    long startNanos = history.getNanos();
-    FaultInjector.Remedy remedy = injector.injectFault(step.kind(), step.nodeIds());
-    long injectedNanos = history.getNanos();
-    if (step.awaitsClients()) {
-      clients.awaitProgress();
+    List<Injection> injections = new ArrayList<>();
+    for (FaultStep step : faults) {
+      clock.sleep(step.pause());
+      LOG.info("seed {}: {} on {}", seed, step.kind(), step.nodeIds().getFirst());
+      long startNanos = history.getNanos();
+      FaultInjector.Remedy remedy = injector.injectFault(step.kind(), step.nodeIds());
+      long injectedNanos = history.getNanos();
+      injections.add(new Injection(step, startNanos, remedy, injectedNanos));
+      if (step.awaitsClients() && faults.size() == 1) {
+        clients.awaitProgress();
+      }
+      clock.sleep(step.duration().minusNanos(history.getNanos() - injectedNanos));
     }
-    clock.sleep(step.duration().minusNanos(history.getNanos() - injectedNanos));
     long healingNanos = history.getNanos();
-    remedy.heal();
+    for (Injection injection : injections) {
+      injection.remedy.heal();
+    }
     boolean isRecovered = injector.inspector().awaitReadyNodes();
     // A view can be ready only because it has yet to notice the fault, so ask again after traffic.
     clients.awaitProgress();
     isRecovered = isRecovered && injector.inspector().awaitReadyNodes();
-    history.addEvent(
-        new Event.Fault(
-            step.kind(),
-            step.nodeIds(),
-            startNanos,
-            injectedNanos,
-            healingNanos,
-            history.getNanos()));
+    for (Injection injection : injections) {
+      history.addEvent(
+          new Event.Fault(
+              injection.step.kind(),
+              injection.step.nodeIds(),
+              injection.startNanos,
+              injection.injectedNanos,
+              healingNanos,
+              history.getNanos()));
+    }
     return isRecovered;
   }
 }

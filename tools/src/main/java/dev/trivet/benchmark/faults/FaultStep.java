@@ -1,5 +1,7 @@
 package dev.trivet.benchmark.faults;
 
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +22,16 @@ record FaultStep(
     Duration pause,
     Duration duration,
     boolean awaitsClients) {
+  /** These destroy no file, so no pair exceeds what two copies survive. */
+  private static final List<FaultKind> SECOND_KINDS =
+      List.of(
+          FaultKind.KILL_WORKER,
+          FaultKind.FREEZE_WORKER,
+          FaultKind.PARTITION_WORKER,
+          FaultKind.KILL_COORDINATOR,
+          FaultKind.FREEZE_COORDINATOR,
+          FaultKind.PARTITION_COORDINATOR);
+
   /** Deals the kinds from a shuffled list, so that a long schedule has all of them. */
   static List<FaultStep> generateSchedule(
       FaultTarget target, List<FaultKind> kinds, int count, RandomGenerator random) {
@@ -39,6 +51,26 @@ record FaultStep(
       }
     }
     return steps;
+  }
+
+  /** Pairs each fault of a schedule with a kill, freeze or partition of another node. */
+  static List<List<FaultStep>> generatePairs(
+      FaultTarget target, List<FaultKind> kinds, int pairCount, RandomGenerator random) {
+    List<FaultKind> firstKinds = kinds.stream().filter(FaultKind::canOverlap).toList();
+    if (firstKinds.isEmpty()) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "none of the kinds " + kinds + " can overlap another fault");
+    }
+    List<List<FaultStep>> pairs = new ArrayList<>();
+    for (FaultStep first : generateSchedule(target, firstKinds, pairCount, random)) {
+      FaultStep second;
+      do {
+        second = generate(target, Choices.choose(SECOND_KINDS, random), random);
+      } while (second.nodeIds.equals(first.nodeIds));
+      pairs.add(List.of(first, second));
+    }
+    return pairs;
   }
 
   private static FaultStep generate(FaultTarget target, FaultKind kind, RandomGenerator random) {

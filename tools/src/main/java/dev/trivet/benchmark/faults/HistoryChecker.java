@@ -50,6 +50,7 @@ public final class HistoryChecker {
     List<Event.Query> answers =
         queries.stream().filter(query -> query.call().error() == null).toList();
     List<Violation> violations = new ArrayList<>(AnswerChecker.checkAnswers(loads, answers));
+    violations.addAll(LedgerChecker.checkReads(events));
     violations.addAll(ServiceChecker.checkCalls(events));
     History.selectEvents(events, Event.Residue.class)
         .forEach(

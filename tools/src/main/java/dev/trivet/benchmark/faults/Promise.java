@@ -6,7 +6,7 @@ public enum Promise {
   EXACT_ROWS,
   /** All tables of a query show the same loads, and a load implies those committed before it. */
   ONE_SNAPSHOT,
-  /** A load that was acknowledged or seen is visible to every later query. */
+  /** A load or row change that was acknowledged or seen is visible to every later query. */
   DURABILITY,
   /** No query sees a load before its commit was requested, or one that failed. */
   NO_UNCOMMITTED_READ,
@@ -14,7 +14,7 @@ public enum Promise {
   AVAILABILITY,
   /** Without both replicas, the error comes within 5 s and names the table and a node. */
   EXPLICIT_ERROR,
-  /** No query outlives its timeout by more than 2 s. */
+  /** No query or ledger write outlives its timeout by more than 2 s. */
   TIMEOUT,
   /** A coordinator without a quorum answers no query and acknowledges no load. */
   QUORUM,

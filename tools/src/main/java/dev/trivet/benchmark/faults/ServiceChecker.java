@@ -33,6 +33,7 @@ final class ServiceChecker {
     History.selectEvents(events, Event.Query.class).forEach(checker::checkQuery);
     checker.checkWrites();
     checker.checkRowChanges(History.selectEvents(events, Event.RowChange.class));
+    History.selectEvents(events, Event.LedgerWrite.class).forEach(checker::checkLedgerWrite);
     return checker.violations;
   }
 
@@ -40,11 +41,7 @@ final class ServiceChecker {
     Call call = query.call();
     Failure error = call.error();
     Duration timeout = Duration.ofMillis(query.spec().timeoutMillis());
-    long overrunNanos = call.endNanos() - call.startNanos() - timeout.toNanos();
-    if (overrunNanos > TIMEOUT_GRACE.toNanos() && !mayHaveStalled(call)) {
-      report(
-          Promise.TIMEOUT, call, "outlived " + timeout + " by " + Duration.ofNanos(overrunNanos));
-    }
+    long overrunNanos = checkTimeout(call, timeout);
     if (error == null) {
       checkQuorum(call);
     } else if (!error.isTimeout()
@@ -52,6 +49,27 @@ final class ServiceChecker {
         || timeout.toMillis() == QuerySpec.FULL_TIMEOUT_MILLIS) {
       checkAvailability(call, error, query.spec());
       checkErrorMessage(call, error);
+    }
+  }
+
+  /** Returns the nanoseconds by which the call exceeded {@code timeout}. */
+  private long checkTimeout(Call call, Duration timeout) {
+    long overrunNanos = call.endNanos() - call.startNanos() - timeout.toNanos();
+    if (overrunNanos > TIMEOUT_GRACE.toNanos() && !mayHaveStalled(call)) {
+      report(
+          Promise.TIMEOUT, call, "outlived " + timeout + " by " + Duration.ofNanos(overrunNanos));
+    }
+    return overrunNanos;
+  }
+
+  private void checkLedgerWrite(Event.LedgerWrite write) {
+    boolean hasTimedOut =
+        write.commitNanos() != null
+            && checkTimeout(write.call(), Duration.ofMillis(write.timeoutMillis())) >= 0;
+    if (write.isAcknowledged()
+        || !hasTimedOut
+        || write.timeoutMillis() == QuerySpec.FULL_TIMEOUT_MILLIS) {
+      checkWrite(write, "a change of fault_ledger", List.of());
     }
   }
 
@@ -148,10 +166,20 @@ final class ServiceChecker {
         .filter(
             fault ->
                 fault.kind().getScope().isOutage()
+                    || overlapsAnotherFault(fault)
                     || (isOwnCoordinator(fault, call)
                         && fault.kind().disablesCoordinator()
                         && !error.blamesWorker()))
         .toList();
+  }
+
+  private boolean overlapsAnotherFault(Fault fault) {
+    return faults.stream()
+        .anyMatch(
+            other ->
+                !other.equals(fault)
+                    && other.startNanos() < fault.healingNanos()
+                    && fault.startNanos() < other.healingNanos());
   }
 
   private List<Fault> findFaults(Call call) {

@@ -39,6 +39,23 @@ class SeededFaultTest {
             FaultKind.WORKER_DISK_OF_OTHER_HISTORY));
   }
 
+  @Test
+  @Timeout(600)
+  void overlappingFaultsLoseNoLoadUpdateOrDelete(@TempDir Path directory) throws IOException {
+    FaultRun run = new FaultRun(SEED, directory.resolve("history.jsonl"));
+    try (FaultTarget target = new InProcessTarget(directory, SEED)) {
+      run.runOverlapping(
+          target, List.of(FaultKind.EMPTY_WORKER_DISK, FaultKind.KILL_COORDINATOR), 2);
+    }
+    HistoryChecker.Report report = HistoryChecker.checkFile(run.historyFile());
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.faultCount()).isEqualTo(4);
+    assertThat(History.selectEvents(History.readEvents(run.historyFile()), Event.LedgerWrite.class))
+        .filteredOn(Event.Write::isAcknowledged)
+        .extracting(Event.LedgerWrite::version)
+        .contains(2, LedgerClient.ABSENT);
+  }
+
   private static void checkSchedule(Path directory, List<FaultKind> kinds) throws IOException {
     FaultRun run = new FaultRun(SEED, directory.resolve("history.jsonl"));
     try (FaultTarget target = new InProcessTarget(directory, SEED)) {
