@@ -1,5 +1,7 @@
 package dev.trivet.worker;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
@@ -9,17 +11,20 @@ import dev.trivet.io.Transport;
 import dev.trivet.node.QueryMessages.CheckQuery;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The queries that a worker holds state for. A query ends when its coordinator says so, no longer
- * knows it, or cannot be reached.
+ * The queries that a worker holds state for. A query ends when its coordinator says so or no longer
+ * knows it. If the coordinator cannot be reached, only the query's attempts so far end.
  */
 final class WorkerQueries {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
@@ -36,6 +41,12 @@ final class WorkerQueries {
   /** Calls are not ordered, so a query's first request can arrive after its end. */
   private final SequencedSet<Long> endedQueryIds = new LinkedHashSet<>();
 
+  /**
+   * The attempts of each query that was dropped because its coordinator did not answer. The query
+   * may still run, so its later attempts are accepted.
+   */
+  private final SequencedMap<Long, Set<Long>> droppedAttemptIds = new LinkedHashMap<>();
+
   WorkerQueries(Transport transport, Clock clock, TemporarySpace space, MemoryPool memoryPool) {
     this.transport = transport;
     this.clock = clock;
@@ -47,6 +58,10 @@ final class WorkerQueries {
   synchronized WorkerQuery open(long queryId, String coordinatorId) {
     if (!queries.containsKey(queryId) && !endedQueryIds.contains(queryId)) {
       WorkerQuery query = new WorkerQuery(coordinatorId, space, memoryPool);
+      // A late block must not begin a new mirror that lacks the dropped blocks.
+      for (long attemptId : requireNonNullElse(droppedAttemptIds.remove(queryId), Set.<Long>of())) {
+        var _ = query.abortAttempt(attemptId);
+      }
       queries.put(queryId, query);
       scheduleCheck(queryId);
     }
@@ -68,17 +83,32 @@ final class WorkerQueries {
 
   /** Ends a query, and waits until its memory is free. */
   void end(long queryId) {
-    WorkerQuery query;
     synchronized (this) {
       endedQueryIds.add(queryId);
       if (endedQueryIds.size() > REMEMBERED_QUERY_COUNT) {
         endedQueryIds.removeFirst();
       }
+      droppedAttemptIds.remove(queryId);
+    }
+    dropState(queryId);
+  }
+
+  /** Aborts all attempts of a query, and waits until their memory is free. */
+  private void dropState(long queryId) {
+    WorkerQuery query;
+    synchronized (this) {
       query = queries.remove(queryId);
       if (query == null) {
         return;
       }
       endingCount.incrementAndGet();
+      Set<Long> attemptIds = query.refuseAttempts();
+      if (!endedQueryIds.contains(queryId)) {
+        droppedAttemptIds.put(queryId, attemptIds);
+        if (droppedAttemptIds.size() > REMEMBERED_QUERY_COUNT) {
+          droppedAttemptIds.pollFirstEntry();
+        }
+      }
     }
     Futures.await(query.end().thenRun(endingCount::decrementAndGet));
   }
@@ -114,11 +144,13 @@ final class WorkerQueries {
   /** Ends a query unless its coordinator confirms it, and returns whether it still runs. */
   private boolean checkQuery(long queryId) {
     // A second call dials again, so that one broken connection does not end a running query.
-    boolean isRunning = askCoordinator(queryId).or(() -> askCoordinator(queryId)).orElse(false);
-    if (!isRunning) {
+    Optional<Boolean> isRunning = askCoordinator(queryId).or(() -> askCoordinator(queryId));
+    if (isRunning.isEmpty()) {
+      dropState(queryId);
+    } else if (!isRunning.get()) {
       end(queryId);
     }
-    return isRunning;
+    return isRunning.orElse(false);
   }
 
   private Optional<Boolean> askCoordinator(long queryId) {

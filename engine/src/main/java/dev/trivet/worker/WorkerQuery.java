@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -129,12 +130,16 @@ final class WorkerQuery {
     return attempt.end;
   }
 
+  /** Refuses all further requests, and returns the attempts that have had any. */
+  synchronized Set<Long> refuseAttempts() {
+    isEnded = true;
+    return Set.copyOf(attempts.keySet());
+  }
+
   /** Aborts all attempts. The future completes once their threads have ended. */
   synchronized CompletableFuture<Void> end() {
-    isEnded = true;
+    Set<Long> attemptIds = refuseAttempts();
     retainedTables.close();
-    // Copied, because computeIfAbsent may resize the map even if it has the key.
-    List<Long> attemptIds = List.copyOf(attempts.keySet());
     return CompletableFuture.allOf(
         attemptIds.stream().map(this::abortAttempt).toArray(CompletableFuture[]::new));
   }

@@ -96,7 +96,7 @@ class FailureAttributionTest extends LoadFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void onlyCrashesOfTwoWorkersEndAQuery(boolean isCrash) throws Exception {
+  void queryOutlastsSuccessiveRestartsOfTwoWorkers(boolean isCrash) throws Exception {
     startClusterWithTable(InProcessOptions.ofWorkers(3));
     commitLoad(0);
     List<AtomicInteger> runCounts = List.of(countRuns("worker-0"), countRuns("worker-1"));
@@ -106,9 +106,7 @@ class FailureAttributionTest extends LoadFixture {
           CompletableFuture.runAsync(
               () ->
                   SqlClient.assertFailure(
-                      () -> statement.execute(ENDLESS_QUERY),
-                      isCrash ? "58000" : "57014",
-                      isCrash ? "worker-0, worker-1 crashed" : "user request"),
+                      () -> statement.execute(ENDLESS_QUERY), "57014", "user request"),
               Thread::startVirtualThread);
       for (int index : List.of(0, 1)) {
         String nodeId = "worker-" + index;
@@ -121,10 +119,8 @@ class FailureAttributionTest extends LoadFixture {
         cluster.killNode(nodeId);
         restartNode(nodeId);
       }
-      if (!isCrash) {
-        waitUntilRunningOn("worker-0");
-        statement.cancel();
-      }
+      waitUntilRunningOn("worker-0");
+      statement.cancel();
       result.get();
     }
   }

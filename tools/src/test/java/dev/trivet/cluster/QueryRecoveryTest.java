@@ -18,6 +18,7 @@ import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.node.QueryMessages.ReportRange;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.plan.TaskLayout;
 import dev.trivet.worker.Worker;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,10 +33,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -123,10 +126,35 @@ class QueryRecoveryTest extends ClusterFixture {
       String sql = createWideTable(client);
       List<String> expected = client.selectRows(sql);
       client.execute("SET trivet.join_distribution = " + distribution);
+      List<TaskLayout> layouts = new CopyOnWriteArrayList<>();
+      cluster
+          .getNode("worker-0")
+          .getTransport()
+          .setRequestInterceptor(
+              request -> {
+                if (request instanceof RunFragment run) {
+                  layouts.add(run.layout());
+                }
+              });
       assertThat(runWithKillInLastRange(client, sql)).isEqualTo(expected);
       assertThat(CheckpointRecoveryTest.getLastRun(cluster).ranges().reusedTableCount())
-          .isPositive();
+          .isPositive()
+          .isEqualTo(countUnchangedTasks(layouts.getFirst(), layouts.getLast()));
     }
+  }
+
+  /** Counts the tasks that keep their index, their worker and their buckets. */
+  private static int countUnchangedTasks(TaskLayout before, TaskLayout after) {
+    Set<Integer> changedTasks = new HashSet<>();
+    for (Function<TaskLayout, int[]> getTasks :
+        List.<Function<TaskLayout, int[]>>of(TaskLayout::scanTasks, TaskLayout::hashTasks)) {
+      int[] oldTasks = getTasks.apply(before);
+      int[] newTasks = getTasks.apply(after);
+      IntStream.range(0, oldTasks.length)
+          .filter(bucket -> oldTasks[bucket] != newTasks[bucket])
+          .forEach(bucket -> changedTasks.addAll(List.of(oldTasks[bucket], newTasks[bucket])));
+    }
+    return before.getTaskCount() - changedTasks.size();
   }
 
   /** The only survivor has no mirror, and runs the plan's exchanges alone. */

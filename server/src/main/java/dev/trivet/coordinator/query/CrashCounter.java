@@ -1,26 +1,37 @@
 package dev.trivet.coordinator.query;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.FailureDiagnoser;
+import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Stops the restarts of a query that may be what ends the workers' processes. */
+/**
+ * Stops the restarts of a query that may be what ends the workers' processes. A crash does not show
+ * its cause, so the query continues while the cluster recovers from each one.
+ */
 final class CrashCounter {
-  private static final int MAX_CRASH_COUNT = 2;
+  /** Two workers may hold both replicas of a bucket. */
+  private static final int MAX_DOWN_WORKER_COUNT = 2;
+
+  private static final int MAX_CRASHED_RUN_COUNT = 8;
 
   /** Workers that fail together, as with their host, cost a query only one run. */
   private static final int MIN_RUN_COUNT = 2;
 
   private final FailureDiagnoser diagnoser;
+  private final Membership membership;
   private final Map<Long, WorkerStatus> suspectsByIncarnation = new HashMap<>();
   private int runCount;
 
-  CrashCounter(FailureDiagnoser diagnoser) {
+  CrashCounter(FailureDiagnoser diagnoser, Membership membership) {
     this.diagnoser = diagnoser;
+    this.membership = membership;
   }
 
   /**
@@ -34,11 +45,27 @@ final class CrashCounter {
       return;
     }
     List<String> crashedIds = diagnoser.findCrashedWorkers(suspectsByIncarnation.values());
-    if (crashedIds.size() >= MAX_CRASH_COUNT) {
+    if ((crashedIds.size() >= MAX_DOWN_WORKER_COUNT && countDownWorkers() >= MAX_DOWN_WORKER_COUNT)
+        || Math.min(runCount, crashedIds.size()) >= MAX_CRASHED_RUN_COUNT) {
       throw new TrivetException(
           SqlState.SYSTEM_ERROR,
           "the statement is not run again, because the processes of %s crashed while they ran it; see their logs"
               .formatted(String.join(", ", crashedIds)));
     }
+  }
+
+  /** Counts the crashed workers that no new process has replaced. */
+  private long countDownWorkers() {
+    Map<String, Long> incarnations =
+        membership.getUpWorkers().stream()
+            .collect(toMap(WorkerStatus::getNodeId, WorkerStatus::incarnation));
+    List<WorkerStatus> unreplaced =
+        suspectsByIncarnation.values().stream()
+            .filter(
+                worker ->
+                    incarnations.getOrDefault(worker.getNodeId(), worker.incarnation())
+                        == worker.incarnation())
+            .toList();
+    return diagnoser.findCrashedWorkers(unreplaced).stream().distinct().count();
   }
 }

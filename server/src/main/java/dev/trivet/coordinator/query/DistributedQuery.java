@@ -15,6 +15,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.plan.FragmentSize;
 import dev.trivet.plan.QueryStatistics;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +38,8 @@ final class DistributedQuery {
   private double planningSeconds;
   private double queuedSeconds;
   private int replanCount;
-  private int failureCount;
+  private int diskFailureCount;
+  private final Map<Long, Integer> failureCountsByIncarnation = new HashMap<>();
 
   /** Plans the query. */
   DistributedQuery(QueryRunner runner, QueryRequest request, long queryId) {
@@ -46,7 +48,7 @@ final class DistributedQuery {
     this.queryId = queryId;
     startNanos = runner.clock.getNanoTime();
     selector = new WorkerSelector(runner.membership, runner.stalls, request.snapshot().getState());
-    crashes = new CrashCounter(runner.diagnoser);
+    crashes = new CrashCounter(runner.diagnoser, runner.membership);
     resources = runner.diagnoser.callWithConfirmedView(this::selectResources);
     execution =
         new PlanExecution(
@@ -150,7 +152,7 @@ final class DistributedQuery {
   }
 
   private void handleNodeFailure(NodeFailure failure) {
-    if (++failureCount >= MAX_FAILURE_COUNT) {
+    if (countFailure(failure) >= MAX_FAILURE_COUNT) {
       runner.diagnoser.awaitConfirmedView();
       throw failure;
     }
@@ -162,6 +164,18 @@ final class DistributedQuery {
     // First, because an unavailable table is the more useful error.
     changeWorkers();
     crashes.recordFailedRun(unfinishedWorkers);
+  }
+
+  /**
+   * Returns how often the cause of {@code failure} has ended a run. Failures of different
+   * processes, as in a rolling restart, are unrelated. But the query itself may fill every disk.
+   */
+  private int countFailure(NodeFailure failure) {
+    if (failure.getSqlState() == SqlState.DISK_FULL || failure.getSqlState() == SqlState.IO_ERROR) {
+      return ++diskFailureCount;
+    }
+    long incarnation = getIncarnations(resources.workers()).getOrDefault(failure.nodeId, 0L);
+    return failureCountsByIncarnation.merge(incarnation, 1, Integer::sum);
   }
 
   /** Throws {@code error}, unless it may be due to the plan or to the choice of workers. */
@@ -177,6 +191,11 @@ final class DistributedQuery {
       // The intact copy of a corrupt section may be on a worker that this query has avoided.
       execution.abortReleasedAttempts(null);
       changeWorkers();
+    } else if (error.getSqlState() == SqlState.OUT_OF_MEMORY
+        && execution.hasWorkerWithSeveralTasks()) {
+      recordReplanning("a worker lacks the memory for a lost worker's task");
+      execution.restartWith(runner.optimize(request, resources.workers()));
+      execution.abortReleasedAttempts(null);
     } else {
       throw resources.tables().translateScanError(error);
     }

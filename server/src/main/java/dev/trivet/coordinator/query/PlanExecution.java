@@ -82,6 +82,12 @@ final class PlanExecution {
     return lastAttempt != null && lastAttempt.isUnfinishedOn(worker.getNodeId());
   }
 
+  /** Returns whether a worker runs a lost worker's task besides the one that the plan gave it. */
+  boolean hasWorkerWithSeveralTasks() {
+    List<String> nodeIds = scheduler.getLayout().taskNodeIds();
+    return Set.copyOf(nodeIds).size() < nodeIds.size();
+  }
+
   /** Runs on the admission thread. Workers that are contacted later get it with their fragment. */
   void applyPriority(Priority newPriority) {
     priority = newPriority;

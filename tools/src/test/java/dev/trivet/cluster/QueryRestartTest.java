@@ -1,0 +1,179 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
+import dev.trivet.node.QueryMessages.CheckQuery;
+import dev.trivet.node.QueryMessages.RunFragment;
+import dev.trivet.pgwire.SqlClient;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** When a query runs again after a failure, and when it gives up. */
+class QueryRestartTest extends ClusterFixture {
+  private static final String QUERY = "SELECT sum(id) FROM numbers";
+
+  private final Set<Long> failedAttemptIds = ConcurrentHashMap.newKeySet();
+
+  @Test
+  void workerThatDroppedAQueryRunsItsNextAttempt() throws SQLException {
+    try (SqlClient client = startLoadedCluster(2, 100)) {
+      // worker-1 stalls the first attempt, which ends when worker-0 has given up on the
+      // coordinator.
+      CompletableFuture<Void> restart = new CompletableFuture<>();
+      intercept(
+          "coordinator-0",
+          CheckQuery.class,
+          _ -> {
+            if (!restart.isDone()) {
+              throw createError(SqlState.CONNECTION_FAILURE);
+            }
+          });
+      intercept(
+          "worker-1",
+          RunFragment.class,
+          run -> {
+            failedAttemptIds.add(run.attemptId());
+            if (failedAttemptIds.size() > 1) {
+              restart.complete(null);
+            }
+            Futures.await(restart);
+            throw createError(SqlState.IO_ERROR);
+          });
+      client.assertRows(QUERY, "5050");
+    }
+  }
+
+  @Test
+  void onlyRepeatedFailuresOfOneProcessEndAQuery() throws SQLException {
+    try (SqlClient client = startLoadedCluster(2, 100)) {
+      failAttempts(14);
+      client.assertRows(QUERY, "5050");
+      assertThat(failedAttemptIds).hasSize(14);
+      failAttempts(Integer.MAX_VALUE);
+      client.assertError(QUERY, "08006", "injected");
+    }
+  }
+
+  @Test
+  void queryIsPlannedAgainIfASurvivorLacksTheMemoryForTwoTasks() throws SQLException {
+    try (SqlClient client = startLoadedCluster(3, 3000)) {
+      client.execute("SET trivet.mirror_outputs = on");
+      AtomicBoolean ranOutOfMemory = new AtomicBoolean();
+      for (String nodeId : cluster.getWorkerIds()) {
+        intercept(
+            nodeId,
+            RunFragment.class,
+            run -> {
+              List<String> nodeIds = run.layout().taskNodeIds();
+              if (nodeId.equals("worker-1") && run.isResult()) {
+                throw createError(SqlState.IO_ERROR);
+              }
+              if (Set.copyOf(nodeIds).size() < nodeIds.size()) {
+                ranOutOfMemory.set(true);
+                throw createError(SqlState.OUT_OF_MEMORY);
+              }
+            });
+      }
+      client.assertRows(
+          "WITH s AS (SELECT id FROM numbers WHERE random() < 2) SELECT count(*) FROM s JOIN s t USING (id)",
+          "3000");
+      assertThat(ranOutOfMemory).isTrue();
+    }
+  }
+
+  @Test
+  void queryEndsOnceTwoWorkersThatCrashedUnderItAreDown() throws SQLException, IOException {
+    try (SqlClient client = startLoadedCluster(6, 1)) {
+      for (String nodeId : cluster.getWorkerIds()) {
+        if (listFiles(nodeId, ".*\\.data").isEmpty()) {
+          intercept(
+              nodeId,
+              RunFragment.class,
+              run -> {
+                if (failedAttemptIds.add(run.attemptId())) {
+                  cluster.killNode(nodeId);
+                }
+              });
+        }
+      }
+      client.assertError(QUERY, "58000", "crashed while they ran it");
+      assertThat(failedAttemptIds).hasSize(2);
+    }
+  }
+
+  @Test
+  void queryEndsAfterEightCrashesOfWorkersThatReturn() throws SQLException {
+    try (SqlClient client = startLoadedCluster(3, 100)) {
+      crashInTurn("worker-0", "worker-1");
+      client.assertError(QUERY, "58000", "crashed while they ran it");
+      assertThat(failedAttemptIds).hasSize(8);
+    }
+  }
+
+  /** Kills {@code nodeId} when it gets a fragment, but only after {@code nextId} is ready again. */
+  private void crashInTurn(String nodeId, String nextId) {
+    intercept(
+        nodeId,
+        RunFragment.class,
+        run -> {
+          if (!failedAttemptIds.add(run.attemptId())) {
+            return;
+          }
+          if (failedAttemptIds.size() > 1) {
+            cluster.startNode(nextId);
+            cluster.waitUntilReady();
+          }
+          crashInTurn(nextId, nodeId);
+          cluster.killNode(nodeId);
+        });
+  }
+
+  private void failAttempts(int attemptCount) {
+    for (String nodeId : cluster.getWorkerIds()) {
+      intercept(
+          nodeId,
+          RunFragment.class,
+          run -> {
+            if (failedAttemptIds.size() < attemptCount && failedAttemptIds.add(run.attemptId())) {
+              throw createError(SqlState.CONNECTION_FAILURE);
+            }
+          });
+    }
+  }
+
+  private <Q> void intercept(String nodeId, Class<Q> requestClass, Consumer<Q> action) {
+    cluster
+        .getNode(nodeId)
+        .getTransport()
+        .setRequestInterceptor(
+            request -> {
+              if (requestClass.isInstance(request)) {
+                action.accept(requestClass.cast(request));
+              }
+            });
+  }
+
+  private static TrivetException createError(SqlState sqlState) {
+    return new TrivetException(sqlState, "injected error");
+  }
+
+  /** No test waits for a failure timeout, so the cluster has the default ones. */
+  private SqlClient startLoadedCluster(int workerCount, int rowCount) throws SQLException {
+    cluster = InProcessCluster.start(directory, InProcessOptions.ofWorkers(workerCount));
+    SqlClient client = new SqlClient(cluster.connect());
+    client.execute(
+        "CREATE TABLE numbers AS SELECT id FROM generate_series(1, %d) id; SET trivet.node_shares = uniform"
+            .formatted(rowCount));
+    return client;
+  }
+}
