@@ -1,5 +1,7 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.execution.aggregation.AggregateFunctions;
+import dev.trivet.optimizer.rewrite.ExpressionErrors;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -19,17 +21,25 @@ import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Window;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Follows a join key down to the scan columns that it comes from or must equal. Dropping a scanned
  * row whose value has no match at that join then changes nothing but the work.
  */
 final class KeyTracer {
+  private static final Set<String> FALLIBLE_WINDOW_FUNCTIONS = Set.of("ntile", "nth_value");
+
   /** A scan column, and whether rows change tasks between the scan and the join. */
   record Origin(Scan scan, Column column, boolean crossesExchange) {}
 
   /** A join whose build side has every value of a column in its key at {@code keyIndex}. */
   record Restriction(Join join, int keyIndex) {}
+
+  /**
+   * What lies between a node and the join: an exchange, and an operator that can raise an error.
+   */
+  private record Path(boolean crossesExchange, boolean canFail) {}
 
   private final List<Origin> origins = new ArrayList<>();
 
@@ -38,7 +48,7 @@ final class KeyTracer {
   /** Returns the origins of {@code column}, an output of {@code node}. */
   static List<Origin> findOrigins(PlanNode node, Column column) {
     KeyTracer tracer = new KeyTracer();
-    tracer.trace(node, column, false);
+    tracer.trace(node, column, new Path(false, false));
     return tracer.origins;
   }
 
@@ -76,47 +86,68 @@ final class KeyTracer {
     return project.expressions().get(output.findIndex(project.outputs()));
   }
 
-  private void trace(PlanNode node, Column column, boolean crossesExchange) {
+  private void trace(PlanNode node, Column column, Path above) {
+    Path path =
+        new Path(above.crossesExchange || node instanceof Exchange, above.canFail || canFail(node));
     switch (node) {
-      case Scan scan -> origins.add(new Origin(scan, column, crossesExchange));
-      case Filter _, PerBucket _ -> trace(node.children().getFirst(), column, crossesExchange);
-      case Exchange exchange -> trace(exchange.input(), column, true);
+      case Scan scan -> origins.add(new Origin(scan, column, path.crossesExchange));
+      case Filter _, PerBucket _, Exchange _ -> trace(node.children().getFirst(), column, path);
       case Aggregate aggregate when aggregate.keys().contains(column) ->
-          trace(aggregate.input(), column, crossesExchange);
+          trace(aggregate.input(), column, path);
       case RankFilter filter when filter.partitionKeys().contains(column) ->
-          trace(filter.input(), column, crossesExchange);
+          trace(filter.input(), column, path);
       case Window window when window.partitionKeys().contains(column) ->
-          trace(window.input(), column, crossesExchange);
+          trace(window.input(), column, path);
       case Project project when findDefinition(project, column) instanceof Column source ->
-          trace(project.input(), source, crossesExchange);
+          trace(project.input(), source, path);
       case Union union -> {
         int index = column.findIndex(union.outputs());
-        union
-            .children()
-            .forEach(child -> trace(child, child.outputs().get(index), crossesExchange));
+        union.children().forEach(child -> trace(child, child.outputs().get(index), path));
       }
-      case Join join when join.type() != JoinType.FULL -> traceJoin(join, column, crossesExchange);
+      case Join join when join.type() != JoinType.FULL -> traceJoin(join, column, path);
       default -> {}
     }
   }
 
   /** A side whose columns can be NULL-extended is reached only through a key of the other side. */
-  private void traceJoin(Join join, Column column, boolean crossesExchange) {
+  private void traceJoin(Join join, Column column, Path path) {
     boolean isLeft = join.left().outputs().contains(column);
     boolean isRight = join.right().outputs().contains(column);
     if (!(isLeft && !join.type().keepsUnmatchedRight())
         && !(isRight && !join.type().keepsUnmatchedLeft())) {
       return;
     }
-    trace(isLeft ? join.left() : join.right(), column, crossesExchange);
+    trace(isLeft ? join.left() : join.right(), column, path);
+    // A scan may ignore its filter. If only the other side's scan applies it, rows lose their
+    // matches.
+    // The filter's own join drops them, but they must raise no error on the way.
+    if (path.canFail && (join.type().keepsUnmatchedLeft() || join.type().keepsUnmatchedRight())) {
+      return;
+    }
     for (JoinKey key : join.keys()) {
       if (column.equals(isLeft ? key.left() : key.right())) {
-        trace(
-            isLeft ? join.right() : join.left(),
-            isLeft ? key.right() : key.left(),
-            crossesExchange);
+        trace(isLeft ? join.right() : join.left(), isLeft ? key.right() : key.left(), path);
         return;
       }
     }
+  }
+
+  private static boolean canFail(PlanNode node) {
+    return switch (node) {
+      case Filter filter -> ExpressionErrors.canFail(filter.predicate(), node.children());
+      case Project project ->
+          project.expressions().stream()
+              .anyMatch(expression -> ExpressionErrors.canFail(expression, node.children()));
+      case Join join ->
+          join.type() == JoinType.SINGLE
+              || ExpressionErrors.canFail(join.residual(), node.children());
+      case Aggregate aggregate ->
+          aggregate.calls().stream()
+              .anyMatch(call -> AggregateFunctions.isOrderedSet(call.function()));
+      case Window window ->
+          window.calls().stream()
+              .anyMatch(call -> FALLIBLE_WINDOW_FUNCTIONS.contains(call.function()));
+      default -> false;
+    };
   }
 }
