@@ -46,3 +46,4 @@ SELECT count(CASE WHEN store_id < 0 THEN (WITH failing AS (SELECT 1 / (quantity 
 -- An operand that the binder repeats.
 SELECT count(*) FROM products p WHERE nullif((SELECT quantity FROM sales s WHERE s.product_id = p.product_id ORDER BY random() LIMIT 1), 1) = 1;
 --> 0
+DROP TABLE stores, products, sales;

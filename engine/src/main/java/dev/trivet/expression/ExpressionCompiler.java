@@ -150,7 +150,14 @@ public final class ExpressionCompiler {
     if (operator != null) {
       return compileArithmetic(call, operator);
     }
+    if (call.function().equals(ErrorCalls.CATCH_FUNCTION)) {
+      return new CatchErrorEvaluator(call.arguments().getFirst(), input);
+    }
     List<CompiledExpression> arguments = call.arguments().stream().map(this::compileNode).toList();
+    if (call.function().equals(ErrorCalls.RAISE_FUNCTION)) {
+      return new RowEvaluator(
+          ErrorCalls.RAISE_IMPLEMENTATION, call.arguments(), arguments, call.type());
+    }
     if (call.function().equals(Expressions.PHYSICAL_VALUE_FUNCTION)) {
       return arguments.getFirst();
     }

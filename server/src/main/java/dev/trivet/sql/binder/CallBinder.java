@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Binds function calls, and registers aggregate and window calls with their query block. */
@@ -215,8 +216,8 @@ final class CallBinder {
     BoundCall bound = createCall(call, signature, arguments, filter, order);
     return registerCall(
         findOwningCalls(call.position()).aggregates(),
-        bound,
-        bound.mapOperands(expressions::isolateIfVolatile),
+        guardOperands(bound),
+        guardOperands(bound.mapOperands(expressions::isolateIfVolatile)),
         name,
         signature.resultType());
   }
@@ -253,10 +254,13 @@ final class CallBinder {
       throw new SqlException(
           SqlState.WINDOWING_ERROR, "window function calls cannot be nested", call.position());
     }
-    BoundWindowCall isolated =
-        new BoundWindowCall(
-            bound.call().mapOperands(expressions::isolateIfVolatile), bound.keys(), bound.frame());
-    return registerCall(calls.windows(), bound, isolated, name, signature.resultType());
+    BoundCall isolated = bound.call().mapOperands(expressions::isolateIfVolatile);
+    return registerCall(
+        calls.windows(),
+        new BoundWindowCall(guardOperands(bound.call()), bound.keys(), bound.frame()),
+        new BoundWindowCall(guardOperands(isolated), bound.keys(), bound.frame()),
+        name,
+        signature.resultType());
   }
 
   /** PostgreSQL reports an error in FILTER before it resolves the function. */
@@ -276,13 +280,7 @@ final class CallBinder {
     }
     List<Expression> operands = new ArrayList<>();
     for (DataType type : signature.argumentTypes()) {
-      Expression operand = context.getTyping().castImplicitly(arguments.get(operands.size()), type);
-      // An argument must not raise an error on a row that the filter rejects.
-      boolean needsGuard =
-          filter != null
-              && (ExpressionProperties.canFail(operand) || context.getPlans().isGuarded())
-              && !ExpressionProperties.isVolatile(filter);
-      operands.add(filter != null && needsGuard ? Conditions.nullUnless(filter, operand) : operand);
+      operands.add(context.getTyping().castImplicitly(arguments.get(operands.size()), type));
     }
     List<OrderKey> keys = List.of();
     if (call.withinGroup()
@@ -301,6 +299,27 @@ final class CallBinder {
       keys = order;
     }
     return new BoundCall(signature.function(), operands, call.distinct(), filter, keys);
+  }
+
+  /**
+   * Keeps the arguments and sort keys from raising an error on a row that the filter rejects. The
+   * direct argument of an ordered-set aggregate belongs to the group, and not to a row.
+   */
+  private BoundCall guardOperands(BoundCall call) {
+    Expression filter = call.filter();
+    if (filter == null) {
+      return call;
+    }
+    UnaryOperator<Expression> guard =
+        operand ->
+            ExpressionProperties.canFail(operand) || context.getPlans().isGuarded()
+                ? Conditions.nullUnless(filter, operand)
+                : operand;
+    List<Expression> arguments = new ArrayList<>(call.arguments());
+    int directCount = AggregateFunctions.isOrderedSet(call.function()) ? arguments.size() - 1 : 0;
+    arguments.subList(directCount, arguments.size()).replaceAll(guard);
+    return new BoundCall(
+        call.function(), arguments, call.distinct(), filter, call.mapOperands(guard).order());
   }
 
   private static boolean isOrderSensitive(Signature signature) {

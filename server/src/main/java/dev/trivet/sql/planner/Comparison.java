@@ -43,6 +43,11 @@ record Comparison(String operator, Expression outer, Expression inner) {
     return operator.equals("=") || operator.equals("is_not_distinct_from");
   }
 
+  /** Returns the comparison, with an outer operand that is NULL unless {@code guard} is true. */
+  Expression guardOuterOperand(Expression guard) {
+    return Conditions.compare(operator, Conditions.nullUnless(guard, outer), inner);
+  }
+
   Expression compareWith(Expression newInner) {
     return Conditions.compare(operator, outer, newInner);
   }

@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 /** Chooses how to decorrelate a subquery from the plan of {@code outer}, and builds its domain. */
 final class Decorrelator {
 
+  /** A domain with more operators may include values of outer rows that are dropped. */
+  private static final int MAX_EXACT_DOMAIN_NODE_COUNT = 100;
+
   private final PlanBuilder outer;
   private final PlanContext context;
   private final Expression guard;
@@ -120,8 +123,8 @@ final class Decorrelator {
    * Omits the operators that neither remove a row nor define one of {@code needed}. Otherwise each
    * subquery's domain would copy the domains of all earlier ones, and double the plan.
    */
-  private static PlanNode findDomainSource(PlanNode plan, List<Column> needed) {
-    if (!keepsInputRows(plan)) {
+  private PlanNode findDomainSource(PlanNode plan, List<Column> needed) {
+    if (!keepsInputRows(plan) && !isCostlyRestriction(plan)) {
       return plan;
     }
     PlanNode input = plan.children().getFirst();
@@ -136,6 +139,14 @@ final class Decorrelator {
             .filter(input.outputs()::contains)
             .toList();
     return Plans.rejoin(join, findDomainSource(input, leftColumns), join.right(), join.residual());
+  }
+
+  /** Further domain rows cost work and can raise errors, but they match no outer row. */
+  private boolean isCostlyRestriction(PlanNode plan) {
+    return !context.isGuarded()
+        && (plan instanceof PlanNode.Filter
+            || (plan instanceof PlanNode.Join join && !join.type().keepsUnmatchedRight()))
+        && Plans.listNodes(plan).size() > MAX_EXACT_DOMAIN_NODE_COUNT;
   }
 
   private static boolean keepsInputRows(PlanNode plan) {

@@ -67,6 +67,9 @@ public final class ErrorDeferral {
       case PlanNode.Filter filter -> deferPredicate(deferNode(filter.input()), filter.predicate());
       case PlanNode.Join join -> deferJoin(join);
       case PlanNode.Sort sort -> deferSort(sort);
+      case PlanNode.Window window ->
+          new WindowDeferral(context, applyPredicates(deferNode(window.input())))
+              .deferArguments(window);
       case PlanNode.Shared shared when sharedUseCounts.getOrDefault(shared.id(), 0) == 1 ->
           deferNode(shared.input());
       default -> Decorrelated.of(rewriteInputs(node));
@@ -84,9 +87,6 @@ public final class ErrorDeferral {
       case PlanNode.Aggregate aggregate ->
           new PlanNode.Aggregate(
               rewritePlan(aggregate.input()), aggregate.keys(), aggregate.calls(), false);
-      case PlanNode.Window window ->
-          new PlanNode.Window(
-              rewritePlan(window.input()), window.partitionKeys(), window.order(), window.calls());
       default -> node;
     };
   }
@@ -128,7 +128,7 @@ public final class ErrorDeferral {
     }
     right = prepareNullableInput(right);
     return PredicatePullUp.multiply(left, right)
-        .withPlan(Plans.rejoin(join, left.plan(), right.plan(), condition));
+        .withPlan(new JoinKeyGuards(context).rejoin(join, left.plan(), right.plan(), condition));
   }
 
   /** Makes each definition NULL on the rows that an outer join extends with NULLs. */
@@ -141,52 +141,61 @@ public final class ErrorDeferral {
     return new Decorrelated(plan, List.of(), definitions);
   }
 
-  private static Decorrelated deferPredicate(Decorrelated input, Expression predicate) {
+  private Decorrelated deferPredicate(Decorrelated input, Expression predicate) {
     List<Expression> conjuncts = Expressions.splitConjuncts(input.rewrite(predicate));
     // As in PostgreSQL, the conjunct with the fewest operators is evaluated first.
-    List<Expression> fallible =
+    List<Expression> ordered =
         conjuncts.stream()
-            .filter(ExpressionProperties::canFail)
+            .filter(ErrorDeferral::dependsOnOrder)
             .sorted(Comparator.comparingInt(ErrorDeferral::countOperators))
             .toList();
-    if (fallible.stream().anyMatch(term -> isJoinKey(term, input.plan()))) {
-      // Deferring a key would make its join a nested loop, and the other predicates may guard it.
-      return new Decorrelated(
-          Plans.filter(input.plan(), Plans.concatenate(input.predicates(), conjuncts)),
-          List.of(),
-          input.definitions());
-    }
     Decorrelated rows =
         new Decorrelated(
             Plans.filter(
-                input.plan(),
-                conjuncts.stream().filter(term -> !ExpressionProperties.canFail(term)).toList()),
-            Plans.concatenate(input.predicates(), fallible),
+                input.plan(), conjuncts.stream().filter(term -> !dependsOnOrder(term)).toList()),
+            Plans.concatenate(input.predicates(), ordered),
             input.definitions());
     // Above a join, a volatile predicate would be evaluated once for each match of a row.
-    return fallible.stream().anyMatch(ExpressionProperties::isVolatile)
+    return ordered.stream().anyMatch(ExpressionProperties::isVolatile)
         ? applyPredicates(rows)
         : rows;
   }
 
-  private static Decorrelated applyPredicates(Decorrelated rows) {
-    if (rows.predicates().isEmpty()) {
-      return rows;
+  private Decorrelated applyPredicates(Decorrelated rows) {
+    List<Expression> keys =
+        rows.predicates().stream()
+            .filter(term -> JoinKeyGuards.isFallibleKey(term, rows.plan()))
+            .toList();
+    List<Expression> others =
+        rows.predicates().stream().filter(term -> !keys.contains(term)).toList();
+    PlanNode plan = rows.plan();
+    if (!keys.isEmpty()) {
+      // The other predicates may guard a key, so they also run first, but without their errors.
+      plan =
+          new JoinKeyGuards(context)
+              .applyKeys(Plans.filter(plan, JoinKeyGuards.findOwnTests(plan, others)), keys);
+    }
+    return new Decorrelated(filterInOrder(plan, others), List.of(), rows.definitions());
+  }
+
+  /** Returns a filter that stays above {@code plan}. */
+  static PlanNode filterInOrder(PlanNode plan, List<Expression> predicates) {
+    if (predicates.isEmpty()) {
+      return plan;
     }
     // A CASE fixes the order of evaluation: the first predicate that is not true rejects the row.
     List<Expression> rejections =
-        rows.predicates().stream()
+        predicates.stream()
             .map(predicate -> Conditions.negate(Conditions.isNotDistinct(predicate, Constant.TRUE)))
             .toList();
-    Expression predicate =
+    return new PlanNode.Filter(
+        plan,
         new Expression.Case(
-            rejections, Collections.nCopies(rejections.size(), Constant.FALSE), PUSHDOWN_BARRIER);
-    return new Decorrelated(
-        new PlanNode.Filter(rows.plan(), predicate), List.of(), rows.definitions());
+            rejections, Collections.nCopies(rejections.size(), Constant.FALSE), PUSHDOWN_BARRIER));
   }
 
   /** Adds those of {@code columns} that are deferred to the plan. */
-  private static Decorrelated computeColumns(Decorrelated rows, List<Column> columns) {
+  static Decorrelated computeColumns(Decorrelated rows, List<Column> columns) {
     List<Column> deferred =
         columns.stream().filter(rows.definitions()::containsKey).distinct().toList();
     Map<Column, Expression> remaining = new HashMap<>(rows.definitions());
@@ -197,20 +206,12 @@ public final class ErrorDeferral {
         remaining);
   }
 
-  private static boolean isDeferrable(Expression value) {
+  static boolean isDeferrable(Expression value) {
     return ExpressionProperties.canFail(value) && !ExpressionProperties.isVolatile(value);
   }
 
-  private static boolean isJoinKey(Expression conjunct, PlanNode plan) {
-    return conjunct instanceof Expression.Call call
-        && (call.function().equals("=") || call.function().equals("is_not_distinct_from"))
-        && call.arguments().stream()
-            .noneMatch(operand -> Expressions.findColumns(operand).isEmpty())
-        && Plans.listNodes(plan).stream()
-            .noneMatch(
-                node ->
-                    node instanceof PlanNode.Leaf
-                        && node.outputs().containsAll(Expressions.findColumns(call)));
+  private static boolean dependsOnOrder(Expression conjunct) {
+    return ExpressionProperties.canFail(conjunct) || ExpressionProperties.isVolatile(conjunct);
   }
 
   private static int countOperators(Expression expression) {

@@ -47,7 +47,11 @@ final class ExistenceJoiner {
     if (isExists && inner.predicates().isEmpty()) {
       inner = inner.withPlan(Plans.distinct(inner.plan(), List.of()));
     }
-    comparison = inner.rewrite(expression);
+    Expression rewritten = inner.rewrite(expression);
+    comparison =
+        context.isGuarded() && !guard.equals(Constant.TRUE)
+            ? guardComparison(rewritten, guard)
+            : rewritten;
     terms = matchTerms();
   }
 
@@ -87,6 +91,20 @@ final class ExistenceJoiner {
           default -> false;
         };
     return irrelevant ? removeIrrelevantTop(plan.children().getFirst()) : plan;
+  }
+
+  /**
+   * Keeps the outer rows that {@code guard} rejects from raising an error, and equalities as keys.
+   */
+  private Expression guardComparison(Expression unguarded, Expression guard) {
+    return Expressions.combineConjuncts(
+        Expressions.splitConjuncts(unguarded).stream()
+            .map(
+                conjunct ->
+                    Comparison.match(conjunct, outer.getPlan().outputs(), inner.plan().outputs())
+                        .map(term -> term.guardOuterOperand(guard))
+                        .orElseGet(() -> Conditions.nullUnless(guard, conjunct)))
+            .toList());
   }
 
   private List<Comparison> matchTerms() {

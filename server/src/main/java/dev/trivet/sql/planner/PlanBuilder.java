@@ -7,6 +7,7 @@ import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -14,13 +15,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * Extends a plan one operator at a time, joining the subqueries of the expressions that it adds.
  */
 public final class PlanBuilder {
+  /** A guard that reads a subquery's value copies its join, so each one can double the plan. */
+  private static final int MAX_GUARDING_SUBQUERY_COUNT = 2;
+
   private final PlanContext context;
   private PlanNode plan;
 
@@ -48,9 +54,12 @@ public final class PlanBuilder {
         Plans.filter(
             plan, conjuncts.stream().filter(term -> !context.containsSubquery(term)).toList());
     Map<Column, Expression> values = new HashMap<>();
-    conjuncts.stream()
-        .filter(context::containsSubquery)
-        .forEach(conjunct -> addSubqueryFilter(conjunct, values));
+    Queue<Expression> remaining =
+        new ArrayDeque<>(conjuncts.stream().filter(context::containsSubquery).toList());
+    while (!remaining.isEmpty()) {
+      joinRepeatedOperands(remaining, Constant.TRUE, values);
+      addSubqueryFilter(remaining.remove(), values);
+    }
   }
 
   /** Joins {@code right}, which may read the current plan's columns if {@code type} allows it. */
@@ -82,10 +91,9 @@ public final class PlanBuilder {
   /** Returns a different column of the plan for each expression. New ones take their name. */
   public List<Column> addDistinctColumns(List<Expression> expressions, List<String> names) {
     Map<Column, Expression> values = new HashMap<>();
+    Queue<Expression> remaining = new ArrayDeque<>(expressions);
     List<Expression> joined =
-        expressions.stream()
-            .map(expression -> replacePlaceholders(expression, Constant.TRUE, values))
-            .toList();
+        expressions.stream().map(_ -> replaceInNext(remaining, Constant.TRUE, values)).toList();
     Set<Expression> unused = new HashSet<>(plan.outputs());
     List<Column> columns = new ArrayList<>();
     List<Column> added = new ArrayList<>();
@@ -117,11 +125,12 @@ public final class PlanBuilder {
     }
     Subquery subquery = context.findSubquery(test);
     Expression remainder;
-    if (subquery == null || subquery.kind() == Subquery.Kind.SCALAR) {
+    if (subquery == null || subquery.kind() == Subquery.Kind.SCALAR || values.containsKey(test)) {
       remainder = replacePlaceholders(conjunct, Constant.TRUE, values);
     } else {
       Subquery taken = context.takeSubquery((Column) test);
-      Expression comparison = replacePlaceholders(taken.expression(), Constant.TRUE, values);
+      Expression comparison =
+          replaceInOuterOperands(taken.expression(), taken, Constant.TRUE, values);
       remainder = new ExistenceJoiner(this, Constant.TRUE, taken, comparison).joinAsFilter(negated);
     }
     plan = Plans.filter(plan, Expressions.splitConjuncts(remainder));
@@ -129,8 +138,7 @@ public final class PlanBuilder {
 
   /**
    * @param guard true on the rows where {@code expression} is evaluated, and never NULL
-   * @param values the replacements so far. Where the binder repeats an operand, as for BETWEEN, its
-   *     first occurrence is evaluated on all rows that any other is.
+   * @param values the replacements so far, each valid on all rows that can read it
    */
   private Expression replacePlaceholders(
       Expression expression, Expression guard, Map<Column, Expression> values) {
@@ -146,34 +154,87 @@ public final class PlanBuilder {
         }
         yield value;
       }
-      case Expression.Case choice -> {
-        List<Expression> conditions = new ArrayList<>();
-        List<Expression> results = new ArrayList<>();
-        for (Expression condition : choice.conditions()) {
-          Expression reached = createGuard(guard, conditions, Constant.TRUE);
-          Expression replaced =
-              evaluateOnce(replacePlaceholders(condition, reached, values), reached);
-          Expression taken = createGuard(guard, conditions, replaced);
-          results.add(replacePlaceholders(choice.results().get(results.size()), taken, values));
-          conditions.add(replaced);
-        }
-        Expression remaining = createGuard(guard, conditions, Constant.TRUE);
-        yield new Expression.Case(
-            conditions, results, replacePlaceholders(choice.otherwise(), remaining, values));
+      case Expression.Case choice -> replaceInCase(choice, guard, values);
+      case Expression.Coalesce _ ->
+          new Expression.Coalesce(
+              replaceUntilDecided(
+                  expression, value -> Conditions.negate(Conditions.isNull(value)), guard, values));
+      case Expression.Or _ when context.isGuarded() ->
+          new Expression.Or(replaceUntilDecided(expression, value -> value, guard, values));
+      case Expression.And _ when context.isGuarded() ->
+          new Expression.And(replaceUntilDecided(expression, Conditions::negate, guard, values));
+      default -> {
+        Queue<Expression> operands = new ArrayDeque<>(Expressions.getChildren(expression));
+        yield Expressions.mapChildren(expression, _ -> replaceInNext(operands, guard, values));
       }
-      case Expression.Coalesce coalesce -> {
-        List<Expression> arguments = new ArrayList<>();
-        List<Expression> present = new ArrayList<>();
-        for (Expression argument : coalesce.arguments()) {
-          Expression reached = createGuard(guard, present, Constant.TRUE);
-          arguments.add(evaluateOnce(replacePlaceholders(argument, reached, values), reached));
-          present.add(Conditions.negate(Conditions.isNull(arguments.getLast())));
-        }
-        yield new Expression.Coalesce(arguments);
-      }
-      default ->
-          Expressions.mapChildren(expression, child -> replacePlaceholders(child, guard, values));
     };
+  }
+
+  private Expression replaceInCase(
+      Expression.Case choice, Expression guard, Map<Column, Expression> values) {
+    Queue<Expression> operands = new ArrayDeque<>();
+    for (int index = 0; index < choice.conditions().size(); index++) {
+      operands.addAll(List.of(choice.conditions().get(index), choice.results().get(index)));
+    }
+    operands.add(choice.otherwise());
+    List<Expression> conditions = new ArrayList<>();
+    List<Expression> results = new ArrayList<>();
+    while (operands.size() > 1) {
+      Expression reached = createGuard(guard, conditions, Constant.TRUE);
+      Expression condition = evaluateOnce(replaceInNext(operands, reached, values), reached);
+      // A later branch may repeat an operand of this result, on rows that skip the result.
+      joinRepeatedOperands(operands, reached, values);
+      results.add(
+          replacePlaceholders(
+              operands.remove(), createGuard(guard, conditions, condition), values));
+      conditions.add(condition);
+    }
+    Expression remaining = createGuard(guard, conditions, Constant.TRUE);
+    return new Expression.Case(conditions, results, replaceInNext(operands, remaining, values));
+  }
+
+  /** Returns the operands of an expression that ends at the first one that {@code decides}. */
+  private List<Expression> replaceUntilDecided(
+      Expression expression,
+      UnaryOperator<Expression> decides,
+      Expression guard,
+      Map<Column, Expression> values) {
+    Queue<Expression> operands = new ArrayDeque<>(Expressions.getChildren(expression));
+    List<Expression> arguments = new ArrayList<>();
+    List<Expression> decisions = new ArrayList<>();
+    int subqueryCount = 0;
+    while (!operands.isEmpty()) {
+      boolean guardsLaterOperands =
+          expression instanceof Expression.Coalesce
+              || !context.containsSubquery(operands.element())
+              || subqueryCount++ < MAX_GUARDING_SUBQUERY_COUNT;
+      Expression reached = createGuard(guard, decisions, Constant.TRUE);
+      arguments.add(evaluateOnce(replaceInNext(operands, reached, values), reached));
+      if (guardsLaterOperands) {
+        decisions.add(decides.apply(arguments.getLast()));
+      }
+    }
+    return arguments;
+  }
+
+  /**
+   * Removes the first of {@code operands}, which are all evaluated only where {@code guard} holds.
+   */
+  private Expression replaceInNext(
+      Queue<Expression> operands, Expression guard, Map<Column, Expression> values) {
+    joinRepeatedOperands(operands, guard, values);
+    return replacePlaceholders(operands.remove(), guard, values);
+  }
+
+  /**
+   * Joins the subqueries that the first of {@code operands} shares with the others. Under the guard
+   * of its first occurrence, such a subquery would have no value on some rows that the others need.
+   */
+  private void joinRepeatedOperands(
+      Queue<Expression> operands, Expression guard, Map<Column, Expression> values) {
+    RepeatedOperands.findRepeatedOperands(
+            operands, column -> context.containsSubquery(column) && !values.containsKey(column))
+        .forEach(operand -> replacePlaceholders(operand, guard, values));
   }
 
   /** Stores a volatile {@code value} in a column, because guards evaluate their operands again. */
@@ -187,10 +248,21 @@ public final class PlanBuilder {
   private Expression joinSubquery(
       Column placeholder, Expression guard, Map<Column, Expression> values) {
     Subquery subquery = context.takeSubquery(placeholder);
-    Expression expression = replacePlaceholders(subquery.expression(), guard, values);
+    Expression expression = replaceInOuterOperands(subquery.expression(), subquery, guard, values);
     return subquery.kind() == Subquery.Kind.SCALAR
         ? new SubqueryJoiner(this, guard).joinScalar(subquery.plan(), expression)
         : new ExistenceJoiner(this, guard, subquery, expression).joinAsValue();
+  }
+
+  /**
+   * A condition that reads the rows of {@code subquery}, which is not joined yet, guards nothing.
+   */
+  private Expression replaceInOuterOperands(
+      Expression expression, Subquery subquery, Expression guard, Map<Column, Expression> values) {
+    return PlanProperties.readsAny(expression, subquery.plan().outputs())
+        ? Expressions.mapChildren(
+            expression, operand -> replaceInOuterOperands(operand, subquery, guard, values))
+        : replacePlaceholders(expression, guard, values);
   }
 
   /**

@@ -45,6 +45,12 @@ final class SubqueryJoiner {
 
   /** Adds an INNER or LEFT join whose right input {@code plan} reads the outer plan's columns. */
   void joinLateral(JoinType type, PlanNode plan, Expression condition) {
+    if (type == JoinType.INNER && isKeylessAggregate(plan)) {
+      // Every outer row has a match, and the domains of later subqueries can omit a LEFT join.
+      joinLateral(JoinType.LEFT, plan, Constant.TRUE);
+      outer.addFilter(condition);
+      return;
+    }
     Decorrelated inner = decorrelator.decorrelate(plan);
     List<Column> deferred =
         plan.outputs().stream().filter(inner.definitions()::containsKey).toList();
@@ -55,6 +61,12 @@ final class SubqueryJoiner {
       values = joinOuter(type, inner, inner.rewrite(condition), values);
     }
     outer.setPlan(Plans.extend(outer.getPlan(), deferred, values));
+  }
+
+  private static boolean isKeylessAggregate(PlanNode plan) {
+    return plan instanceof PlanNode.Project project
+        ? isKeylessAggregate(project.input())
+        : plan instanceof PlanNode.Aggregate aggregate && aggregate.keys().isEmpty();
   }
 
   private Map<Column, Expression> joinKeylessAggregate(PlanNode.Aggregate aggregate) {

@@ -1,0 +1,55 @@
+package dev.trivet.expression;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Call;
+import java.util.List;
+
+/**
+ * The calls by which a plan carries a data exception as a TEXT value, and raises it only if a
+ * result needs the row. SQL cannot name them.
+ */
+public final class ErrorCalls {
+  static final String CATCH_FUNCTION = "catch_error";
+  static final String RAISE_FUNCTION = "raise_error";
+
+  static final Implementation RAISE_IMPLEMENTATION =
+      Implementation.ofLong(
+          row -> {
+            String[] parts = row.getString(0).split(" ", 2);
+            throw new TrivetException(SqlState.valueOf(parts[0]), parts[1]);
+          });
+
+  private ErrorCalls() {}
+
+  /** Returns the data exception that {@code value} raises, or NULL if it raises none. */
+  public static Expression catchError(Expression value) {
+    return new Call(CATCH_FUNCTION, List.of(value), DataType.TEXT);
+  }
+
+  /**
+   * Returns {@code value} where {@code error}, from {@link #catchError}, is NULL, else raises it.
+   */
+  public static Expression raiseError(Expression error, Expression value) {
+    return new Expression.Case(
+        List.of(new Call(RAISE_FUNCTION, List.of(error), DataType.BOOLEAN)),
+        List.of(Expression.Constant.ofNull(value.type())),
+        value);
+  }
+
+  /**
+   * Returns {@code fallback} where {@code value}, which is not volatile, raises a data exception.
+   */
+  public static Expression replaceErrors(Expression value, Expression fallback) {
+    Expression succeeds = new Call("is_null", List.of(catchError(value)), DataType.BOOLEAN);
+    return ExpressionProperties.canFail(value)
+        ? new Expression.Case(List.of(succeeds), List.of(value), fallback)
+        : value;
+  }
+
+  static String encodeError(TrivetException error) {
+    return error.getSqlState().name() + " " + error.getMessage();
+  }
+}

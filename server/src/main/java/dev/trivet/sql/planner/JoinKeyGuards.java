@@ -1,0 +1,167 @@
+package dev.trivet.sql.planner;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.expression.ErrorCalls;
+import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.plan.AggregateCall;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The part of {@link ErrorDeferral} for join keys that can fail. Moving a key above its join would
+ * make that a nested loop.
+ */
+record JoinKeyGuards(PlanContext context) {
+  /** One input of a join, and the join's condition. */
+  private record GuardedInput(PlanNode plan, Expression condition) {}
+
+  static boolean isFallibleKey(Expression conjunct, PlanNode plan) {
+    return conjunct instanceof Expression.Call call
+        && (call.function().equals("=") || call.function().equals("is_not_distinct_from"))
+        && ErrorDeferral.isDeferrable(call)
+        && call.arguments().stream()
+            .noneMatch(operand -> Expressions.findColumns(operand).isEmpty())
+        && Plans.listNodes(plan).stream()
+            .noneMatch(node -> node instanceof PlanNode.Leaf && readsOnly(call, node));
+  }
+
+  /**
+   * Returns the rows of {@code plan} that satisfy {@code keys}, in which an operand that fails is
+   * NULL. One more branch for each operand raises its error, if any row of {@code plan} has it.
+   */
+  PlanNode applyKeys(PlanNode plan, List<Expression> keys) {
+    List<PlanNode> branches = new ArrayList<>();
+    PlanNode rows = shareJoinInputs(plan);
+    for (Expression key : keys) {
+      for (Expression operand : Expressions.getChildren(key)) {
+        if (ExpressionProperties.canFail(operand)) {
+          branches.add(createErrorBranch(rejectNullKeys(rows, List.of(key)), operand));
+        }
+      }
+      Expression guardedKey =
+          Expressions.mapChildren(
+              key, operand -> ErrorCalls.replaceErrors(operand, Constant.ofNull(operand.type())));
+      rows = new PlanNode.Filter(rows, guardedKey);
+    }
+    branches.add(context.copy(rows).plan());
+    return new PlanNode.Union(branches, plan.outputs());
+  }
+
+  /**
+   * Like {@link Plans#rejoin}, but an input's keys are computed only on the rows that pass the
+   * input's own conjuncts, and only if the other input has a row that can match. A full join
+   * computes all keys, as in PostgreSQL.
+   */
+  PlanNode rejoin(PlanNode.Join join, PlanNode left, PlanNode right, Expression condition) {
+    if (join.type() == JoinType.FULL) {
+      return Plans.rejoin(join, left, right, condition);
+    }
+    boolean guardsLeft = hasFallibleOperand(join, left, condition);
+    boolean guardsRight = hasFallibleOperand(join, right, condition);
+    PlanNode sharedLeft = guardsRight ? context.shareUnlessRepeatable(left) : left;
+    PlanNode sharedRight = guardsLeft ? context.shareUnlessRepeatable(right) : right;
+    GuardedInput first = new GuardedInput(sharedLeft, condition);
+    first = guardsLeft ? guardInput(join, first, sharedRight) : first;
+    GuardedInput second = new GuardedInput(sharedRight, first.condition);
+    second = guardsRight ? guardInput(join, second, sharedLeft) : second;
+    return Plans.rejoin(join, first.plan, second.plan, second.condition);
+  }
+
+  /** Makes {@code plan} repeatable without storing an inner join whose keys are still to come. */
+  private PlanNode shareJoinInputs(PlanNode plan) {
+    if (!PlanProperties.isOperatorRepeatable(plan)) {
+      return context.share(plan);
+    }
+    return switch (plan) {
+      case PlanNode.Filter filter ->
+          new PlanNode.Filter(shareJoinInputs(filter.input()), filter.predicate());
+      case PlanNode.Project project ->
+          new PlanNode.Project(
+              shareJoinInputs(project.input()), project.outputs(), project.expressions());
+      case PlanNode.Join join ->
+          Plans.rejoin(
+              join, shareJoinInputs(join.left()), shareJoinInputs(join.right()), join.residual());
+      default -> context.shareUnlessRepeatable(plan);
+    };
+  }
+
+  /** Returns a plan without rows that has the types of {@code plan}. */
+  private PlanNode createErrorBranch(PlanNode plan, Expression operand) {
+    PlanContext.Copy copy = context.copy(plan);
+    Expression value = copy.rewrite(operand);
+    Expression fails = Conditions.negate(Conditions.isNull(ErrorCalls.catchError(value)));
+    return new PlanNode.Project(
+        ErrorDeferral.filterInOrder(
+            new PlanNode.Filter(copy.plan(), fails), List.of(Conditions.isNull(value))),
+        context.allocateLike(plan.outputs()),
+        plan.outputs().stream().<Expression>map(column -> Constant.ofNull(column.type())).toList());
+  }
+
+  private GuardedInput guardInput(PlanNode.Join join, GuardedInput input, PlanNode other) {
+    List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(input.condition));
+    PlanNode candidates =
+        context
+            .copy(rejectNullKeys(Plans.filter(other, findOwnTests(other, conjuncts)), conjuncts))
+            .plan();
+    Column rowCount = context.allocate("row_count", DataType.BIGINT);
+    AggregateCall count = Plans.createAggregateCall(rowCount, "count", List.of());
+    PlanNode counted = new PlanNode.Aggregate(candidates, List.of(), List.of(count), false);
+    Expression hasCandidates =
+        Conditions.compare(">", rowCount, Constant.ofLong(DataType.BIGINT, 0));
+    Expression canMatch =
+        Expressions.combineConjuncts(
+            Plans.concatenate(List.of(hasCandidates), findOwnTests(input.plan, conjuncts)));
+    conjuncts.replaceAll(
+        conjunct ->
+            Expressions.mapChildren(
+                conjunct,
+                operand ->
+                    isFallibleKey(conjunct, join) && isFallibleOperand(operand, input.plan)
+                        ? Conditions.nullUnless(canMatch, operand)
+                        : operand));
+    return new GuardedInput(
+        Plans.join(JoinType.INNER, input.plan, counted, Constant.TRUE),
+        Expressions.combineConjuncts(conjuncts));
+  }
+
+  /** Returns those of {@code conjuncts} that read only {@code input}, without their errors. */
+  static List<Expression> findOwnTests(PlanNode input, List<Expression> conjuncts) {
+    return conjuncts.stream()
+        .filter(term -> readsOnly(term, input) && !ExpressionProperties.isVolatile(term))
+        .map(term -> ErrorCalls.replaceErrors(term, Constant.TRUE))
+        .toList();
+  }
+
+  /** Removes the rows in which an operand of an equality among {@code conjuncts} is NULL. */
+  private static PlanNode rejectNullKeys(PlanNode plan, List<Expression> conjuncts) {
+    List<Expression> tests =
+        conjuncts.stream()
+            .filter(term -> term instanceof Expression.Call call && call.function().equals("="))
+            .flatMap(equality -> Expressions.getChildren(equality).stream())
+            .map(operand -> Conditions.negate(Conditions.isNull(operand)))
+            .toList();
+    return Plans.filter(plan, findOwnTests(plan, tests));
+  }
+
+  private static boolean hasFallibleOperand(
+      PlanNode.Join join, PlanNode input, Expression condition) {
+    return Expressions.splitConjuncts(condition).stream()
+        .filter(conjunct -> isFallibleKey(conjunct, join))
+        .flatMap(key -> Expressions.getChildren(key).stream())
+        .anyMatch(operand -> isFallibleOperand(operand, input));
+  }
+
+  private static boolean isFallibleOperand(Expression operand, PlanNode input) {
+    return ExpressionProperties.canFail(operand) && readsOnly(operand, input);
+  }
+
+  private static boolean readsOnly(Expression expression, PlanNode input) {
+    return input.outputs().containsAll(Expressions.findColumns(expression));
+  }
+}
