@@ -42,7 +42,15 @@ final class ColumnMatcher {
   }
 
   long countMatches(List<String> fieldNames) {
-    return fieldNames.stream().filter(name -> findColumn(name) >= 0).count();
+    return fieldNames.stream()
+        .mapToInt(this::findColumn)
+        .filter(column -> column >= 0)
+        .distinct()
+        .count();
+  }
+
+  boolean hasExactName(String fieldName) {
+    return names.contains(fieldName);
   }
 
   /**
@@ -54,7 +62,7 @@ final class ColumnMatcher {
     Arrays.fill(fieldIndexes, RecordConverter.ABSENT);
     for (int field = 0; field < fieldNames.size(); field++) {
       String name = fieldNames.get(field);
-      int column = findColumn(getFieldName(fieldNames, field));
+      int column = findColumn(hasExactName(name) ? name : getFieldName(fieldNames, field));
       if (column >= 0 && fieldIndexes[column] != RecordConverter.ABSENT) {
         throw new TrivetException(
             SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" appears more than once");

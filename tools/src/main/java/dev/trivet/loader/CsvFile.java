@@ -48,7 +48,8 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
         new ColumnMatcher(columns).matchFields(header.names(), options.skipUnknownColumns());
     FieldParsers fileParsers = parsers.forDelimiter(header.delimiter());
     Map<String, TypeInference> inferences = new HashMap<>();
-    try (DataRecords records = new DataRecords(header, CsvRange.ofFile(path), fieldIndexes)) {
+    try (DataRecords records =
+        new DataRecords(header, CsvRange.ofFile(path), fieldIndexes, /* isExport= */ false)) {
       for (TextRecord record; (record = records.read()) != null; ) {
         long lineNumber = record.getLineNumber();
         for (int column = 0; column < fieldIndexes.length; column++) {
@@ -115,20 +116,24 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
             /* recordIndex= */ -1,
             /* lineNumber= */ 0,
             /* isConfirmed= */ true,
+            /* isPadded= */ false,
             columns.stream().map(ColumnLayout::name).toList());
   }
 
   private BatchReader openBatches(
       CsvHeader header, CsvRange range, List<ColumnLayout> columns, int[] fieldIndexes)
       throws IOException {
-    DataRecords records = new DataRecords(header, range, fieldIndexes);
+    boolean isExport = isExport(header, columns);
+    FieldParsers fileParsers =
+        isExport ? parsers.forExport() : parsers.forDelimiter(header.delimiter());
+    DataRecords records = new DataRecords(header, range, fieldIndexes, isExport);
     RecordConverter converter =
         new RecordConverter(
             records,
             columns,
             fieldIndexes,
             header.names().size(),
-            columns.stream().map(parsers.forDelimiter(header.delimiter())::create).toList());
+            columns.stream().map(fileParsers::create).toList());
     return new BatchReader() {
       private long unreportedBytes = range.getSizeBytes();
 
@@ -152,6 +157,14 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
     };
   }
 
+  /** Returns whether this is the restore of a file from COPY TO, all of whose rows are data. */
+  private boolean isExport(CsvHeader header, List<ColumnLayout> columns) {
+    return options.keepBlankRows()
+        && header.delimiter() == ','
+        && header.lineNumber() == 1
+        && header.names().equals(columns.stream().map(ColumnLayout::name).toList());
+  }
+
   private static TrivetException createFormatError(String message) {
     return new TrivetException(SqlState.BAD_COPY_FILE_FORMAT, message);
   }
@@ -165,10 +178,11 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
     private final @Nullable ReportRowGuard reportRows;
     private long blankRowCount;
 
-    DataRecords(CsvHeader header, CsvRange range, int[] fieldIndexes) throws IOException {
+    DataRecords(CsvHeader header, CsvRange range, int[] fieldIndexes, boolean isExport)
+        throws IOException {
       hasOneColumn = header.names().size() == 1;
       reportRows =
-          options.header() && options.headerLine() == null && !hasOneColumn
+          options.header() && options.headerLine() == null && !hasOneColumn && !isExport
               ? new ReportRowGuard(header)
               : null;
       endsFile = range.endOffset() == Files.size(path);

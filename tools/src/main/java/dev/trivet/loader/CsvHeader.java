@@ -7,13 +7,12 @@ import java.util.List;
  *
  * @param recordIndex how many records, such as titles, precede the header; -1 without a header
  * @param isConfirmed whether the user named the line, or a column of numbers or dates sets it apart
+ * @param isPadded whether a space follows every delimiter, as in {@code id, name, city}
  */
 record CsvHeader(
-    char delimiter, int recordIndex, long lineNumber, boolean isConfirmed, List<String> names) {
-  /** Returns whether a space follows every delimiter, as in {@code id, name, city}. */
-  boolean isPadded() {
-    return recordIndex >= 0
-        && names.size() > 1
-        && names.stream().skip(1).allMatch(name -> name.startsWith(" "));
-  }
-}
+    char delimiter,
+    int recordIndex,
+    long lineNumber,
+    boolean isConfirmed,
+    boolean isPadded,
+    List<String> names) {}

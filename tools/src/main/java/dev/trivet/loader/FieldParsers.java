@@ -32,6 +32,11 @@ record FieldParsers(
     return new FieldParsers(options, inferredTypes, delimiter == ';', guard);
   }
 
+  /** Has its own guard, which nothing checks, because an export never groups digits. */
+  FieldParsers forExport() {
+    return new FieldParsers(options, inferredTypes, false, new DecimalPointGuard());
+  }
+
   /** Has its own guard, because a column that is tried as a number may turn out to be text. */
   FieldParsers forInference() {
     return new FieldParsers(options.withoutRounding(), true, commaLocale, new DecimalPointGuard());

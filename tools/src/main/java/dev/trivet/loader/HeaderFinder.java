@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -95,7 +96,7 @@ final class HeaderFinder {
                 .formatted(row.lineNumber, header.lineNumber));
       }
     }
-    return createHeader(header);
+    return createHeader(header, matcher::hasExactName);
   }
 
   /** Returns the header for a new table: the first row of several fields, or else the first row. */
@@ -115,7 +116,7 @@ final class HeaderFinder {
     if (options.headerLine() == null) {
       checkUnambiguous(header);
     }
-    return createHeader(header);
+    return createHeader(header, _ -> false);
   }
 
   /**
@@ -158,11 +159,17 @@ final class HeaderFinder {
         .count();
   }
 
-  private CsvHeader createHeader(Row row) {
+  private CsvHeader createHeader(Row row, Predicate<String> isExactName) {
+    boolean isPadded =
+        row.fields.size() > 1
+            && row.fields.stream()
+                .skip(1)
+                .allMatch(name -> name.startsWith(" ") && !isExactName.test(name));
     List<Row> below = getRowsBelow(row);
     boolean isConfirmed =
         options.headerLine() != null || (!below.isEmpty() && hasTypedColumn(below));
-    return new CsvHeader(row.delimiter, row.recordIndex, row.lineNumber, isConfirmed, row.fields);
+    return new CsvHeader(
+        row.delimiter, row.recordIndex, row.lineNumber, isConfirmed, isPadded, row.fields);
   }
 
   private void readRows(Path file, char delimiter) throws IOException {

@@ -1,6 +1,7 @@
 package dev.trivet.loader;
 
 import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnSchema;
@@ -73,6 +74,11 @@ record ParquetRange(List<RowGroup> rowGroups, long startRow) {
               "column \"%s\" has %d values in a row group of %d rows"
                   .formatted(column.fieldPath(), chunk.metaData().numValues(), group.numRows()));
         }
+        if (column.maxDefinitionLevel() == 0 && hasDefinitionLevels(chunk.metaData())) {
+          throw createDamageError(
+              "column \"%s\" is required, but has the statistics of a nullable one"
+                  .formatted(column.fieldPath()));
+        }
         if (group.numRows() > 0 && !chunkOffsets.add(chunk.chunkStartOffset())) {
           throw createDamageError("two column chunks start at offset " + chunk.chunkStartOffset());
         }
@@ -84,6 +90,13 @@ record ParquetRange(List<RowGroup> rowGroups, long startRow) {
           "the row groups have %d of %d rows"
               .formatted(rowCount, file.getFileMetaData().numRows()));
     }
+  }
+
+  private static boolean hasDefinitionLevels(ColumnMetaData chunk) {
+    Long nullCount = chunk.statistics() == null ? null : chunk.statistics().nullCount();
+    long[] histogram =
+        chunk.sizeStatistics() == null ? null : chunk.sizeStatistics().definitionLevelHistogram();
+    return (nullCount != null && nullCount > 0) || (histogram != null && histogram.length > 1);
   }
 
   private static TrivetException createDamageError(String problem) {

@@ -62,6 +62,10 @@ class AmbiguousTextTest extends LoadTestBase {
           a numeric         => --decimal-separator=. => a~1.234~950           => 1.234~950
           a text, b text    => --header-line=1  => a,b~a,b~Total,3            => Total|3~a|b
           a text, b int     => --threads=1      => a,b~Total,3~Esso,2         => Esso|2~Total|3
+          a int, " b" text  => --keep-blank-rows => a, b~1, x                 => 1| x
+          a text            => --keep-blank-rows => a~red~a;a                 => a;a~red
+          a text, b text    => --keep-blank-rows => a,b~a,b~Total,3           => Total|3~a|b
+          a numeric         => --keep-blank-rows => a~1.234~950               => 1.234~950
           """)
   void loadsText(String columns, String option, String rows, String expected)
       throws IOException, SQLException {

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CsvRangeTest {
-  private static final CsvHeader HEADER = new CsvHeader(',', 1, 2, true, List.of());
+  private static final CsvHeader HEADER = new CsvHeader(',', 1, 2, true, false, List.of());
 
   @TempDir Path directory;
 
