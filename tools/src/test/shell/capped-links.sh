@@ -46,6 +46,8 @@ PROFILE
 "$trivet" cluster init --directory "$directory/template" --profile "$directory/profile.toml" \
   --hosts 192.0.2.1,192.0.2.2,192.0.2.3,192.0.2.4 --coordinator-hosts 192.0.2.5 \
   --cores-per-host 2 --no-tls >/dev/null
+PGPASSWORD=$(<"$directory/template/admin-password")
+export PGPASSWORD
 ip netns add "$prefix-switch"
 run_on switch ip link add bridge0 up type bridge
 for host in "${hosts[@]}"; do

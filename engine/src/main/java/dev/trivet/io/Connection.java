@@ -178,6 +178,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     Credential credential = scope.isEmpty() ? secret : secret.deriveToken(scope);
     verifyProof(hello, credential);
     String nodeId = hello.name().substring(0, separatorIndex);
+    if (scope.isEmpty() && !network.admitNode(nodeId, hello.id())) {
+      closeWithReason("another process has its node_id");
+      return;
+    }
     peer = network.acceptPeer(nodeId, scope, hello.context(), hello.id());
     writeIdentity(Frame.Type.WELCOME, network.getConfig().nodeId(), credential);
     finishHandshake(peer);

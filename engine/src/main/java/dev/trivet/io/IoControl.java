@@ -34,6 +34,9 @@ public final class IoControl {
   /** Pauses the node for a full collection, and counts the objects that survive it. */
   public record CountObjects() implements Request<HeapCensus> {}
 
+  /** Asks for the identifier of the node's process. */
+  public record GetProcessId() implements Request<Long> {}
+
   /** Reads the node's totals. */
   public record GetCounters() implements Request<Counters> {}
 
@@ -57,6 +60,7 @@ public final class IoControl {
     this.disks = disks;
     this.faultInjection = faultInjection;
     transport.register(GetCounters.class, _ -> getCounters());
+    transport.register(GetProcessId.class, _ -> ProcessHandle.current().pid());
     transport.register(
         CountObjects.class,
         _ -> {

@@ -39,6 +39,8 @@ final class Network implements AutoCloseable {
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private final List<BiConsumer<String, TrivetException>> disconnectListeners =
       new CopyOnWriteArrayList<>();
+  private final AddressRefresher addressRefresher = new AddressRefresher(addresses);
+  private final DuplicateNodeGuard duplicates = new DuplicateNodeGuard();
   private final FaultyWire wire;
   private final WakeupModerator moderator;
   private final DeliveryProber prober;
@@ -140,6 +142,15 @@ final class Network implements AutoCloseable {
     }
     dial(created);
     return created;
+  }
+
+  /** Returns false if {@code incarnation} is a second process of a node that is connected. */
+  boolean admitNode(String nodeId, long incarnation) {
+    Peer peer = peers.get(nodeId);
+    return peer == null
+        || !peer.isConnected()
+        || peer.getIncarnation() == incarnation
+        || duplicates.tryDisplace(nodeId, peer.getIncarnation(), incarnation);
   }
 
   /** Returns the session for an authenticated dialer, after failing any that it supersedes. */
@@ -253,6 +264,9 @@ final class Network implements AutoCloseable {
     if (address == null || closed) {
       failPeer(peer, closed ? "the local transport is closed" : "its address is unknown");
       return;
+    }
+    if (!peer.getNodeId().equals(config.nodeId())) {
+      addressRefresher.refreshAddress(peer.getNodeId(), address);
     }
     new Bootstrap()
         .group(eventLoops)

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Lists and cancels the queries of all coordinators. Each keeps the records of its own. */
@@ -39,10 +40,15 @@ public final class ClusterQueries {
 
   /** Returns the queries of the coordinators that answer in time, in order of their start. */
   public List<QueryStatus> listQueries(User user, int maxTextLength) {
+    return listQueries(user, maxTextLength, _ -> {});
+  }
+
+  /** Also calls {@code onSilence}, on any thread, with each coordinator that does not answer. */
+  public List<QueryStatus> listQueries(User user, int maxTextLength, Consumer<String> onSilence) {
     ListQueries request = new ListQueries(Requester.of(user), maxTextLength);
     List<CompletableFuture<List<QueryStatus>>> replies =
         services.coordinators().stream()
-            .map(address -> requestList(address.nodeId(), request))
+            .map(address -> requestList(address.nodeId(), request, onSilence))
             .toList();
     return Futures.awaitAll(replies).stream()
         .flatMap(List::stream)
@@ -68,7 +74,8 @@ public final class ClusterQueries {
         .findAny();
   }
 
-  private CompletableFuture<List<QueryStatus>> requestList(String nodeId, ListQueries request) {
+  private CompletableFuture<List<QueryStatus>> requestList(
+      String nodeId, ListQueries request, Consumer<String> onSilence) {
     if (nodeId.equals(services.transport().getNodeId())) {
       return CompletableFuture.completedFuture(listLocalQueries(request));
     }
@@ -76,7 +83,11 @@ public final class ClusterQueries {
         .transport()
         .call(nodeId, request)
         .orTimeout(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .exceptionally(_ -> List.of());
+        .exceptionally(
+            _ -> {
+              onSilence.accept(nodeId);
+              return List.of();
+            });
   }
 
   private List<QueryStatus> listLocalQueries(ListQueries request) {

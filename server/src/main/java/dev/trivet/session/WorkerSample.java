@@ -26,7 +26,7 @@ public record WorkerSample(
   /** Asks all workers at once. The order puts worker-2 before worker-10. */
   public static List<WorkerSample> sampleAll(Services services) {
     return Futures.awaitAll(
-        services.membership().getWorkers().stream()
+        KnownWorkers.listWorkers(services).stream()
             .sorted(Comparator.comparingInt(worker -> worker.getNodeId().length()))
             .map(worker -> sampleWorker(services, worker))
             .toList());

@@ -12,6 +12,8 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.session.LoginThrottle;
 import java.net.InetAddress;
 import java.util.Base64;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -76,19 +78,37 @@ final class Authenticator {
     return user.orElseThrow();
   }
 
-  private static Credentials readCredentials(HttpExchange exchange) {
+  private Credentials readCredentials(HttpExchange exchange) {
     String header = exchange.getRequestHeaders().getFirst("Authorization");
     if (header == null || !header.startsWith(BASIC_PREFIX)) {
       throw createLoginError();
     }
     try {
       byte[] decoded = Base64.getDecoder().decode(header.substring(BASIC_PREFIX.length()));
-      String[] fields = new String(decoded, UTF_8).split(":", 2);
-      return new Credentials(
-          exchange.getRemoteAddress().getAddress(), fields[0], fields.length == 2 ? fields[1] : "");
+      return splitCredentials(exchange.getRemoteAddress().getAddress(), new String(decoded, UTF_8));
     } catch (IllegalArgumentException _) {
       throw createLoginError();
     }
+  }
+
+  /** A colon ends the name, but a name may have colons too, so the existing users decide. */
+  private Credentials splitCredentials(InetAddress address, String text) {
+    List<User> users =
+        catalog.getLocalState().users().values().stream()
+            .filter(user -> text.startsWith(user.name() + ":"))
+            .sorted(Comparator.comparing(User::name))
+            .toList();
+    String name = users.isEmpty() ? text.split(":", 2)[0] : users.getFirst().name();
+    for (User user : users.stream().skip(1).toList()) {
+      // A wrong password counts against the first name, so its limit covers these attempts.
+      throttle.checkLimit(address, users.getFirst().name());
+      if (PasswordVerifier.forLogin(user.name(), Optional.of(user))
+          .matchesPassword(text.substring(user.name().length() + 1))) {
+        name = user.name();
+      }
+    }
+    return new Credentials(
+        address, name, text.substring(Math.min(text.length(), name.length() + 1)));
   }
 
   private static TrivetException createLoginError() {

@@ -1,6 +1,7 @@
 package dev.trivet.web;
 
 import static java.net.HttpURLConnection.HTTP_BAD_GATEWAY;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
@@ -20,6 +21,8 @@ import dev.trivet.session.SessionManager;
 import dev.trivet.session.WorkerSample;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +83,7 @@ final class Router implements HttpHandler {
                 ? Response.ofText(HTTP_OK, "ready")
                 : Response.ofText(HTTP_UNAVAILABLE, "not ready");
         case "GET /metrics" -> scrapeMetrics(exchange);
+        case "GET /api/queries" -> listQueries(exchange);
         default -> routeAuthenticated(request, authenticator.authenticateUser(exchange));
       };
     } catch (TrivetException error) {
@@ -118,10 +122,28 @@ final class Router implements HttpHandler {
       case "GET /page.js", "GET /dom.js", "GET /workers.js", "GET /queries.js" ->
           Response.ofResource(request.substring("GET /".length()), "text/javascript");
       case "GET /api/nodes" -> Response.ofJson(WorkerSample.sampleAll(sessions.getServices()));
-      case "GET /api/queries" ->
-          Response.ofJson(queries.listQueries(user, MAX_LISTED_TEXT_LENGTH).reversed());
+
       default -> routeQuery(QUERY_REQUEST.matcher(request), user);
     };
+  }
+
+  private Response listQueries(HttpExchange exchange) {
+    Set<String> silentIds = new ConcurrentSkipListSet<>();
+    User user = authenticator.authenticateUser(exchange);
+    Response response =
+        Response.ofJson(
+            queries.listQueries(user, MAX_LISTED_TEXT_LENGTH, silentIds::add).reversed());
+    exchange.getResponseHeaders().set("Trivet-Silent-Coordinators", String.join(" ", silentIds));
+    return response;
+  }
+
+  private @Nullable QueryDetail findDetail(
+      Requester requester, long queryId, @Nullable String startMicros) {
+    QueryDetail detail = queries.callOwner(queryId, new GetQueryDetail(requester, queryId));
+    return detail != null
+            && (startMicros == null || Long.parseLong(startMicros) == detail.status().startMicros())
+        ? detail
+        : null;
   }
 
   /** Cancellation uses DELETE, which a browser does not let another site send. */
@@ -132,12 +154,14 @@ final class Router implements HttpHandler {
     long queryId = Long.parseLong(request.group("id"));
     String startMicros = request.group("startMicros");
     try {
-      QueryDetail detail =
-          queries.callOwner(queryId, new GetQueryDetail(Requester.of(user), queryId));
-      if (detail == null
-          || (startMicros != null
-              && Long.parseLong(startMicros) != detail.status().startMicros())) {
-        return NOT_FOUND;
+      QueryDetail detail = findDetail(Requester.of(user), queryId, startMicros);
+      if (detail == null) {
+        // Only a user who could see the query earlier knows its start time.
+        return startMicros != null
+                && findDetail(new Requester(user.name(), user.id(), true), queryId, startMicros)
+                    != null
+            ? Response.ofText(HTTP_FORBIDDEN, "only a superuser may see this query")
+            : NOT_FOUND;
       }
       if (request.group("method").equals("DELETE")) {
         queries.cancelQuery(user, queryId);

@@ -11,6 +11,7 @@ const STALE_AGE_SECONDS = 5;
 const REQUEST_TIMEOUT_MILLIS = 30000;
 
 let queries = [];
+let silentCoordinatorIds = [];
 let selectedDetail = null;
 let summary = "Connecting…";
 let pollError = null;
@@ -29,20 +30,23 @@ const describeError = (error) => (error instanceof HttpError ? error.message : "
 /** Only the user changes the selection, so the Cancel button never changes its query by itself. */
 const getSelectedKey = () => /^#(\d+-\d+)$/.exec(location.hash)?.[1];
 
-async function fetchJson(path, method = "GET") {
+async function fetchResponse(path, method = "GET") {
   const controller = new AbortController();
   setTimeout(() => controller.abort(), REQUEST_TIMEOUT_MILLIS);
   // fetch refuses a relative URL if the page's own URL has credentials.
   const response = await fetch(location.origin + path, { method, signal: controller.signal });
   if (!response.ok) throw new HttpError(response.status, (await response.text()).trim());
-  return response.json();
+  return response;
 }
+
+const fetchJson = async (path, method = "GET") => (await fetchResponse(path, method)).json();
 
 /** Also runs on a timer, because a request to a frozen coordinator neither succeeds nor fails. */
 function showStatus() {
   const ageSeconds = Math.round((Date.now() - updateTimeMillis) / 1000);
   const isStale = pollError !== null || ageSeconds >= STALE_AGE_SECONDS;
   document.body.classList.toggle("stale", isStale);
+  document.body.classList.toggle("incomplete", silentCoordinatorIds.length > 0);
   updateContent("cluster-status",
     [new Text(isStale ? `The figures are ${ageSeconds} s old: ${describeError(pollError)}` : summary)]);
 }
@@ -54,7 +58,7 @@ function showQueries() {
 
 /** An active query is lost with its coordinator. One that had ended keeps its state. */
 function markLost(detail, isUnreachable) {
-  if (!detail || !(isActive(detail.status) || detail.status.state === "lost")) return detail;
+  if (!detail?.status || !(isActive(detail.status) || detail.status.state === "lost")) return detail;
   const { coordinatorId } = detail.status;
   const error = isUnreachable
     ? `${coordinatorId} is down or unreachable. A query fails when its coordinator does.`
@@ -67,6 +71,7 @@ async function refreshDetail() {
   if (!key) return;
   const detail = await fetchJson(`/api/queries/${key}`).catch((error) => {
     const status = getHttpStatus(error);
+    if (status === 403) return { isHidden: true };
     if (status !== 404 && status !== 502) throw error;
     return markLost(selectedDetail, status === 502);
   });
@@ -76,9 +81,17 @@ async function refreshDetail() {
 }
 
 async function refreshQueries() {
-  queries = (await fetchJson("/api/queries")).toSorted((a, b) => Number(isActive(b)) - Number(isActive(a)));
+  const response = await fetchResponse("/api/queries");
+  const confirmed = await response.json();
+  silentCoordinatorIds = response.headers.get("Trivet-Silent-Coordinators")?.match(/\S+/g) ?? [];
+  const unconfirmed = queries
+    .filter((query) => silentCoordinatorIds.includes(query.coordinatorId))
+    .map((query) => (isActive(query) ? { ...query, state: "unknown" } : query));
+  queries = [...confirmed, ...unconfirmed]
+    .sort((a, b) => Number(isActive(b)) - Number(isActive(a)) || b.startMicros - a.startMicros);
   showQueries();
-  return `${queries.filter(isActive).length} active queries`;
+  const warning = silentCoordinatorIds.length ? `; no reply from ${silentCoordinatorIds.join(", ")}` : "";
+  return `${queries.filter(isActive).length} active queries${warning}`;
 }
 
 function reportError(error) {

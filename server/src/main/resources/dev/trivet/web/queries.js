@@ -68,9 +68,10 @@ function renderUsages({ status, usages }) {
         `${formatSeconds(usage.busiestSeconds)} on ${usage.busiestNodeId}`))));
 }
 
-/** Only `detail.status` is required. */
+/** Only `detail.status` is required, unless `detail.isHidden`. */
 export function renderDetail(detail) {
   if (!detail) return [createElement("span", { className: "muted" }, "Select a query to see its plan or to cancel it.")];
+  if (detail.isHidden) return [createElement("span", { className: "muted" }, "You may no longer see this query.")];
   const { status, plan } = detail;
   const key = getQueryKey(status);
   const predicted = plan ? `, predicted ${formatSeconds(plan.predicted_seconds)}` : "";

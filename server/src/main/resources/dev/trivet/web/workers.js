@@ -15,10 +15,10 @@ let previousSamples = new Map();
 
 const formatPercent = (fraction) => `${Math.round(fraction * 100)}%`;
 
-/** Returns the busiest device's share of the time since the previous sample. */
+/** Returns the busiest device's share of the time since the previous sample, or null without two samples. */
 function getUtilization(sample, getBusySeconds) {
   const previous = previousSamples.get(sample.nodeId);
-  if (!sample.counters || !previous?.counters) return 0;
+  if (!sample.counters || !previous?.counters) return null;
   const before = getBusySeconds(previous);
   const busySeconds = Math.max(0, ...getBusySeconds(sample).map((now, i) => now - before[i]));
   return Math.min(1, (busySeconds * 1000) / (sample.timeMillis - previous.timeMillis));
@@ -35,20 +35,23 @@ function describeFault(sample) {
 
 function renderHeatMap(resource, samples) {
   const loads = samples.map((sample) => getUtilization(sample, BUSY_SECONDS[resource]));
-  const median = loads.toSorted((a, b) => a - b)[Math.floor(loads.length / 2)] ?? 0;
+  const measured = loads.filter((load) => load !== null).toSorted((a, b) => a - b);
+  const median = measured[Math.floor(measured.length / 2)] ?? 0;
   const cells = samples.map((sample, i) => {
-    const title = `${sample.nodeId}: ${describeFault(sample) ?? formatPercent(loads[i])}`;
+    const title = `${sample.nodeId}: ${describeFault(sample) ?? (loads[i] === null ? "measuring" : formatPercent(loads[i]))}`;
     const cell = createElement("div", { className: "cell", title });
-    cell.style.setProperty("--load", formatPercent(loads[i]));
-    cell.classList.toggle("outlier", isOutlier(loads[i], median));
+    cell.style.setProperty("--load", formatPercent(loads[i] ?? 0));
+    cell.classList.toggle("outlier", isOutlier(loads[i] ?? 0, median));
     cell.classList.toggle("down", describeFault(sample) !== null);
     return cell;
   });
-  const busiest = cells[loads.indexOf(Math.max(...loads))]?.title ?? "none";
+  const caption = measured.length
+    ? `median ${formatPercent(median)}, busiest ${cells[loads.indexOf(measured.at(-1))].title}`
+    : "measuring";
   return createElement("div", {},
     createElement("h3", {}, resource),
     createElement("div", { className: "cells" }, ...cells),
-    createElement("div", { className: "muted" }, `median ${formatPercent(median)}, busiest ${busiest}`));
+    createElement("div", { className: "muted" }, caption));
 }
 
 /** Returns a summary for the header. */

@@ -105,6 +105,12 @@ final class ClusterCommand {
 
     @Option(names = "--no-tls", description = "Send everything unencrypted, on a private network.")
     boolean isTlsDisabled;
+
+    @Option(
+        names = "--fault-injection",
+        description =
+            "Let the nodes obey throttle, partition and the benchmarks. Not for real data.")
+    boolean faultInjection;
   }
 
   @Spec CommandSpec spec;
@@ -135,7 +141,8 @@ final class ClusterCommand {
             options.workerHosts,
             options.coordinatorHosts,
             options.coresPerHost,
-            !options.isTlsDisabled);
+            !options.isTlsDisabled,
+            options.faultInjection);
     LocalCluster.initialize(
         directory.path, Profile.read(WorkloadFiles.findProfile(profile)), hosts, basePort);
     spec.commandLine()
@@ -183,9 +190,7 @@ final class ClusterCommand {
       progress.println("The web page, for any SQL user: " + String.join(" ", cluster.getWebUrls()));
       progress.printf(
           "For psql \"$URL\" and trivet load, run:%n  %s%n", cluster.formatExportCommand());
-      progress.println(
-          "The URL with its password, which ps shows to all users if it is an argument:");
-      spec.commandLine().getOut().println(cluster.getUrl());
+      spec.commandLine().getOut().println(cluster.getUrlWithoutPassword());
     }
   }
 
@@ -203,11 +208,15 @@ final class ClusterCommand {
       footer = EXAMPLE + "status --directory cluster --json")
   void printStatus(
       @Mixin DirectoryOption directory,
-      @Option(names = "--json", description = "Print one JSON object.") boolean json) {
+      @Option(names = "--json", description = "Print one JSON object, whose URL has the password.")
+          boolean json) {
     directory.useCluster(
         cluster -> {
           StatusReport status = cluster.getStatus();
-          spec.commandLine().getOut().println(json ? status.toJson() : formatStatus(status));
+          spec.commandLine()
+              .getOut()
+              .println(
+                  json ? status.toJson() : formatStatus(status) + cluster.getUrlWithoutPassword());
         });
   }
 
@@ -323,6 +332,6 @@ final class ClusterCommand {
               port,
               Objects.toString(node.host(), "-")));
     }
-    return text.append(status.url()).toString();
+    return text.toString();
   }
 }

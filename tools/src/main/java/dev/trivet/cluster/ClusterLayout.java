@@ -53,7 +53,12 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
     List<String> loopback = List.of(NodeConfig.LOOPBACK);
     return Objects.requireNonNullElse(
         settings.hosts(),
-        new Hosts(loopback, loopback, Runtime.getRuntime().availableProcessors(), false));
+        new Hosts(
+            loopback,
+            loopback,
+            Runtime.getRuntime().availableProcessors(),
+            /* tlsEnabled= */ false,
+            /* faultInjection= */ true));
   }
 
   String formatWebUrl(ClusterNode coordinator) {
@@ -91,7 +96,7 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
     config.put("secret_file", directory.getSecretFile().toString());
     config.put("memory_bytes", node.hardware().memoryBytes());
     config.put("lane_count", getLaneCount(node));
-    config.put("fault_injection", true);
+    config.put("fault_injection", getHosts().faultInjection());
     if (node.isCoordinator()) {
       config.put("sql_port", node.sqlPort());
       config.put("web_port", node.sqlPort() + WEB_PORT_OFFSET);

@@ -15,10 +15,18 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The steps of {@code trivet cluster init} and {@code trivet cluster up}. */
 final class ClusterStarter {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterStarter.class);
+
+  /** A coordinator that refuses a login with one of these serves SQL. */
+  private static final Set<String> LOGIN_REFUSAL_CODES = Set.of("28000", "28P01", "53300");
+
   static final Duration START_TIMEOUT = Duration.ofMinutes(5);
 
   /** SQL works while a worker catches up, so a start waits only this long for that. */
@@ -164,12 +172,14 @@ final class ClusterStarter {
     List<ClusterNode> missing =
         cluster.getNodes().stream().filter(ClusterNode::isKnownStopped).toList();
     try {
+      cluster.checkOwnProcesses();
       missing.forEach(node -> cluster.startNode(node.getNodeId()));
       if (cluster.spansHosts()) {
         awaitListening(cluster, missing);
       } else {
         awaitReady(cluster, CATCH_UP_TIMEOUT);
       }
+      cluster.checkOwnProcesses();
       return cluster;
     } catch (RuntimeException e) {
       cluster.close();
@@ -236,6 +246,14 @@ final class ClusterStarter {
       statement.execute("SELECT 1");
       return null;
     } catch (SQLException e) {
+      if (LOGIN_REFUSAL_CODES.contains(String.valueOf(e.getSQLState()))) {
+        // Further attempts would reach the limit of failed logins, and lock the user out.
+        LOG.warn(
+            "SQL works, but the login was refused ({}). After ALTER USER, write the new password to {}",
+            e.getMessage(),
+            cluster.getDirectory().getPasswordFile());
+        return null;
+      }
       return "SELECT 1 fails: " + e.getMessage();
     }
   }

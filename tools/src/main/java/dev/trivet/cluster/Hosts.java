@@ -1,5 +1,7 @@
 package dev.trivet.cluster;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.util.List;
@@ -11,9 +13,14 @@ import java.util.stream.Stream;
  *
  * @param coresPerHost the core count of each of {@code workerHosts}
  * @param tlsEnabled whether all ports use the certificate in the cluster's directory
+ * @param faultInjection whether the nodes obey requests to throttle, partition or fail
  */
 public record Hosts(
-    List<String> workerHosts, List<String> coordinatorHosts, int coresPerHost, boolean tlsEnabled) {
+    List<String> workerHosts,
+    List<String> coordinatorHosts,
+    int coresPerHost,
+    boolean tlsEnabled,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean faultInjection) {
 
   String getWorkerHost(int workerIndex) {
     return workerHosts.get(workerIndex % workerHosts.size());

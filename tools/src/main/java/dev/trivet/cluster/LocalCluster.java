@@ -13,6 +13,8 @@ import dev.trivet.node.Node;
 import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.node.NodeMessages;
 import dev.trivet.node.NodeState;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -109,7 +111,13 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the superuser's URL, with every coordinator as a host. */
   public String getUrl() {
-    return formatUrl(ClusterLayout.ADMIN_USER + ":" + directory.readPassword());
+    String password =
+        URLEncoder.encode(directory.readPassword(), StandardCharsets.UTF_8).replace("+", "%20");
+    return formatUrl(ClusterLayout.ADMIN_USER + ":" + password);
+  }
+
+  public String getUrlWithoutPassword() {
+    return formatUrl(ClusterLayout.ADMIN_USER);
   }
 
   /** Returns the address of each coordinator's web page. */
@@ -121,8 +129,7 @@ public final class LocalCluster implements AutoCloseable {
   public String formatExportCommand() {
     return "export URL='%s' PGPASSWORD=\"$(cat '%s')\""
         .formatted(
-            formatUrl(ClusterLayout.ADMIN_USER),
-            directory.getPasswordFile().toString().replace("'", "'\\''"));
+            getUrlWithoutPassword(), directory.getPasswordFile().toString().replace("'", "'\\''"));
   }
 
   private String formatUrl(String userInfo) {
@@ -214,6 +221,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Switches all token buckets, and returns once the workers have measured their rates again. */
   public void setThrottled(boolean throttled) {
+    checkFaultInjection();
     directory.writeSettings(directory.readSettings().withThrottled(throttled));
 
     changeRunningNodes(_ -> new IoControl.SetThrottled(throttled));
@@ -279,6 +287,25 @@ public final class LocalCluster implements AutoCloseable {
     return directory;
   }
 
+  /**
+   * Throws if another process answers for a local node. A copy of this directory has the same
+   * ports, secret and node ids, so only the process identifier tells its nodes from these.
+   */
+  void checkOwnProcesses() {
+    List<ClusterNode> localNodes = nodes.stream().filter(ClusterNode::isLocal).toList();
+    callNodes(localNodes, _ -> new IoControl.GetProcessId(), STATUS_TIMEOUT)
+        .forEach(
+            (nodeId, pid) -> {
+              ClusterNode node = getNode(nodeId);
+              if (node.findProcess().filter(process -> process.pid() == pid).isEmpty()) {
+                throw new TrivetException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "port %d is in use by process %d, which is %s of another copy of this cluster; stop that cluster, or choose another --base-port"
+                        .formatted(node.address().port(), pid, nodeId));
+              }
+            });
+  }
+
   boolean isListening(ClusterNode node) {
     return !callRunningNodes(List.of(node), _ -> new IoControl.GetCounters(), STATUS_TIMEOUT)
         .isEmpty();
@@ -304,7 +331,16 @@ public final class LocalCluster implements AutoCloseable {
     return new ClusterLayout(directory, directory.readSettings());
   }
 
+  private void checkFaultInjection() {
+    if (hosts != null && !hosts.faultInjection()) {
+      throw new TrivetException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "the nodes refuse throttle changes and faults; \"trivet cluster init --fault-injection\" creates a cluster that obeys them");
+    }
+  }
+
   private void changeRunningNodes(Function<ClusterNode, Request<Void>> requests) {
+    checkFaultInjection();
     Set<String> answered = callRunningNodes(nodes, requests, CALL_TIMEOUT).keySet();
     for (ClusterNode node : nodes) {
       if (!answered.contains(node.getNodeId()) && !node.isKnownStopped()) {
@@ -316,12 +352,16 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns the responses that arrive within {@code timeout}. */
   private <R> Map<String, R> callRunningNodes(
       List<ClusterNode> targets, Function<ClusterNode, Request<R>> requests, Duration timeout) {
+    return callNodes(
+        targets.stream().filter(node -> !node.isKnownStopped()).toList(), requests, timeout);
+  }
+
+  private <R> Map<String, R> callNodes(
+      List<ClusterNode> targets, Function<ClusterNode, Request<R>> requests, Duration timeout) {
     Map<String, CompletableFuture<R>> calls = new LinkedHashMap<>();
     for (ClusterNode node : targets) {
-      if (!node.isKnownStopped()) {
-        CompletableFuture<R> call = transport.call(node.getNodeId(), requests.apply(node));
-        calls.put(node.getNodeId(), call.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS));
-      }
+      CompletableFuture<R> call = transport.call(node.getNodeId(), requests.apply(node));
+      calls.put(node.getNodeId(), call.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS));
     }
     Map<String, R> responses = new LinkedHashMap<>();
     calls.forEach(

@@ -18,6 +18,8 @@ public final class LocalResizer {
     try (var _ = directory.acquireLock()) {
       try (LocalCluster before = new LocalCluster(directory)) {
         before.awaitReady();
+        // An outdated password file must fail the command before it changes the profile.
+        List<String> _ = new ResizeClient(before.getUrl()).runStatement("SELECT 1", List.of());
       }
       ClusterSettings settings = directory.readSettings();
       directory.writeSettings(settings.withProfile(settings.profile().withAddedWorkers(count)));

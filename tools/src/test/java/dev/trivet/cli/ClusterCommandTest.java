@@ -1,6 +1,7 @@
 package dev.trivet.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.benchmark.Jdbc;
 import dev.trivet.benchmark.ResourceAudit;
@@ -197,6 +198,37 @@ class ClusterCommandTest {
     assertFails(1, "no node \"worker-9\"", "start-node", "worker-9");
     assertFails(1, "running already", "start-node", "worker-0");
     assertFails(2, "a rate needs --node", "throttle", "--disk-bytes-per-second", "5");
+  }
+
+  @Test
+  void onlyTheJsonStatusHasThePassword() {
+    assertThat(upOutput + runSuccessfully("status"))
+        .contains("postgresql://trivet@")
+        .doesNotContain(SqlUrl.parse(cluster.getUrl()).getPassword());
+  }
+
+  @Test
+  void upReturnsAfterThePasswordHasChanged() throws SQLException {
+    try (SqlClient client = new SqlClient(connect())) {
+      client.execute("ALTER USER trivet PASSWORD 'rotated'");
+      try {
+        runSuccessfully("up");
+      } finally {
+        client.execute(
+            "ALTER USER trivet PASSWORD '%s'"
+                .formatted(SqlUrl.parse(cluster.getUrl()).getPassword()));
+      }
+    }
+    assertThat(countRows()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void upOfACopyRefusesTheNodesOfTheOriginal(@TempDir Path copy) throws IOException {
+    for (String name : List.of("cluster.json", "cluster-secret", "admin-password")) {
+      Files.copy(directory.resolve(name), copy.resolve(name));
+    }
+    assertThatThrownBy(() -> LocalCluster.start(copy, null, null))
+        .hasMessageContaining("of another copy of this cluster");
   }
 
   private static void assertFails(int status, String message, String command, String... arguments) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.NetworkFault;
+import dev.trivet.pgwire.SqlClient;
+import java.sql.SQLException;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -49,6 +51,18 @@ class MembershipTest extends ClusterFixture {
     cluster.healNetwork();
     cluster.waitUntilReady();
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void downWorkerIsListedAfterItsCoordinatorRestarts() throws SQLException {
+    cluster.killNode("worker-1");
+    cluster.killNode("coordinator-0");
+    cluster.startNode("coordinator-0");
+    cluster.waitForLeader();
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.assertRows(
+          "SELECT node_id FROM system.worker_usage ORDER BY 1", "worker-0", "worker-1");
+    }
   }
 
   private WorkerStatus getStatus() {

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two loopback addresses stand in for two machines. */
 @Timeout(300)
@@ -37,7 +39,7 @@ class MultiHostClusterTest {
   @Test
   void eachKindOfWorkerIsSpreadOverTheHostsAndSharesTheirCores() {
     LocalCluster.initialize(
-        directory, PROFILE, new Hosts(HOSTS, HOSTS.subList(0, 1), 6, false), 7000);
+        directory, PROFILE, new Hosts(HOSTS, HOSTS.subList(0, 1), 6, false, false), 7000);
     ClusterDirectory files = ClusterDirectory.open(directory);
     ClusterLayout layout = new ClusterLayout(files, files.readSettings());
     assertThat(layout.createNodes().subList(1, 5))
@@ -53,12 +55,31 @@ class MultiHostClusterTest {
         .hasMessageContaining("--host must be one of " + HOSTS);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesObeyFaultsOnlyOnRequest(boolean faultInjection) throws IOException {
+    LocalCluster.initialize(
+        directory, PROFILE, new Hosts(HOSTS, HOSTS.subList(0, 1), 1, false, faultInjection), 7000);
+    assertThat(formatFirstConfig()).contains("fault_injection = " + faultInjection);
+
+    Path settings = directory.resolve("cluster.json");
+    Files.writeString(
+        settings, Files.readString(settings).replaceAll(",\\s*\"fault_injection\" : \\w+", ""));
+    assertThat(formatFirstConfig()).contains("fault_injection = false");
+  }
+
+  private String formatFirstConfig() {
+    ClusterDirectory files = ClusterDirectory.open(directory);
+    ClusterLayout layout = new ClusterLayout(files, files.readSettings());
+    return layout.formatConfig(layout.createNodes().getFirst(), List.of());
+  }
+
   @Test
   void moreHostsThanNodesAreRefused() {
     assertThatThrownBy(
             () ->
                 LocalCluster.initialize(
-                    directory, PROFILE, new Hosts(HOSTS, HOSTS, 1, false), 7000))
+                    directory, PROFILE, new Hosts(HOSTS, HOSTS, 1, false, false), 7000))
         .hasMessageContaining("1 coordinators, so it needs 1 to 1 hosts for them, not 2");
   }
 
@@ -69,7 +90,10 @@ class MultiHostClusterTest {
     Path first = directory.resolve("first");
     Path second = Files.createDirectory(directory.resolve("second"));
     LocalCluster.initialize(
-        first, PROFILE, new Hosts(HOSTS, HOSTS.subList(1, 2), 2, true), FreePorts.findBasePort());
+        first,
+        PROFILE,
+        new Hosts(HOSTS, HOSTS.subList(1, 2), 2, true, false),
+        FreePorts.findBasePort());
     try (Stream<Path> files = Files.list(first)) {
       for (Path file : files.toList()) {
         Files.copy(file, second.resolve(file.getFileName()));

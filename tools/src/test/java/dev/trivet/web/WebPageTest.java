@@ -189,6 +189,43 @@ class WebPageTest {
   }
 
   @Test
+  void keepsTheQueriesOfASilentCoordinatorAndNamesIt() throws SQLException {
+    var _ = startEndlessQuery(2, "unconfirmed", "08006");
+    cluster.getNode("coordinator-2").freeze();
+    try {
+      browser.waitForText(HEADER, "no reply from coordinator-2");
+      assertThat(browser.getText(getRowPath("unconfirmed"))).contains("unknown");
+    } finally {
+      cluster.getNode("coordinator-2").resume();
+    }
+  }
+
+  @Test
+  void userWithAColonLogsInAndIsToldOfAQueryThatBecomesHidden() throws SQLException {
+    SqlClient administrator = connectTo(0);
+    administrator.execute(
+        "CREATE USER team PASSWORD 'x'; CREATE USER \"team:lead\" SUPERUSER PASSWORD 'se:cret'");
+    // Another origin, because the browser keeps one login for each.
+    browser.openPage(cluster.getWebUrls().get(1).replace("//", "//team%3Alead:se%3Acret@"), 1400);
+    var _ = startEndlessQuery(0, "hidden", "08006");
+    selectQuery("hidden");
+    administrator.execute("ALTER USER \"team:lead\" NOSUPERUSER");
+    browser.waitForText(PANEL, "You may no longer see this query");
+  }
+
+  @Test
+  void showsNoUtilizationBeforeTheSecondSample() {
+    String renderFirstSample =
+        """
+        Promise.all([import(location.origin + "/workers.js?fresh"), fetch(location.origin + "/api/nodes")])
+          .then(async ([workers, reply]) => workers.showWorkers(await reply.json()) && element.innerText)
+        """;
+    assertThat(browser.evaluateExpression("//*[@id='heat-maps']", renderFirstSample).asString())
+        .contains("measuring")
+        .doesNotContain("%");
+  }
+
+  @Test
   void showsLostQuorum() {
     List<String> nodeIds = List.of("coordinator-1", "coordinator-2");
     nodeIds.forEach(nodeId -> cluster.getNode(nodeId).kill());
