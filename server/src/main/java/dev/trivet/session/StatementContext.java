@@ -29,6 +29,7 @@ final class StatementContext implements SessionContext, AutoCloseable {
   private final MemoryReservation workingMemory;
   private @Nullable CatalogSnapshot snapshot;
   private @Nullable User user;
+  private boolean needsWorkers;
 
   StatementContext(SessionState session, Parameters parameters) {
     this(
@@ -48,11 +49,19 @@ final class StatementContext implements SessionContext, AutoCloseable {
     return session;
   }
 
+  /** Makes each snapshot wait until the coordinator knows which workers are up. */
+  void requireWorkers() {
+    needsWorkers = true;
+  }
+
   /** Returns the committed catalog plus the transaction's own writes. */
   CatalogSnapshot getSnapshot() {
     if (snapshot == null) {
       snapshot = session.transaction().getTransaction().openSnapshot();
       getUser();
+      if (needsWorkers) {
+        session.getServices().membership().awaitStableView();
+      }
     }
     return snapshot;
   }

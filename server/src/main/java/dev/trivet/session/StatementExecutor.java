@@ -163,6 +163,9 @@ final class StatementExecutor {
         StatementContext context =
             new StatementContext(
                 session, Parameters.ofValues(parameters).withElementTypes(elementTypes))) {
+      if (!changesOnlyCatalog(parsed.statement())) {
+        context.requireWorkers();
+      }
       return dispatch(parsed, context, record);
     }
   }
@@ -193,6 +196,13 @@ final class StatementExecutor {
           Statement.AlterUser _ ->
           true;
       default -> false;
+    };
+  }
+
+  private static boolean changesOnlyCatalog(Statement statement) {
+    return switch (statement) {
+      case Statement.DropTable _, Statement.DropView _, Statement.DropUser _, Statement.Truncate _ -> true;
+      default -> isDefinition(statement);
     };
   }
 

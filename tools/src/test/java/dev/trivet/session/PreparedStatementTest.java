@@ -161,4 +161,10 @@ class PreparedStatementTest extends SqlClientTestBase {
         "null");
     client.assertError("SELECT '1\u3000'::int", "22P02");
   }
+
+  @Test
+  void infersTheBoundsOfASeriesFromItsStep() throws SQLException {
+    client.execute("PREPARE series AS SELECT * FROM generate_series($1, $2, 0.5)");
+    client.assertRows("EXECUTE series('1.5', '2')", "1.5", "2.0");
+  }
 }

@@ -1,5 +1,13 @@
 package dev.trivet.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.coordinator.transaction.Transactions;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.coordinator.membership.FailureDiagnoser;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.node.Node;
+import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.cluster.InProcessCluster;
@@ -173,5 +181,30 @@ class TransactionTest extends SqlClientTestBase {
       other.assertError("COMMIT", "42710");
     }
     client.assertRows("SELECT id FROM overlapped", "1");
+  }
+
+  @Test
+  void commitsDefinitionsWithoutWaitingForTheViewOfWorkers() throws SQLException {
+    client.execute("CREATE TABLE dropped_at_once (id int)");
+    Services services = cluster.getCoordinator("coordinator-0").getSessions().getServices();
+    Membership membership =
+        (Membership)
+            Proxy.newProxyInstance(
+                Membership.class.getClassLoader(),
+                new Class<?>[] {Membership.class},
+                (_, method, arguments) -> {
+                  assertThat(method.getName()).isNotEqualTo("awaitStableView");
+                  return method.invoke(services.membership(), arguments);
+                });
+    Node node = cluster.getNode("coordinator-0");
+    Transactions transactions =
+        new Transactions(
+            services.catalog(), membership, new FailureDiagnoser(node, membership), node.getTransport(), node.getClock());
+    try (Transaction transaction = transactions.begin(false);
+        CatalogSnapshot snapshot = transaction.openSnapshot()) {
+      transaction.dropTable(snapshot.findTable("dropped_at_once").orElseThrow().id(), false);
+      transaction.commit();
+    }
+    client.assertError("TABLE dropped_at_once", "42P01");
   }
 }

@@ -75,7 +75,7 @@ public final class Transaction implements AutoCloseable {
     }
     CatalogSnapshot base = transactions.openStatementSnapshot(firstSnapshot);
     try {
-      transactions.getMembership().awaitStableView();
+      awaitLoadWorkers();
       onCommittedState.accept(base.getState());
       readSet.checkDefinitions(base.getState());
       checkRowChanges(base);
@@ -259,6 +259,7 @@ public final class Transaction implements AutoCloseable {
 
   private Load startLoad(LoadDefinition definition, CatalogSnapshot snapshot) {
     snapshot.checkNotBehind();
+    transactions.getMembership().awaitStableView();
     loads.add(new Load(transactions, definition, snapshot.getPlacement()));
     return loads.getLast();
   }
@@ -381,7 +382,7 @@ public final class Transaction implements AutoCloseable {
   /** Needs a quorum, so a commit without one is refused and not left with an unknown outcome. */
   private CommitCheck checkLatestState() {
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
-      transactions.getMembership().awaitStableView();
+      awaitLoadWorkers();
       snapshot.checkNotBehind();
       List<Change.VerifyLabel> previousChanges = labelChanges;
       labelChanges = labeledLoads.createChanges(snapshot.getState());
@@ -389,6 +390,13 @@ public final class Transaction implements AutoCloseable {
           snapshot.getPlacement(),
           checkRowChanges(snapshot),
           !labelChanges.equals(previousChanges));
+    }
+  }
+
+  /** A transaction without loads changes only the catalog. */
+  private void awaitLoadWorkers() {
+    if (!loads.isEmpty()) {
+      transactions.getMembership().awaitStableView();
     }
   }
 

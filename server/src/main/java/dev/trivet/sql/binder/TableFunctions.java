@@ -133,7 +133,7 @@ final class TableFunctions {
     if (arguments.subList(0, 2).stream().allMatch(Typing::isUntyped)) {
       return arguments.getLast().type().equals(DataType.INTERVAL)
           ? DataType.TIMESTAMPTZ
-          : DataType.INTEGER;
+          : findNumberType(arguments);
     }
     DataType bounds = Casts.findCommonType("generate_series", arguments.subList(0, 2));
     return switch (bounds.kind()) {
@@ -142,12 +142,14 @@ final class TableFunctions {
       case BOOLEAN, INTERVAL, CHAR, VARCHAR, TEXT ->
           throw Signature.createUndefinedError(
               "generate_series", arguments.stream().map(Expression::type).toList());
-      default -> {
-        DataType type =
-            Casts.findCommonType("generate_series", Plans.concatenate(arguments, List.of(ONE)));
-        yield type.isInteger() ? type : DataType.NUMERIC;
-      }
+      default -> findNumberType(arguments);
     };
+  }
+
+  private static DataType findNumberType(List<Expression> arguments) {
+    DataType type =
+        Casts.findCommonType("generate_series", Plans.concatenate(arguments, List.of(ONE)));
+    return type.isInteger() ? type : DataType.NUMERIC;
   }
 
   private Relation listSeries(Constant start, String comparison, Constant stop, Constant step) {
