@@ -201,7 +201,11 @@ final class StatementExecutor {
 
   private static boolean changesOnlyCatalog(Statement statement) {
     return switch (statement) {
-      case Statement.DropTable _, Statement.DropView _, Statement.DropUser _, Statement.Truncate _ -> true;
+      case Statement.DropTable _,
+          Statement.DropView _,
+          Statement.DropUser _,
+          Statement.Truncate _ ->
+          true;
       default -> isDefinition(statement);
     };
   }

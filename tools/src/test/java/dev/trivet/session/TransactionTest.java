@@ -1,19 +1,19 @@
 package dev.trivet.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.trivet.catalog.CatalogSnapshot;
-import dev.trivet.coordinator.transaction.Transactions;
-import dev.trivet.coordinator.transaction.Transaction;
-import dev.trivet.coordinator.membership.FailureDiagnoser;
-import dev.trivet.coordinator.membership.Membership;
-import dev.trivet.node.Node;
-import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.cluster.InProcessCluster;
+import dev.trivet.coordinator.membership.FailureDiagnoser;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.coordinator.transaction.Transactions;
+import dev.trivet.node.Node;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.io.StringReader;
+import java.lang.reflect.Proxy;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -199,7 +199,11 @@ class TransactionTest extends SqlClientTestBase {
     Node node = cluster.getNode("coordinator-0");
     Transactions transactions =
         new Transactions(
-            services.catalog(), membership, new FailureDiagnoser(node, membership), node.getTransport(), node.getClock());
+            services.catalog(),
+            membership,
+            new FailureDiagnoser(node, membership),
+            node.getTransport(),
+            node.getClock());
     try (Transaction transaction = transactions.begin(false);
         CatalogSnapshot snapshot = transaction.openSnapshot()) {
       transaction.dropTable(snapshot.findTable("dropped_at_once").orElseThrow().id(), false);

@@ -1,0 +1,23 @@
+# Bug 86: other rows under a committed label were discarded
+
+**Found by** the reviewer (a model), in [load-labels.md](load-labels.md).
+
+**Symptom.** `COPY`, `INSERT` or `trivet load` of different rows under a committed label succeeded and stored nothing.
+
+**Cause.** A client that set a label was trusted to be retrying.
+
+**Fix.** The catalog stores a row count and a 64-bit multiset hash for each label and table (format 5). A skipped load
+reads and hashes its rows, and the entry compares the totals, so overlapping attempts are covered and batching does not
+matter. Other rows give 42710. NULLs do not enter the hash, so a retry still matches after `ADD COLUMN`. A retry without
+rows loses none and succeeds. The loader passes its checksum through `trivet.record_checksum`.
+
+**Cost.** A retry runs its query or parses its input. One whose values have changed, as with `now()`, gets 42710 in
+place of a notice: it cannot be told from a reused label, and that code already meant that an earlier attempt had
+committed.
+
+**Limit.** An older label has no checksum, and its rows may have been changed since, so none can be computed. Its first
+retry is compared by row count, exactly while the last 1,000 loads include its own and otherwise by a lower bound, and
+then supplies the checksum. Refusing all such retries would break correct ones across the upgrade.
+
+**Test.** `LoadLabelTest.refusesOtherRowsFromAnotherSession` and `comparesOverlappingAttemptsAtCommit` fail without the
+fix. `TransactionTest` and `StoredClusterTest` each expected the silent skip of a different row, and now expect 42710.
