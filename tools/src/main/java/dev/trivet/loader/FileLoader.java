@@ -20,7 +20,7 @@ public final class FileLoader {
   private static final Logger HARDWOOD_LOG = Logger.getLogger("dev.hardwood");
 
   static {
-    HARDWOOD_LOG.setLevel(Level.WARNING);
+    HARDWOOD_LOG.setLevel(Level.SEVERE);
     ParquetMemory.limitReadAhead();
   }
 

@@ -66,12 +66,9 @@ record ListedFile(Path path, Path argument, Map<String, Object> attributes) {
     return new ListedFile(path, argument, attributes);
   }
 
-  /**
-   * Writers such as Spark leave {@code _SUCCESS} and {@code .crc} files beside the data. A
-   * partition column's name may start with an underscore too.
-   */
+  /** Writers such as Spark leave {@code _SUCCESS} and {@code .crc} files beside the data. */
   private static boolean isHidden(Path relativePath) {
     return StreamSupport.stream(relativePath.spliterator(), false)
-        .anyMatch(name -> name.toString().matches("\\..*|_[^=]*"));
+        .anyMatch(name -> name.toString().matches("[._].*"));
   }
 }

@@ -2,9 +2,11 @@ package dev.trivet.loader;
 
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.BinaryValues;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.ParquetReadException;
 import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnProjection;
 import dev.trivet.columnar.Batch;
@@ -116,8 +118,10 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
 
   private final class RangeReader implements BatchReader {
     private final Range range;
-    private final ParquetFileReader file;
-    private final ColumnReaders readers;
+    private final int batchRowCount;
+    private ParquetFileReader file;
+    private ColumnReaders readers;
+    private boolean isRepacked;
     private final List<IntFunction<Vector>> columnSources = new ArrayList<>();
     private final List<Integer> binaryColumns = new ArrayList<>();
     private long rowIndex;
@@ -134,6 +138,7 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
         List<@Nullable ParquetColumn> sources)
         throws IOException {
       this.range = range;
+      this.batchRowCount = batchRowCount;
       rowIndex = range.startRow();
 
       for (int i = 0; i < columns.size(); i++) {
@@ -196,12 +201,39 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
 
     private boolean advanceReaders() {
       try {
-        recordCount = readers.nextBatch() ? readers.getRecordCount() : 0;
+        recordCount = readNextBatch() ? readers.getRecordCount() : 0;
       } catch (IOException error) {
         throw new UncheckedIOException(error);
       }
       sliceStart = 0;
       return recordCount > 0;
+    }
+
+    private boolean readNextBatch() throws IOException {
+      try {
+        return readers.nextBatch();
+      } catch (ParquetReadException error) {
+        if (isRepacked || !ParquetRepacker.isPaddingError(error)) {
+          throw error;
+        }
+      }
+      isRepacked = true;
+      readers.close();
+      try (ParquetFileReader original = file) {
+        List<RowGroup> rowGroups =
+            ParquetRange.splitFile(original).stream()
+                .filter(groups -> groups.startRow() == range.startRow())
+                .findAny()
+                .orElseThrow()
+                .rowGroups();
+        file = ParquetRepacker.openCopy(path, original, rowGroups, context);
+      }
+      readers =
+          file.buildColumnReaders(ColumnProjection.all())
+              .skip(rowIndex - range.startRow())
+              .batchSize(batchRowCount)
+              .build();
+      return readers.nextBatch();
     }
 
     /** Limits the bytes that are copied, because many rows may refer to one dictionary entry. */
@@ -221,7 +253,7 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
 
     @Override
     public void close() {
-      try (file) {
+      try (ParquetFileReader _ = file) {
         readers.close();
       } catch (IOException error) {
         throw new UncheckedIOException(error);

@@ -74,14 +74,13 @@ class InputFilesTest extends LoadTestBase {
   }
 
   @Test
-  void decodesPartitionNamesAndValues() throws IOException, SQLException {
-    client.execute("ALTER TABLE listed ADD COLUMN _year int");
+  void decodesPartitionNamesAndValues() throws IOException {
     writeRow("store%20name=Troms%C3%B8", 1);
-    writeRow("_year=2024/store_name=5%", 2);
+    writeRow("store_name=5%", 2);
+    writeRow("_old_store_name=x", 5);
     writeRow("store_name=NA", 3);
     loadFiles("--null=NA", TABLE, directory);
-    client.assertRows(
-        "SELECT * FROM listed ORDER BY 1", "1|Tromsø|null", "2|5%|2024", "3|null|null");
+    client.assertRows("SELECT * FROM listed ORDER BY 1", "1|Tromsø", "2|5%", "3|null");
     assertThat(failLoad(TABLE, writeRow("store_name=Troms%F8", 4))).contains("not valid UTF-8");
   }
 

@@ -28,15 +28,15 @@ class LoadMemoryTest extends LoadTestBase {
 
   @Test
   void usesOnlyAsManyThreadsAsTheHeapHoldsBuffersFor() throws Exception {
-    String rows = "id,review\n" + ("1," + "x".repeat(4000) + "\n").repeat(17_000);
+    String rows = "id,review\n" + ("1," + "x".repeat(3900) + "\n").repeat(18_000);
     Path file = directory.resolve("0.csv.gz");
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
       output.write(rows.getBytes(UTF_8));
     }
     Files.copy(file, directory.resolve("1.csv.gz"));
     client.execute("CREATE TABLE reviews (id int, review text)");
-    assertThat(loadWithHeap("330m", "--threads=2", "reviews", directory))
-        .contains("Loaded 34,000 rows");
+    assertThat(loadWithHeap("360m", "--threads=2", "reviews", directory))
+        .contains("Loaded 36,000 rows");
     client.execute("DROP TABLE reviews");
   }
 }

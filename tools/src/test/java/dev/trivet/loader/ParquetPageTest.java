@@ -37,7 +37,7 @@ class ParquetPageTest extends LoadTestBase {
 
   @Test
   void decodesDictionaryIndexesOf32Bits() throws IOException {
-    byte[] indexes = parseHex("20 03 02000000 01000000" + " 00000000".repeat(6));
+    byte[] indexes = parseHex("20 03 02000000 01000000" + " 00000000".repeat(2));
     assertValues(
         writePages(
             REQUIRED,
@@ -92,6 +92,30 @@ class ParquetPageTest extends LoadTestBase {
         "1",
         "2",
         "3");
+  }
+
+  @Test
+  void ignoresZeroPaddingButNoOtherBytesAfterTheValues() throws IOException {
+    assertRefused(writePages(REQUIRED, UNCOMPRESSED, createPlainPage(1, "01000000 02000000")));
+    byte[] body = parseHex("02000000 0305 01000000 00000000 0000000000000000");
+    assertValues(
+        writePages(OPTIONAL, UNCOMPRESSED, Page.createDataPage(3, PLAIN, RLE, body.length, body)),
+        "0",
+        "1",
+        "null");
+  }
+
+  @Test
+  void loadsEachRowOnceIfOnlyALaterPageIsPadded() throws IOException {
+    loadFiles(
+        "pages",
+        writePages(
+            REQUIRED,
+            UNCOMPRESSED,
+            createPlainPage(10_000, "01000000".repeat(10_000)),
+            createPlainPage(10_000, "02000000".repeat(10_000)),
+            createPlainPage(1, "07000000 00")));
+    client.assertRows("SELECT count(*), sum(value) FROM pages", "20001|30007");
   }
 
   @Test
