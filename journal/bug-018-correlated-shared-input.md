@@ -15,6 +15,9 @@ same rows.
 fails a plan that would evaluate two copies of such a leaf. The check identifies a leaf by its columns, so it does not see
 one that has none left. Identifying the operators themselves was rejected, because rewrites replace them.
 
+The check first refused two kinds of valid plan. `equal_values.sql` showed one: a domain was built on the outer plan's own leaves
+and then copied. Six of 5,000 generated joins showed the other: the empty leaf that replaces a pruned use has that use's columns.
+
 **Cost.** Such a subquery stores its input once, and is no longer decorrelated by moving its predicates.
 
 **Test.** `single_evaluation.sql`, of which 12 queries fail at 259d100, and `NonRepeatableInputTest`, whose 60 generated

@@ -46,4 +46,8 @@ SELECT count(CASE WHEN store_id < 0 THEN (WITH failing AS (SELECT 1 / (quantity 
 -- An operand that the binder repeats.
 SELECT count(*) FROM products p WHERE nullif((SELECT quantity FROM sales s WHERE s.product_id = p.product_id ORDER BY random() LIMIT 1), 1) = 1;
 --> 0
+
+-- A use that a constant condition removes is no second evaluation.
+WITH sample AS (SELECT store_id FROM stores LIMIT 2) SELECT count(*), count(b.store_id) FROM sample a LEFT JOIN (SELECT * FROM sample WHERE false) b USING (store_id);
+--> 2|0
 DROP TABLE stores, products, sales;

@@ -38,7 +38,8 @@ public final class PlanCopies {
     Deque<PlanNode> pending = new ArrayDeque<>(List.of(root));
     while (!pending.isEmpty()) {
       PlanNode node = pending.pop();
-      if (node instanceof PlanNode.Leaf) {
+      // An empty leaf may stand for a pruned subplan, whose columns it then has.
+      if (node instanceof PlanNode.Leaf && !PlanProperties.isEmpty(node)) {
         for (Column column : node.outputs()) {
           Column previous = evaluatedCopies.put(allocator.getOriginal(column), column);
           if (previous != null && !previous.equals(column)) {
