@@ -21,7 +21,7 @@ only at a start.
 depose the leader. A hash chain over the log cannot be computed for existing snapshots.
 
 **Cost.** One entry and one synced file for each start, and one round trip for each peer and term. The history grows by
-up to two pairs for each start. Coordinators that are rolled back across a start without any commit now also leave
+up to three pairs for each start. Coordinators that are rolled back across a start without any commit now also leave
 workers with foreign files.
 
 **Test.** `HistoryGuardTest.memberFromBeforeARestoreNeitherServesNorLeads` and

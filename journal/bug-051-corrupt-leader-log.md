@@ -14,5 +14,4 @@ lags.
 **Cost.** Until its next snapshot, this member cannot fall back to the previous one.
 
 **Test.** `MemberStorageTest.emptyFollowerCatchesUpAlthoughTheLeadersLogIsCorrupt` corrupts every log, so that no
-election can help. The script passes now. It also passed in one run at 259d100 on a saturated machine, probably because
-the intact member won an election.
+election can help. The script passes now. At 259d100 it showed the bug in one of two runs on a saturated machine.

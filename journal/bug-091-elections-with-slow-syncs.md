@@ -14,6 +14,6 @@ checksum with its first entry, outside the timed wait.
 it in every repetition too. Its second round is now refused locally, so that it restarts with a pre-vote.
 
 **Measured.** `strace` delayed every sync of both followers by 1.5 s, and the leader was killed. In one run, a `CREATE
-VIEW` succeeded after 31 s. OLDRESULT
+VIEW` succeeded after 31 s. At 259d100 it failed after 121 s, without a leader.
 
 **Test.** `MemberStorageTest.leaderIsElectedAlthoughVotesAreSlow`.

@@ -1,5 +1,6 @@
 package dev.trivet.storage;
 
+import java.util.List;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -12,8 +13,8 @@ import java.util.Map;
  * never comes to contain the ids that it has lost, however far its version advances. A load's id is
  * that of the entry that began it.
  *
- * <p>The empty entry with which a process starts has a <em>start offset</em> instead, so the
- * history also tells which processes have submitted anything else.
+ * <p>Two empty entries of a process have derived offsets, so that the history shows them. It commits
+ * the <em>start entry</em> first, and the <em>confirmation</em> once two workers have stored that.
  *
  * @param clusterId the first id offset, or {@link #NO_ID}
  * @param lastVersions by id offset, the version of that process's last entry
@@ -24,11 +25,17 @@ public record CatalogHistory(long clusterId, Map<Long, Long> lastVersions) {
 
   public static final CatalogHistory EMPTY = new CatalogHistory(NO_ID, Map.of());
 
-  /** Exceeds every version and every start offset. */
+  /** Exceeds every version and every derived offset. */
   public static final long MIN_ID_OFFSET = 1L << 48;
+
+  private static final long CONFIRMATION_BIT = 1L << 47;
 
   public static long toStartOffset(long idOffset) {
     return idOffset >>> 16;
+  }
+
+  public static long toConfirmationOffset(long idOffset) {
+    return toStartOffset(idOffset) | CONFIRMATION_BIT;
   }
 
   public CatalogHistory withEntry(long idOffset, long version) {
@@ -46,23 +53,21 @@ public record CatalogHistory(long clusterId, Map<Long, Long> lastVersions) {
     return lastVersions.values().stream().reduce(0L, Math::max);
   }
 
-  /**
-   * Returns whether a process of which {@code other} knows nothing has submitted more than its
-   * start entry, and nothing since {@code version}.
-   */
-  public boolean hasWriterUnknownTo(CatalogHistory other, long version) {
-    return lastVersions.entrySet().stream()
-        .anyMatch(
-            last ->
-                last.getKey() >= MIN_ID_OFFSET
-                    && last.getValue() < version
-                    && !other.lastVersions.containsKey(last.getKey())
-                    && !other.lastVersions.containsKey(toStartOffset(last.getKey())));
+  /** Returns the start offsets of the processes that were confirmed before {@code version}. */
+  public List<Long> listConfirmedStarts(long version) {
+    return lastVersions.keySet().stream()
+        .filter(offset -> offset < CONFIRMATION_BIT)
+        .filter(offset -> lastVersions.getOrDefault(offset | CONFIRMATION_BIT, version) < version)
+        .toList();
   }
 
   public boolean containsEntry(long entryId) {
+    return containsEntry(entryId, Long.MAX_VALUE);
+  }
+
+  public boolean containsEntry(long entryId, long maxVersion) {
     return lastVersions.entrySet().stream()
-        .anyMatch(last -> entryId > last.getKey() && entryId - last.getKey() <= last.getValue());
+        .anyMatch(last -> entryId > last.getKey() && entryId - last.getKey() <= Math.min(last.getValue(), maxVersion));
   }
 
   public boolean containsAll(CatalogHistory other) {

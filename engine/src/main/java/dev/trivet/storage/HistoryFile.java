@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The cluster and the committed catalog entries that a node's data directories know of. Each
- * directory has a copy. A disk failure is only logged: the next update writes all of it again.
+ * directory has a copy. After a disk failure, the next update writes all of it again.
  */
 public final class HistoryFile {
   public static final String FILE_NAME = "history";
@@ -47,15 +47,17 @@ public final class HistoryFile {
     return Objects.requireNonNull(history.get());
   }
 
-  /** Durably adds entries. It keeps those of any other history, as evidence. */
+  /** Durably adds entries, or throws. It keeps those of any other history, as evidence. */
   void addEntries(CatalogHistory entries) {
     history.accumulateAndGet(entries, CatalogHistory::merge);
-    writeCopies();
+    if (!writeCopies()) {
+      throw new TrivetException(SqlState.IO_ERROR, "no disk has stored the catalog's history");
+    }
   }
 
   public void replaceHistory(CatalogHistory replacement) {
     history.set(replacement);
-    writeCopies();
+    var _ = writeCopies();
   }
 
   /** Records that a coordinator has accepted the cluster id. */
@@ -71,8 +73,8 @@ public final class HistoryFile {
     }
   }
 
-  /** Concurrent updates share one write. */
-  private synchronized void writeCopies() {
+  /** Concurrent updates share one write. Returns whether any copy is current. */
+  private synchronized boolean writeCopies() {
     CatalogHistory current = getHistory();
     if (!current.equals(writtenHistory)) {
       List<Boolean> results =
@@ -84,6 +86,7 @@ public final class HistoryFile {
         writtenHistory = current;
       }
     }
+    return current.equals(writtenHistory);
   }
 
   private static boolean writeCopy(Disk disk, CatalogHistory copy) {

@@ -35,7 +35,9 @@ class CoordinatorRollbackTest extends LoadFixture {
     restartNode(COORDINATOR);
 
     for (String nodeId : cluster.getWorkerIds()) {
-      restartNode(nodeId);
+      // The worker stays catching_up if the truncated rows were already collected.
+      cluster.startNode(nodeId);
+      InProcessCluster.waitUntil(nodeId + " is up", () -> cluster.getCoordinator(COORDINATOR).getMembership().isUp(nodeId));
       for (String sql :
           List.of(
               "SELECT count(*) FROM t",

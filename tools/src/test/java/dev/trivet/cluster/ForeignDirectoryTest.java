@@ -1,5 +1,6 @@
 package dev.trivet.cluster;
 
+import dev.trivet.knownbugs.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,10 +65,7 @@ class ForeignDirectoryTest extends LoadFixture {
     backUpNodes(List.of(COORDINATOR));
     commitLoad(1);
     List<Path> files = rollBackCatalog();
-    cluster
-        .getCoordinator(COORDINATOR)
-        .getCatalog()
-        .commitChanges(List.of(new Change.DropTable(tableId, false)));
+    dropTableUnchecked();
     advanceCatalog(cluster);
 
     startWorkersAndAssertKept(files);
@@ -160,6 +158,46 @@ class ForeignDirectoryTest extends LoadFixture {
     assertLoads(0);
   }
 
+  /** Two of four workers know the newer history, so only the missing rows reveal the restore. */
+  @Test
+  void partlyRestoredWorkersKeepTheSourcesOfMissingRows() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(4));
+    commitLoad(0);
+    List<String> restoredIds = List.of("worker-0", "worker-1");
+    backUpNodes(cluster.getNodeIds());
+    executeSql("CALL trivet.split_buckets()");
+    InProcessCluster.waitUntil("the load is rewritten", new ResizeClient(cluster.getUrl())::isBalanced);
+    waitForExactlyTwoCopies();
+    cluster.getNodeIds().forEach(cluster::killNode);
+    for (String nodeId : restoredIds) {
+      restoreDisks(nodeId);
+    }
+    List<Path> files = listDataFiles();
+    cluster.getNodeIds().forEach(cluster::startNode);
+
+    Catalog catalog = cluster.getCoordinator(COORDINATOR).getCatalog();
+    InProcessCluster.waitUntil(
+        "the others are ready", () -> hasState("worker-2", "ready") && hasState("worker-3", "ready"));
+    InProcessCluster.waitUntil(
+        "both workers are recorded", () -> catalog.getLocalState().foreignNodeIds().equals(restoredIds));
+    assertThat(files).allMatch(Files::exists);
+  }
+
+  /** The coordinator drops the table while no worker runs, as after a power loss. */
+  @Test
+  void entriesThatNoWorkerHasSeenAreNoSignOfARestore() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    cluster.getNodeIds().forEach(cluster::killNode);
+    restartNode(COORDINATOR);
+    dropTableUnchecked();
+    cluster.killNode(COORDINATOR);
+    startNodes(cluster.getNodeIds());
+
+    assertThat(queryStrings(FOREIGN_NODES)).isEmpty();
+    waitForExactlyTwoCopies();
+  }
+
   /** Without its log, the stored catalog ends at its snapshot, which predates four loads. */
   @Test
   void oldCatalogOfAnEarlierReleaseDeletesNothing() throws Exception {
@@ -201,6 +239,21 @@ class ForeignDirectoryTest extends LoadFixture {
     assertThat(listFiles("worker-1", DATA_FILES)).containsExactlyInAnyOrderElementsOf(files);
   }
 
+  /** Neither directory names its cluster, and the other one's load ids look like dropped loads. */
+  @Test
+  void workerOfAnotherClusterOfAnEarlierReleaseKeepsItsFiles() throws Exception {
+    copyDirectory(STORED_CLUSTER.resolveSibling("format-2-views"), directory);
+    startCluster(InProcessOptions.ofWorkers(2).withDiskCounts(2, 1));
+    cluster.killNode("worker-1");
+    eraseDisks("worker-1");
+    copyDirectory(STORED_CLUSTER.resolveSibling("format-2/worker-1"), directory.resolve("worker-1"));
+    List<Path> files = listFiles("worker-1", DATA_FILES);
+    restartNode("worker-1");
+    waitForExactlyTwoCopies();
+
+    ExpectedFailure.assertBugShows(84, "these elements did not", () -> assertThat(files).allMatch(Files::exists));
+  }
+
   /** The foreign log is the longer one, so that Raft would prefer it. */
   @Test
   void coordinatorOfAnotherClusterAbstainsAndKeepsItsLog() throws Exception {
@@ -239,6 +292,10 @@ class ForeignDirectoryTest extends LoadFixture {
     waitForMaintenanceRounds();
     assertThat(files).allMatch(Files::exists);
     assertCommitIsRefused();
+  }
+
+  private void dropTableUnchecked() {
+    cluster.getCoordinator(COORDINATOR).getCatalog().commitChanges(List.of(new Change.DropTable(tableId, false)));
   }
 
   private void assertCommitIsRefused() {

@@ -109,6 +109,13 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     return findStateMachine().map(CatalogStateMachine::getState).orElse(CatalogState.EMPTY);
   }
 
+  /** Commits that workers have stored this process's start entry. */
+  public void confirmStart() {
+    SubmitEntry request =
+        new SubmitEntry(encodeEntry(CatalogHistory.toConfirmationOffset(idOffset), List.of()));
+    var _ = retryOnLeader(attempt -> callLeader(attempt, request));
+  }
+
   public boolean isLeader() {
     return supervisor.findMember().filter(RaftMember::isLeader).isPresent();
   }

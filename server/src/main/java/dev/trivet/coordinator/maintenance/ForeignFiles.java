@@ -100,34 +100,39 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
   }
 
   /**
-   * If no worker knows of an earlier coordinator process that has committed changes, the workers
-   * have been restored without this catalog. Returns those on which it would delete loads, unless
-   * they are so few that one old disk explains them.
+   * Returns the workers that have been restored without this catalog, and on which it would delete
+   * loads. They lack a confirmed start, as a worker that was merely down does too. So they count only
+   * if the workers that confirmed it are among them, or if rows are missing that their loads may hold.
    */
   private List<String> findRestoredWorkers(ClusterInventory inventory, CatalogState state) {
-    CatalogHistory workerHistory =
-        inventory.replies().values().stream()
-            .map(Inventory::history)
-            .distinct()
-            .reduce(CatalogHistory.EMPTY, CatalogHistory::merge);
+    CatalogHistory history = state.history();
     long startVersion =
-        state
-            .history()
-            .lastVersions()
-            .getOrDefault(CatalogHistory.toStartOffset(catalog.getIdOffset()), 0L);
-    if (!state.history().hasWriterUnknownTo(workerHistory, startVersion)) {
-      return List.of();
+        history.lastVersions().getOrDefault(CatalogHistory.toStartOffset(catalog.getIdOffset()), 0L);
+    List<Long> startOffsets = history.listConfirmedStarts(startVersion);
+    List<String> outdatedIds =
+        inventory.replies().entrySet().stream()
+            .filter(reply -> !reply.getValue().history().lastVersions().keySet().containsAll(startOffsets))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (outdatedIds.isEmpty()) {
+      return outdatedIds;
     }
-    Set<Long> usedIds = new HashSet<>(state.getStoredLoads().keySet());
+    Map<Long, StoredLoad> loads = state.getStoredLoads();
+    Set<Long> usedIds = new HashSet<>(loads.keySet());
     usedIds.addAll(state.runningLoads().keySet());
     List<String> nodeIds =
         inventory.loadsByNode().entrySet().stream()
-            .filter(loads -> !usedIds.containsAll(loads.getValue().keySet()))
+            .filter(stored -> !usedIds.containsAll(stored.getValue().keySet()))
             .map(Map.Entry::getKey)
+            .filter(outdatedIds::contains)
             .toList();
-    return nodeIds.size() < Objects.requireNonNull(state.placement()).getReplicaCount()
-        ? List.of()
-        : nodeIds;
+    int replicaCount = Objects.requireNonNull(state.placement()).getReplicaCount();
+    int currentCount = inventory.replies().size() - outdatedIds.size();
+    boolean isRestored =
+        currentCount == 0 || (nodeIds.size() >= replicaCount && currentCount < replicaCount)
+            || loads.values().stream()
+                .anyMatch(load -> history.containsEntry(load.loadId(), startVersion) && lacksSection(load, inventory));
+    return isRestored ? nodeIds : List.of();
   }
 
   /** The other catalog may have merged or rewritten the missing sections into its own loads. */

@@ -1,5 +1,7 @@
 package dev.trivet.coordinator.maintenance;
 
+import dev.trivet.storage.StorageMessages.RecordHistory;
+import dev.trivet.coordinator.transaction.CommitRecorder;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Placement;
@@ -42,6 +44,7 @@ public final class RollbackGuard implements AutoCloseable {
   private final Set<Long> verifiedIncarnations = ConcurrentHashMap.newKeySet();
   private final PeriodicTask checks;
   private volatile boolean hasChecked;
+  private volatile boolean needsConfirmation;
 
   /** Starts guarding the snapshots of {@code catalog}. */
   public RollbackGuard(Node node, RaftCatalog catalog, Membership membership) {
@@ -79,7 +82,7 @@ public final class RollbackGuard implements AutoCloseable {
 
   /** Does not wait for the first statement, by which time other nodes may be down. */
   private void checkOwnCopy() {
-    if (!isVerified() && catalog.getLocalState().placement() != null) {
+    if ((!isVerified() || needsConfirmation) && catalog.getLocalState().placement() != null) {
       try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
         var _ = snapshot.mayBeBehind();
         hasChecked = true;
@@ -89,14 +92,33 @@ public final class RollbackGuard implements AutoCloseable {
 
   /** Throws unless the catalog that the processes {@code incarnations} confirmed is complete. */
   private void checkQuorum(Set<Long> incarnations) {
-    if (isVerified() && verifiedIncarnations.containsAll(incarnations)) {
-      return;
+    if (!isVerified() || !verifiedIncarnations.containsAll(incarnations)) {
+      if (!hasVerifiedQuorum()) {
+        checkWorkers();
+        if (!isVerified()) {
+ needsConfirmation = true;
+}
+      }
+      verifiedIncarnations.add(transport.getIncarnation());
+      hasChecked = true;
     }
-    if (!hasVerifiedQuorum()) {
-      checkWorkers();
+    if (needsConfirmation) {
+      confirmStart();
     }
-    verifiedIncarnations.add(transport.getIncarnation());
-    hasChecked = true;
+  }
+
+  /**
+   * Leaves the evidence by which {@link ForeignFiles} recognizes workers that are restored to before
+   * this start. It makes one attempt, once enough workers are up.
+   */
+  private void confirmStart() {
+    CatalogState state = catalog.getLocalState();
+    if (membership.getUpWorkers().size() >= Objects.requireNonNull(state.placement()).getReplicaCount()) {
+      if (new CommitRecorder(transport, membership).recordOnAnyWorkers(state, new RecordHistory(state.history()))) {
+        catalog.confirmStart();
+      }
+      needsConfirmation = false;
+    }
   }
 
   private boolean hasVerifiedQuorum() {

@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.transaction;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Placement;
 import dev.trivet.coordinator.membership.Membership;
@@ -13,11 +14,11 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
 /** Records a commit without loads on workers, so that they reveal a catalog that has lost it. */
-record CommitRecorder(Transport transport, Membership membership) {
+public record CommitRecorder(Transport transport, Membership membership) {
   private static final long TIMEOUT_MILLIS = 2000;
 
-  /** Asks one worker more than it waits for, so that a frozen one causes no delay. */
-  void recordOnAnyWorkers(CatalogState state, RecordHistory request) {
+  /** Asks one worker more than it waits for, so that a frozen one causes no delay. Returns whether enough have answered. */
+  public boolean recordOnAnyWorkers(CatalogState state, RecordHistory request) {
     Placement placement = Objects.requireNonNull(state.placement());
     List<String> nodeIds =
         placement.getNodeIds().stream()
@@ -25,15 +26,13 @@ record CommitRecorder(Transport transport, Membership membership) {
             .filter(nodeId -> !state.foreignNodeIds().contains(nodeId) && membership.isUp(nodeId))
             .limit(placement.getReplicaCount() + 1L)
             .toList();
-    CountDownLatch records =
-        new CountDownLatch(Math.min(nodeIds.size(), placement.getReplicaCount()));
-    for (CompletableFuture<Void> reply : transport.callAll(nodeIds, request).values()) {
-      var _ = reply.thenRun(records::countDown);
-    }
-    try {
-      var _ = records.await(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-    } catch (InterruptedException e) {
-      throw Futures.restoreInterrupt(e);
-    }
+    AtomicInteger missingCount = new AtomicInteger(placement.getReplicaCount());
+    CompletableFuture<Boolean> isRecorded = new CompletableFuture<>();
+    CompletableFuture<?>[] replies =
+        transport.callAll(nodeIds, request).values().stream()
+            .map(reply -> reply.thenApply(_ -> missingCount.decrementAndGet() == 0 && isRecorded.complete(true)))
+            .toArray(CompletableFuture[]::new);
+    var _ = CompletableFuture.allOf(replies).handle((_, _) -> isRecorded.complete(false));
+    return Futures.await(isRecorded.completeOnTimeout(false, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
   }
 }
