@@ -1,7 +1,7 @@
 package dev.trivet.storage;
 
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -13,8 +13,9 @@ import java.util.Map;
  * never comes to contain the ids that it has lost, however far its version advances. A load's id is
  * that of the entry that began it.
  *
- * <p>Two empty entries of a process have derived offsets, so that the history shows them. It commits
- * the <em>start entry</em> first, and the <em>confirmation</em> once two workers have stored that.
+ * <p>Two empty entries of a process have derived offsets, so that the history shows them. It
+ * commits the <em>start entry</em> first, and the <em>confirmation</em> once two workers have
+ * stored that.
  *
  * @param clusterId the first id offset, or {@link #NO_ID}
  * @param lastVersions by id offset, the version of that process's last entry
@@ -67,7 +68,10 @@ public record CatalogHistory(long clusterId, Map<Long, Long> lastVersions) {
 
   public boolean containsEntry(long entryId, long maxVersion) {
     return lastVersions.entrySet().stream()
-        .anyMatch(last -> entryId > last.getKey() && entryId - last.getKey() <= Math.min(last.getValue(), maxVersion));
+        .anyMatch(
+            last ->
+                entryId > last.getKey()
+                    && entryId - last.getKey() <= Math.min(last.getValue(), maxVersion));
   }
 
   public boolean containsAll(CatalogHistory other) {

@@ -37,7 +37,9 @@ class CoordinatorRollbackTest extends LoadFixture {
     for (String nodeId : cluster.getWorkerIds()) {
       // The worker stays catching_up if the truncated rows were already collected.
       cluster.startNode(nodeId);
-      InProcessCluster.waitUntil(nodeId + " is up", () -> cluster.getCoordinator(COORDINATOR).getMembership().isUp(nodeId));
+      InProcessCluster.waitUntil(
+          nodeId + " is up",
+          () -> cluster.getCoordinator(COORDINATOR).getMembership().isUp(nodeId));
       for (String sql :
           List.of(
               "SELECT count(*) FROM t",

@@ -1,6 +1,5 @@
 package dev.trivet.cluster;
 
-import dev.trivet.knownbugs.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.Change;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.knownbugs.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -166,7 +166,8 @@ class ForeignDirectoryTest extends LoadFixture {
     List<String> restoredIds = List.of("worker-0", "worker-1");
     backUpNodes(cluster.getNodeIds());
     executeSql("CALL trivet.split_buckets()");
-    InProcessCluster.waitUntil("the load is rewritten", new ResizeClient(cluster.getUrl())::isBalanced);
+    InProcessCluster.waitUntil(
+        "the load is rewritten", new ResizeClient(cluster.getUrl())::isBalanced);
     waitForExactlyTwoCopies();
     cluster.getNodeIds().forEach(cluster::killNode);
     for (String nodeId : restoredIds) {
@@ -177,9 +178,11 @@ class ForeignDirectoryTest extends LoadFixture {
 
     Catalog catalog = cluster.getCoordinator(COORDINATOR).getCatalog();
     InProcessCluster.waitUntil(
-        "the others are ready", () -> hasState("worker-2", "ready") && hasState("worker-3", "ready"));
+        "the others are ready",
+        () -> hasState("worker-2", "ready") && hasState("worker-3", "ready"));
     InProcessCluster.waitUntil(
-        "both workers are recorded", () -> catalog.getLocalState().foreignNodeIds().equals(restoredIds));
+        "both workers are recorded",
+        () -> catalog.getLocalState().foreignNodeIds().equals(restoredIds));
     assertThat(files).allMatch(Files::exists);
   }
 
@@ -246,12 +249,14 @@ class ForeignDirectoryTest extends LoadFixture {
     startCluster(InProcessOptions.ofWorkers(2).withDiskCounts(2, 1));
     cluster.killNode("worker-1");
     eraseDisks("worker-1");
-    copyDirectory(STORED_CLUSTER.resolveSibling("format-2/worker-1"), directory.resolve("worker-1"));
+    copyDirectory(
+        STORED_CLUSTER.resolveSibling("format-2/worker-1"), directory.resolve("worker-1"));
     List<Path> files = listFiles("worker-1", DATA_FILES);
     restartNode("worker-1");
     waitForExactlyTwoCopies();
 
-    ExpectedFailure.assertBugShows(84, "these elements did not", () -> assertThat(files).allMatch(Files::exists));
+    ExpectedFailure.assertBugShows(
+        84, "these elements did not", () -> assertThat(files).allMatch(Files::exists));
   }
 
   /** The foreign log is the longer one, so that Raft would prefer it. */
@@ -295,7 +300,10 @@ class ForeignDirectoryTest extends LoadFixture {
   }
 
   private void dropTableUnchecked() {
-    cluster.getCoordinator(COORDINATOR).getCatalog().commitChanges(List.of(new Change.DropTable(tableId, false)));
+    cluster
+        .getCoordinator(COORDINATOR)
+        .getCatalog()
+        .commitChanges(List.of(new Change.DropTable(tableId, false)));
   }
 
   private void assertCommitIsRefused() {

@@ -12,7 +12,6 @@ import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.CatalogHistory;
-import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StorageMessages.ReleaseForeignFiles;
 import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
@@ -101,17 +100,22 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
 
   /**
    * Returns the workers that have been restored without this catalog, and on which it would delete
-   * loads. They lack a confirmed start, as a worker that was merely down does too. So they count only
-   * if the workers that confirmed it are among them, or if rows are missing that their loads may hold.
+   * loads. They lack a confirmed start, as a worker that was merely down does too. So they count
+   * only if the workers that confirmed it are among them, or if rows are missing that their loads
+   * may hold.
    */
   private List<String> findRestoredWorkers(ClusterInventory inventory, CatalogState state) {
     CatalogHistory history = state.history();
     long startVersion =
-        history.lastVersions().getOrDefault(CatalogHistory.toStartOffset(catalog.getIdOffset()), 0L);
+        history
+            .lastVersions()
+            .getOrDefault(CatalogHistory.toStartOffset(catalog.getIdOffset()), 0L);
     List<Long> startOffsets = history.listConfirmedStarts(startVersion);
     List<String> outdatedIds =
         inventory.replies().entrySet().stream()
-            .filter(reply -> !reply.getValue().history().lastVersions().keySet().containsAll(startOffsets))
+            .filter(
+                reply ->
+                    !reply.getValue().history().lastVersions().keySet().containsAll(startOffsets))
             .map(Map.Entry::getKey)
             .toList();
     if (outdatedIds.isEmpty()) {
@@ -129,9 +133,13 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
     int replicaCount = Objects.requireNonNull(state.placement()).getReplicaCount();
     int currentCount = inventory.replies().size() - outdatedIds.size();
     boolean isRestored =
-        currentCount == 0 || (nodeIds.size() >= replicaCount && currentCount < replicaCount)
+        currentCount == 0
+            || (nodeIds.size() >= replicaCount && currentCount < replicaCount)
             || loads.values().stream()
-                .anyMatch(load -> history.containsEntry(load.loadId(), startVersion) && lacksSection(load, inventory));
+                .anyMatch(
+                    load ->
+                        history.containsEntry(load.loadId(), startVersion)
+                            && lacksSection(load, inventory));
     return isRestored ? nodeIds : List.of();
   }
 

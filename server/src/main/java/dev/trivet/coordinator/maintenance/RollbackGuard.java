@@ -1,7 +1,5 @@
 package dev.trivet.coordinator.maintenance;
 
-import dev.trivet.storage.StorageMessages.RecordHistory;
-import dev.trivet.coordinator.transaction.CommitRecorder;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Placement;
@@ -10,11 +8,13 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.coordinator.transaction.CommitRecorder;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
 import dev.trivet.node.Node;
 import dev.trivet.node.PeriodicTask;
 import dev.trivet.storage.CatalogHistory;
+import dev.trivet.storage.StorageMessages.RecordHistory;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -96,8 +96,8 @@ public final class RollbackGuard implements AutoCloseable {
       if (!hasVerifiedQuorum()) {
         checkWorkers();
         if (!isVerified()) {
- needsConfirmation = true;
-}
+          needsConfirmation = true;
+        }
       }
       verifiedIncarnations.add(transport.getIncarnation());
       hasChecked = true;
@@ -108,13 +108,15 @@ public final class RollbackGuard implements AutoCloseable {
   }
 
   /**
-   * Leaves the evidence by which {@link ForeignFiles} recognizes workers that are restored to before
-   * this start. It makes one attempt, once enough workers are up.
+   * Leaves the evidence by which {@link ForeignFiles} recognizes workers that are restored to
+   * before this start. It makes one attempt, once enough workers are up.
    */
   private void confirmStart() {
     CatalogState state = catalog.getLocalState();
-    if (membership.getUpWorkers().size() >= Objects.requireNonNull(state.placement()).getReplicaCount()) {
-      if (new CommitRecorder(transport, membership).recordOnAnyWorkers(state, new RecordHistory(state.history()))) {
+    if (membership.getUpWorkers().size()
+        >= Objects.requireNonNull(state.placement()).getReplicaCount()) {
+      if (new CommitRecorder(transport, membership)
+          .recordOnAnyWorkers(state, new RecordHistory(state.history()))) {
         catalog.confirmStart();
       }
       needsConfirmation = false;
