@@ -4,6 +4,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,9 +41,11 @@ public final class Disk {
   private static final Duration STALL_POLL_INTERVAL = Duration.ofMillis(10);
   private static final String NO_SPACE_MESSAGE = "No space left on device";
 
-  interface FileOperation<T> {
-    T run() throws IOException;
+  interface SystemCall<T, E extends Exception> {
+    T run() throws E;
   }
+
+  interface FileOperation<T> extends SystemCall<T, IOException> {}
 
   /** A system call in progress, which writes back up to {@code syncBytes}. */
   record RunningOperation(long id, long syncBytes) {}
@@ -133,7 +137,12 @@ public final class Disk {
   }
 
   public boolean exists(String name) {
-    return Files.exists(resolve(name));
+    return trackOperation(0, () -> Files.exists(resolve(name)));
+  }
+
+  /** Returns the space that new files can use, or 0 if the disk cannot tell. */
+  public long getFreeBytes() {
+    return trackOperation(0, root.toFile()::getUsableSpace);
   }
 
   public long getFileSize(String name) {
@@ -192,11 +201,11 @@ public final class Disk {
     return listSizesBelow(root.toFile());
   }
 
-  private static LongStream listSizesBelow(File file) {
-    File[] children = file.listFiles();
+  private LongStream listSizesBelow(File file) {
+    File[] children = trackOperation(0, () -> Optional.ofNullable(file.listFiles())).orElse(null);
     return children == null
         ? LongStream.of(file.length())
-        : Stream.of(children).flatMapToLong(Disk::listSizesBelow);
+        : Stream.of(children).flatMapToLong(this::listSizesBelow);
   }
 
   /** Renames a file atomically, in place of any file named {@code newName}. */
@@ -315,10 +324,10 @@ public final class Disk {
   }
 
   <T> T runOperation(String verb, String name, FileOperation<T> operation) {
-    RunningOperation running = beginOperation(0);
+
     try {
       checkDevice();
-      T result = operation.run();
+      T result = trackOperation(0, operation);
       // An operation that overlaps a power failure must not report success.
       try {
         checkDevice();
@@ -331,8 +340,8 @@ public final class Disk {
       return result;
     } catch (IOException e) {
       throw translateError(verb, name, e);
-    } finally {
-      runningOperations.remove(running);
+    } catch (UncheckedIOException e) {
+      throw translateError(verb, name, Objects.requireNonNull(e.getCause()));
     }
   }
 
@@ -340,16 +349,12 @@ public final class Disk {
     return List.copyOf(runningOperations);
   }
 
-  private RunningOperation beginOperation(long syncBytes) {
-    RunningOperation operation = new RunningOperation(lastOperationId.incrementAndGet(), syncBytes);
-    runningOperations.add(operation);
-    return operation;
-  }
-
-  private void trackOperation(long syncBytes, Runnable operation) {
-    RunningOperation running = beginOperation(syncBytes);
+  /** Runs {@code systemCall} where the {@link DiskWatchdog} sees it. */
+  <T, E extends Exception> T trackOperation(long syncBytes, SystemCall<T, E> systemCall) throws E {
+    RunningOperation running = new RunningOperation(lastOperationId.incrementAndGet(), syncBytes);
+    runningOperations.add(running);
     try {
-      operation.run();
+      return systemCall.run();
     } finally {
       runningOperations.remove(running);
     }
@@ -392,6 +397,7 @@ public final class Disk {
           while (fault == DiskFault.STALLED) {
             clock.sleep(STALL_POLL_INTERVAL);
           }
+          return fault;
         });
   }
 

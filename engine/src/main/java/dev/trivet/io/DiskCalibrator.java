@@ -87,7 +87,7 @@ final class DiskCalibrator {
   /** Writes random bytes, which no file system can compress, for the duration of one phase. */
   private void fillFile(DiskFile file) {
     long deadlineNanos = clock.getNanoTime() + PHASE_DURATION.toNanos();
-    long maxBytes = Math.min(MAX_FILE_BYTES, disk.getRoot().toFile().getUsableSpace() / 8);
+    long maxBytes = Math.min(MAX_FILE_BYTES, disk.getFreeBytes() / 8);
     byte[] block = new byte[0];
     do {
       int length =

@@ -212,7 +212,12 @@ public final class DiskFile implements AutoCloseable {
   private void removeUser() {
     try {
       if (userCount.decrementAndGet() == 0) {
-        channel.close();
+        disk.trackOperation(
+            0,
+            () -> {
+              channel.close();
+              return channel;
+            });
       }
     } catch (IOException e) {
       throw disk.translateError("close", name, e);

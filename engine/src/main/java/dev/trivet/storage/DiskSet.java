@@ -57,7 +57,7 @@ final class DiskSet {
   }
 
   long getFreeBytes() {
-    return disks.stream().mapToLong(disk -> disk.getRoot().toFile().getUsableSpace()).sum();
+    return disks.stream().mapToLong(Disk::getFreeBytes).sum();
   }
 
   List<Disk> getDisks() {

@@ -3,6 +3,7 @@ package dev.trivet.storage;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
+import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import java.time.Duration;
 import java.util.List;
@@ -51,13 +52,24 @@ final class Scrubber {
   void runUntilInterrupted() {
     try {
       while (true) {
-        verifyAllSections();
-        pause(PASS_INTERVAL);
+        runPassAndPause();
       }
     } catch (TrivetException e) {
       if (!Thread.currentThread().isInterrupted()) {
         throw e;
       }
+    }
+  }
+
+  /** No error ends the scrubbing, because the worker would stay ready without it. */
+  private void runPassAndPause() {
+    try {
+      verifyAllSections();
+      pause(PASS_INTERVAL);
+    } catch (RuntimeException e) {
+      Futures.checkInterrupted();
+      LOG.error("the checksum pass failed, and starts again", e);
+      clock.sleep(POLL_INTERVAL);
     }
   }
 

@@ -41,6 +41,7 @@ final class SectionStore {
     final Map<Long, StripedFile> files = new HashMap<>();
     final Set<Long> retainedFileIds = new HashSet<>();
     long indexBytes;
+    long storedBytes;
 
     LoadInventory createInventory(long loadId) {
       return new LoadInventory(
@@ -48,7 +49,8 @@ final class SectionStore {
           BucketSet.of(streamIntactSections().mapToInt(Section::bucket)),
           BucketSet.of(corruptBuckets.stream().mapToInt(Integer::intValue)),
           !retainedFileIds.isEmpty(),
-          streamIntactSections().anyMatch(section -> section.index().isFromFormat1()));
+          streamIntactSections().anyMatch(section -> section.index().isFromFormat1()),
+          storedBytes);
     }
 
     void putSection(Section section) {
@@ -315,5 +317,6 @@ final class SectionStore {
             .sum();
     memory.addBytes(indexBytes - load.indexBytes);
     load.indexBytes = indexBytes;
+    load.storedBytes = load.sections.values().stream().mapToLong(Section::getFileBytes).sum();
   }
 }

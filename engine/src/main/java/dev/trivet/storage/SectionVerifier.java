@@ -1,6 +1,7 @@
 package dev.trivet.storage;
 
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.storage.StorageMessages.LoadInventory;
 import java.util.ArrayList;
@@ -9,10 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 
 /** Reads stored files in order to mark their sections as suspect, or as intact again. */
 record SectionVerifier(SectionStore store, IoAccount account) {
+  /** The pages that all confirmations read at once. A larger page is read alone. */
+  static final int MAX_CONFIRMATION_BYTES = 2 << 20;
+
   static Map<StripedFile, List<Section>> groupByFile(List<Section> sections) {
     return sections.stream().collect(Collectors.groupingBy(Section::file));
   }
@@ -30,8 +35,12 @@ record SectionVerifier(SectionStore store, IoAccount account) {
                     }));
   }
 
-  /** Describes a load after a check of each file's size, and of a page on each of its disks. */
-  LoadInventory confirmLoad(long loadId) {
+  /**
+   * Describes a load after a check of each file's size, and of a page on each of its disks.
+   *
+   * @param readPermits the worker's {@link #MAX_CONFIRMATION_BYTES} permits
+   */
+  LoadInventory confirmLoad(long loadId, Semaphore readPermits) {
     groupByFile(store.listIntactSections(loadId))
         .forEach(
             (file, sections) ->
@@ -39,7 +48,7 @@ record SectionVerifier(SectionStore store, IoAccount account) {
                     sections,
                     () -> {
                       new SectionDirectory(file, account).checkTrailer();
-                      verifyPageOfEachPart(file, sections);
+                      verifyPageOfEachPart(file, sections, readPermits);
                     }));
     return store.describeLoad(loadId);
   }
@@ -90,7 +99,8 @@ record SectionVerifier(SectionStore store, IoAccount account) {
             });
   }
 
-  private void verifyPageOfEachPart(StripedFile file, List<Section> sections) {
+  private void verifyPageOfEachPart(
+      StripedFile file, List<Section> sections, Semaphore readPermits) {
     Set<Integer> unreadParts = new HashSet<>(file.parts().keySet());
     for (Section section : sections) {
       long[][] offsets = section.chunkOffsets();
@@ -99,10 +109,20 @@ record SectionVerifier(SectionStore store, IoAccount account) {
           if (unreadParts.remove(file.getPart(offsets[column][rowGroup]))) {
             int[] blocks = {ChunkIndex.HEADER_BLOCK, ChunkIndex.HEADER_BLOCK + 1};
             Slice page = new Slice(section.index().readRowGroups().get(rowGroup), column, blocks);
-            store.readSlices(section, List.of(page), account);
+            verifyPage(section, page, readPermits);
           }
         }
       }
+    }
+  }
+
+  private void verifyPage(Section section, Slice page, Semaphore readPermits) {
+    int permitCount = Math.min(page.getLength(), MAX_CONFIRMATION_BYTES);
+    Futures.acquirePermits(readPermits, permitCount);
+    try {
+      store.readSlices(section, List.of(page), account);
+    } finally {
+      readPermits.release(permitCount);
     }
   }
 

@@ -26,6 +26,7 @@ import dev.trivet.storage.StorageMessages.ReleaseForeignFiles;
 import dev.trivet.storage.StorageMessages.SealLoad;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -35,6 +36,8 @@ import java.util.stream.Stream;
 public final class Storage implements AutoCloseable {
   private final HistoryFile historyFile;
   private final RoundFence fence = new RoundFence();
+  private final Semaphore confirmationPermits =
+      new Semaphore(SectionVerifier.MAX_CONFIRMATION_BYTES, true);
   private final DiskSet diskSet;
   private final SectionStore store;
   private final StagingArea staging;
@@ -186,7 +189,7 @@ public final class Storage implements AutoCloseable {
   private LoadInventory confirmLoad(ConfirmLoad request) {
     LoadInventory inventory =
         new SectionVerifier(store, BackgroundAccounts.createForLoads())
-            .confirmLoad(request.loadId());
+            .confirmLoad(request.loadId(), confirmationPermits);
     if (request.roundId() != null) {
       fence.checkRound(request.roundId());
     }

@@ -125,11 +125,13 @@ public final class StorageMessages {
    * @param hasRetainedFiles whether a file is kept only because it may hold sections that the
    *     worker cannot list
    * @param isFromFormat1 whether the load must be rewritten to be sorted as a whole
+   * @param storedBytes the size of all these sections
    */
   public record LoadInventory(
       long loadId,
       BucketSet buckets,
       BucketSet suspectBuckets,
       boolean hasRetainedFiles,
-      boolean isFromFormat1) {}
+      boolean isFromFormat1,
+      long storedBytes) {}
 }

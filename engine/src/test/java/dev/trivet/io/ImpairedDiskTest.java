@@ -1,11 +1,19 @@
 package dev.trivet.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,5 +59,38 @@ class ImpairedDiskTest {
     end.complete(true);
     Futures.await(sync);
     assertThat(watchdog.advanceTick()).isFalse();
+  }
+
+  @Test
+  void anErrorInADirectoryStreamIsAnIoError() {
+    assertThatThrownBy(
+            () ->
+                new Disk(directory)
+                    .runOperation(
+                        "list",
+                        "",
+                        () -> {
+                          throw new UncheckedIOException(new IOException("Input/output error"));
+                        }))
+        .isInstanceOfSatisfying(
+            TrivetException.class,
+            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.IO_ERROR));
+  }
+
+  @Test
+  void callsThatReportNoErrorsAreTrackedToo() {
+    Disk disk = new Disk(directory);
+    LongSupplier drawOperationId =
+        () -> disk.trackOperation(0, () -> disk.listRunningOperations().getFirst().id());
+    for (Runnable call :
+        List.<Runnable>of(
+            () -> disk.exists("file"),
+            disk::getFreeBytes,
+            disk::listFileSizes,
+            disk.create("file")::close)) {
+      long previousId = drawOperationId.getAsLong();
+      call.run();
+      assertThat(drawOperationId.getAsLong()).isGreaterThan(previousId + 1);
+    }
   }
 }

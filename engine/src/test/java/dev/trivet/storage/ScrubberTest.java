@@ -2,6 +2,7 @@ package dev.trivet.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
 import dev.trivet.io.DiskFault;
 import dev.trivet.io.Futures;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -124,6 +126,22 @@ class ScrubberTest {
     } finally {
       thread.interrupt();
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void aConfirmationWaitsForThePermitsOfItsPage() {
+    Semaphore permits = new Semaphore(0);
+    long loadId = store.listLoads().getFirst().loadId();
+    CompletableFuture<LoadInventory> reply =
+        Futures.supplyAsync(
+            () -> new SectionVerifier(store, new IoAccount()).confirmLoad(loadId, permits));
+    while (!reply.isDone() && !permits.hasQueuedThreads()) {
+      Clock.getSystemClock().sleep(Duration.ofMillis(1));
+    }
+    assertThat(reply).isNotDone();
+    permits.release(SectionVerifier.MAX_CONFIRMATION_BYTES);
+    assertThat(Futures.await(reply).buckets().size()).isEqualTo(StorageCluster.BUCKET_COUNT);
   }
 
   private void openStore() {

@@ -110,12 +110,6 @@ record ClusterInventory(
         .toList();
   }
 
-  MergeSpace createMergeSpace() {
-    return new MergeSpace(
-        replies.entrySet().stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, reply -> reply.getValue().freeBytes())));
-  }
-
   Set<Long> findFormat1Loads() {
     return replies.values().stream()
         .flatMap(inventory -> inventory.loads().stream())

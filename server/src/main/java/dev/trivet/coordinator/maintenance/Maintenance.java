@@ -274,7 +274,7 @@ public final class Maintenance implements AutoCloseable {
                 .count()
             < snapshot.getPlacement().getReplicaCount()) {
           format1LoadIds = inventory.findFormat1Loads();
-          mergeSpace = inventory.createMergeSpace();
+          mergeSpace = new MergeSpace(inventory.replies());
           compactions.forEach(PeriodicTask::trigger);
         }
         return repairs.loadIds().isEmpty()

@@ -2,6 +2,7 @@ package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Placement;
+import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StoredLoad;
 import java.util.HashMap;
 import java.util.List;
@@ -18,10 +19,12 @@ final class MergeSpace {
   /** The part for a rewrite that frees deleted rows or completes a split. */
   static final double REQUIRED_FRACTION = 0.8;
 
-  private final Map<String, Long> freeBytesByNode;
+  private final Map<String, Inventory> inventories;
+  private final Map<String, Long> freeBytesByNode = new HashMap<>();
 
-  MergeSpace(Map<String, Long> freeBytesByNode) {
-    this.freeBytesByNode = new HashMap<>(freeBytesByNode);
+  MergeSpace(Map<String, Inventory> inventories) {
+    this.inventories = inventories;
+    inventories.forEach((nodeId, inventory) -> freeBytesByNode.put(nodeId, inventory.freeBytes()));
   }
 
   /**
@@ -45,14 +48,19 @@ final class MergeSpace {
     return true;
   }
 
-  private static Map<String, Long> estimateBytes(
-      CatalogSnapshot snapshot, List<StoredLoad> sources) {
+  /**
+   * Takes the larger of what each worker stores of {@code sources}, which shows skewed buckets, and
+   * of its even share, which covers the buckets that it has yet to receive.
+   */
+  private Map<String, Long> estimateBytes(CatalogSnapshot snapshot, List<StoredLoad> sources) {
+    Map<Long, Double> liveFractions = new HashMap<>();
     Placement placement = snapshot.getPlacement();
     long[] bucketBytes = new long[placement.getBucketCount()];
     for (StoredLoad load : sources) {
       int childCount =
           bucketBytes.length / snapshot.getState().getReplicaMap(load).getBucketCount();
       double liveFraction = (double) load.getLiveRowCount() / load.rowCount();
+      liveFractions.put(load.loadId(), liveFraction);
       long childBytes = (long) (liveFraction * load.getSectionBytes() / childCount);
       for (int bucket = 0; bucket < bucketBytes.length; bucket++) {
         bucketBytes[bucket] += load.buckets().contains(bucket / childCount) ? childBytes : 0;
@@ -64,6 +72,15 @@ final class MergeSpace {
         bytesByNode.merge(nodeId, bucketBytes[bucket], Long::sum);
       }
     }
+    inventories.forEach(
+        (nodeId, inventory) -> {
+          double liveBytes =
+              inventory.loads().stream()
+                  .mapToDouble(
+                      load -> load.storedBytes() * liveFractions.getOrDefault(load.loadId(), 0.0))
+                  .sum();
+          bytesByNode.merge(nodeId, (long) liveBytes, Math::max);
+        });
     return bytesByNode;
   }
 }

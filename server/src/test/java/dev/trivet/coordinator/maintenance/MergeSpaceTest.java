@@ -6,7 +6,10 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
 import dev.trivet.storage.BucketSet;
+import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.Deletions;
+import dev.trivet.storage.StorageMessages.Inventory;
+import dev.trivet.storage.StorageMessages.LoadInventory;
 import dev.trivet.storage.StoredLoad;
 import dev.trivet.storage.TableStatistics;
 import java.util.List;
@@ -29,7 +32,7 @@ class MergeSpaceTest {
                       List.of(LOAD), TableStatistics.createEmpty(Deletions.LAYOUT.getTypes()))),
           List.of());
 
-  private final MergeSpace space = new MergeSpace(Map.of("a", 1_000_000_000L, "b", 70_000_000L));
+  private MergeSpace space = createSpace(LOAD.storedBytes());
 
   @Test
   void mergesLeaveHalfOfTheFullestWorkersFreeSpace() {
@@ -42,6 +45,30 @@ class MergeSpaceTest {
   void deletedRowsNeedNoSpace() {
     StoredLoad halfDeleted = LOAD.withDeletions(new Deletions(50, List.of(2L)));
     assertThat(tryReserve(halfDeleted, halfDeleted)).isTrue();
+  }
+
+  @Test
+  void aWorkerWithALargeBucketNeedsMoreThanTheMean() {
+    space = createSpace(2 * LOAD.storedBytes());
+    assertThat(tryReserve(LOAD)).isFalse();
+  }
+
+  private static MergeSpace createSpace(long storedBytes) {
+    List<LoadInventory> loads =
+        List.of(
+            new LoadInventory(
+                LOAD.loadId(),
+                LOAD.buckets(),
+                BucketSet.of(IntStream.empty()),
+                false,
+                false,
+                storedBytes));
+    return new MergeSpace(
+        Map.of(
+            "a",
+            new Inventory(loads, List.of(), CatalogHistory.EMPTY, 1_000_000_000),
+            "b",
+            new Inventory(loads, List.of(), CatalogHistory.EMPTY, 70_000_000)));
   }
 
   private boolean tryReserve(StoredLoad... sources) {
