@@ -127,7 +127,7 @@ record SystemTables(StatementContext context) implements CatalogSource {
   /** It reads this coordinator's own copy of the catalog, so that it needs no quorum. */
   private static Stream<CatalogRow> describeWorkers(Services services) {
     CatalogState catalog = services.catalog().getLocalState();
-    List<WorkerStatus> workers = services.membership().getWorkers();
+    List<WorkerStatus> workers = KnownWorkers.listWorkers(services);
     Set<String> spareIds =
         workers.stream()
             .map(WorkerStatus::getNodeId)

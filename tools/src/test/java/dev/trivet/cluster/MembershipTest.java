@@ -62,6 +62,7 @@ class MembershipTest extends ClusterFixture {
     try (SqlClient client = new SqlClient(cluster.connect())) {
       client.assertRows(
           "SELECT node_id FROM system.worker_usage ORDER BY 1", "worker-0", "worker-1");
+      client.assertRows("SELECT state FROM system.nodes WHERE node_id = 'worker-1'", "down");
     }
   }
 
