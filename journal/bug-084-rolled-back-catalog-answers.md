@@ -15,11 +15,8 @@ coordinator that had kept running, which misses `declare-gone`, and let a frozen
 recorder asks three workers and waits for two, for at most 2 s.
 
 **Cost.** DDL waits for one synced file on two workers; it was not timed. After a restart of all coordinators, scans and
-commits fail while two workers are down without substitutes: for 60 s, or until one returns if more than half are away.
-
-**What remains.** Workers with substitutes do not count, so that a large cluster recovers from a power loss by itself. A
-commit is therefore lost unnoticed if two coordinators return with copies that were taken while they ran, no third
-worker has learned of the commit in a round, and the two that have stay away for 60 s.
+commits fail while two workers are down that had no substitutes before, until one returns or is retired. The leader
+names no substitute in that state: the unreleased work did, and so answered from an old catalog after 60 s.
 
 **Directories of 7026cb3.** No fix is possible for these three claims, because that release did not store what a fix
 needs. They were settled by reading.
@@ -30,4 +27,5 @@ needs. They were settled by reading.
 | A late retry of a label with several tables gives 42710 | Its snapshot has only the label's first table, and the last 1,000 loads, which are consulted. Accepting any table would silently skip a load of new rows. |
 | A view keeps the meaning that a replacement gave it | Only the current text of each view is stored. |
 
-**Test.** `CoordinatorRollbackTest`.
+**Test.** `CoordinatorRollbackTest`. `ForeignDirectoryTest.workerOfAnotherClusterOfAnEarlierReleaseKeepsItsFiles` is an
+expected failure.

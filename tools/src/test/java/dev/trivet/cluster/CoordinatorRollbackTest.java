@@ -87,6 +87,20 @@ class CoordinatorRollbackTest extends LoadFixture {
     }
   }
 
+  @Test
+  void missingWorkersAreAwaitedUntilTheyAreRetired() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(5));
+    List.of(COORDINATOR, "worker-0", "worker-1").forEach(cluster::killNode);
+    restartNode(COORDINATOR);
+    // Long enough for substitutes, whose absence is no event.
+    Thread.sleep(InProcessOptions.QUICK_FAILURES.failureTimeout().multipliedBy(2));
+
+    assertScansFail(SqlState.CANNOT_CONNECT_NOW, COORDINATOR);
+    executeSql("CALL trivet.retire_workers('worker-0', 'worker-1')");
+    commitLoad(0);
+    assertLoads(0);
+  }
+
   private void assertScansFail(SqlState expected, String... coordinatorIds) {
     for (String nodeId : coordinatorIds) {
       try (CatalogSnapshot snapshot = openSnapshot(nodeId)) {

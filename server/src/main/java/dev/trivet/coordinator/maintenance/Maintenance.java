@@ -211,6 +211,7 @@ public final class Maintenance implements AutoCloseable {
         new ForeignFiles(catalog, membership, node.getTransport());
     private @Nullable Inputs settledInputs;
     private int skippedRoundCount;
+    private boolean isCatalogComplete;
 
     void runRound() {
       List<WorkerStatus> workers = membership.getUpWorkers();
@@ -219,7 +220,13 @@ public final class Maintenance implements AutoCloseable {
         initializeCatalog(workers);
         return;
       }
-      if (!repairer.separateHosts(placement, workers)) {
+      if (!isCatalogComplete) {
+        try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+          isCatalogComplete = !snapshot.mayBeBehind();
+        }
+      }
+      // RollbackGuard does not wait for a worker that has a substitute.
+      if (isCatalogComplete && !repairer.separateHosts(placement, workers)) {
         repairer.updatePlacement(placement, workers);
       }
       Inputs inputs =

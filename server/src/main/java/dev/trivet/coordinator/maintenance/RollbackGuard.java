@@ -169,7 +169,7 @@ public final class RollbackGuard implements AutoCloseable {
       throw new TrivetException(
           SqlState.CANNOT_CONNECT_NOW,
           ("coordinators have restarted, and workers %s may know of commits that the catalog lacks:"
-                  + " start those that are down")
+                  + " start or retire those that are down")
               .formatted(nodeIds));
     }
   }
