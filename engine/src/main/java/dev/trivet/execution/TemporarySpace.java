@@ -6,6 +6,7 @@ import dev.trivet.io.Disk;
 import dev.trivet.io.DiskFile;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +18,8 @@ public final class TemporarySpace {
 
   private static final Logger LOG = LoggerFactory.getLogger(TemporarySpace.class);
   private static final String DIRECTORY = "temporary";
+  private static final long CATALOG_HEADROOM_BYTES = 1L << 30;
+  private static final long FREE_SPACE_CHECK_BYTES = 4 << 20;
 
   final SpillBuffers buffers;
   private final List<Disk> disks;
@@ -24,6 +27,7 @@ public final class TemporarySpace {
   private final long[] writtenBytes;
   private final AtomicLong nextFileNumber = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
+  private volatile LongSupplier catalogFreeBytes = () -> Long.MAX_VALUE;
 
   /** An open temporary file. */
   record File(Disk disk, DiskFile contents) {}
@@ -39,6 +43,11 @@ public final class TemporarySpace {
     writtenBytes = new long[disks.size()];
     buffers = new SpillBuffers(disks, pool);
     disks.forEach(disk -> runCleanup(() -> disk.deleteDirectory(DIRECTORY)));
+  }
+
+  /** Makes the files leave a gigabyte of {@code freeBytes}, or at least as much as they take. */
+  public void protectCatalog(LongSupplier freeBytes) {
+    catalogFreeBytes = freeBytes;
   }
 
   public long getUsedBytes() {
@@ -87,7 +96,16 @@ public final class TemporarySpace {
   }
 
   void reserveBytes(long byteCount) {
-    if (usedBytes.addAndGet(byteCount) > limitBytes) {
+    long totalBytes = usedBytes.addAndGet(byteCount);
+    if (totalBytes % FREE_SPACE_CHECK_BYTES < byteCount
+        && catalogFreeBytes.getAsLong() < Math.min(CATALOG_HEADROOM_BYTES, totalBytes)) {
+      usedBytes.addAndGet(-byteCount);
+      throw new TrivetException(
+          SqlState.DISK_FULL,
+          "temporary files of %d bytes leave too little of the coordinator's disk for its catalog"
+              .formatted(totalBytes));
+    }
+    if (totalBytes > limitBytes) {
       usedBytes.addAndGet(-byteCount);
       throw new TrivetException(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,

@@ -69,6 +69,7 @@ public final class QueryRunner {
     this.stalls = stalls;
     this.diagnoser = diagnoser;
     space = new TemporarySpace(List.of(disk), memoryPool);
+    space.protectCatalog(disk.getRoot().toFile()::getUsableSpace);
     this.admission = admission;
     prober = new SlowWorkerProber(transport, clock);
     transport.registerOnEventLoop(

@@ -1,0 +1,35 @@
+package dev.trivet.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.io.Disk;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TemporarySpaceTest {
+  private static final long MEGABYTE = 1 << 20;
+
+  @ParameterizedTest
+  @CsvSource({"100, 45, 55", "10000, 8970, 8980"})
+  void leavesRoomForTheCatalog(
+      long freeMegabytes, long minMegabytes, long maxMegabytes, @TempDir Path directory) {
+    TemporarySpace space =
+        new TemporarySpace(List.of(new Disk(directory)), new MemoryPool(1 << 30));
+    space.protectCatalog(() -> freeMegabytes * MEGABYTE - space.getUsedBytes());
+
+    assertThatThrownBy(
+            () -> {
+              for (long count = 0; count < freeMegabytes; count++) {
+                space.reserveBytes(MEGABYTE);
+              }
+            })
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.DISK_FULL);
+
+    assertThat(space.getUsedBytes() / MEGABYTE).isBetween(minMegabytes, maxMegabytes);
+  }
+}
