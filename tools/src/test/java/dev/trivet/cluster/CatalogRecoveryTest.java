@@ -17,13 +17,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Corrupt and unsynced files in the coordinators' catalog directories. */
-@Tag("external")
 class CatalogRecoveryTest extends ClusterFixture {
   private static final String GROUP_DIRECTORY = "catalog/00000000-0000-0000-0000-000000000001";
   private static final int SNAPSHOT_INTERVAL_ENTRIES = 512;

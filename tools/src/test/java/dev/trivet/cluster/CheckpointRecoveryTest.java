@@ -21,7 +21,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,7 +35,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Timeout(120)
 @Execution(ExecutionMode.SAME_THREAD)
-@Tag("external")
 class CheckpointRecoveryTest {
   private static final String COORDINATOR = "coordinator-0";
   private static final int VICTIM_TASK = 1;

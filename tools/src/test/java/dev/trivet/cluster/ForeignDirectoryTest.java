@@ -18,13 +18,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mixes data directories of different times, histories and clusters. */
-@Tag("external")
 class ForeignDirectoryTest extends LoadFixture {
   private static final Path STORED_CLUSTER = Path.of("src/test/stored-clusters/format-1");
   private static final String DATA_FILES = ".*\\.data";

@@ -11,6 +11,7 @@ import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.execution.aggregation.AggregateFunctions;
 import dev.trivet.execution.window.WindowFunctions;
 import dev.trivet.expression.FunctionRegistry;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.loader.SqlUrl;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -63,6 +64,30 @@ class ScriptTesterTest {
 
       assertThat(report.failureCount()).as("failures, written to target/differential").isZero();
       assertThat(report.nonEmptyCount()).isGreaterThan(2000);
+    }
+  }
+
+  @Test
+  @Tag("external")
+  void reportsAMissingErrorThatPostgresqlRaisesUnderEveryPlan() throws IOException, SQLException {
+    try (PostgresServer server = PostgresServer.start();
+        PostgresServer otherServer = PostgresServer.start();
+        ScriptRunner runner = new ScriptRunner(otherServer.connect(), server.connect())) {
+      runner.createTables(grammar, new ScriptGenerator(grammar, 0).generateTables());
+      Script empty = new Script("'UTC'", Sql.EMPTY);
+      Script failing =
+          empty.createProbe(Script.markCall(Sql.of("abs(%s)", Script.markCall(Sql.of("1 / id")))));
+      Comparison missingError =
+          new Comparison(
+              Kind.MISSING_ERROR,
+              "",
+              runner.run(failing).getLast().expected(),
+              runner.run(empty.createProbe(Sql.of("id"))).getLast().actual());
+
+      Kind kind = new FailureClassifier(runner, failing, missingError).classify(false);
+
+      ExpectedFailure.assertBugShows(
+          96, "EVALUATION_ORDER", () -> assertThat(kind).isEqualTo(Kind.MISSING_ERROR));
     }
   }
 

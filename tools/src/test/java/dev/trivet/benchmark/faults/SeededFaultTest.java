@@ -13,7 +13,6 @@ import org.junit.jupiter.api.parallel.Isolated;
 
 /** Schedules of {@code trivet benchmark faults}. Isolated, as it counts the JVM's sockets. */
 @Isolated
-@Tag("external")
 class SeededFaultTest {
   private static final long SEED = 1;
 
@@ -29,6 +28,7 @@ class SeededFaultTest {
   }
 
   @Test
+  @Tag("external")
   @Timeout(600)
   void corruptAndForeignFilesBreakNoPromise(@TempDir Path directory) throws IOException {
     checkSchedule(
@@ -40,6 +40,7 @@ class SeededFaultTest {
   }
 
   @Test
+  @Tag("external")
   @Timeout(600)
   void overlappingFaultsLoseNoLoadUpdateOrDelete(@TempDir Path directory) throws IOException {
     FaultRun run = new FaultRun(SEED, directory.resolve("history.jsonl"));
