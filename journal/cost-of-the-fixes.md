@@ -1,0 +1,12 @@
+# What the fixes since 259d100 cost
+
+`trivet benchmark queries --profile unthrottled-8 --scale-factor 10 --runs 3 --warmups 2`, keyed layout, on an otherwise
+idle machine with 32 AMD EPYC cores. The two commits alternated, each on a new cluster, and every answer was verified.
+
+| Seconds, in three runs | 259d100 | 6ce168dc |
+|---|---|---|
+| The 12 queries, geometric mean | 0.296, 0.283, 0.280 | 0.286, 0.277, 0.278 |
+| Load of 144M rows from Parquet | 21.7, 18.8, 17.9 | 17.9, 18.3, 17.9 |
+
+No cost shows. These runs do not cover 240 workers, spills on large workers, `COPY`, small commits or later fixes.
+Each bug's file says what it should cost.
