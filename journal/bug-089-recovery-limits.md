@@ -14,4 +14,4 @@ run therefore still fails it; without a limit it would only wait for its timeout
 **Cost.** The committed outputs are discarded in the first case. A fault that affects all workers takes more restarts to end a query.
 
 **Test.** `QueryRestartTest.queryIsPlannedAgainIfASurvivorLacksTheMemoryForTwoTasks` and `onlyRepeatedFailuresOfOneProcessEndAQuery`,
-both with injected errors.
+both with injected errors. `queryOutlastsThirtyBrokenConnections` is an expected failure for what remains.

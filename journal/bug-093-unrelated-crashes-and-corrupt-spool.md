@@ -16,7 +16,8 @@ remain: `kill -9` and the kernel's out-of-memory killer look the same to every o
 
 **Test.** `FailureAttributionTest.queryOutlastsSuccessiveRestartsOfTwoWorkers`. It replaces `onlyCrashesOfTwoWorkersEndAQuery`, which
 required the bug. `QueryRestartTest.queryEndsOnceTwoWorkersThatCrashedUnderItAreDown` and `queryEndsAfterEightCrashesOfWorkersThatReturn`
-test both limits.
+test both limits. They first required the error at exactly the second and the eighth crash, and one run had none after the eighth. A crash
+counts only once the coordinator has lost its own connection, so they now require the error, and that it comes no earlier.
 
 ## A corrupt spool
 
@@ -24,3 +25,5 @@ Not changed. A spool can be damaged after the client has some of its rows, so no
 query again does not help either: its rows may come in another order, or differ. A second copy would be on the same disk, which can fail
 whole. The client gets only rows with valid checksums, and then 58030 in place of a completion, as from a PostgreSQL
 server whose disk fails during a result. `QueryRecoveryTest.corruptResultSpoolFailsTheStatement` tests that.
+
+`queryOutlastsTwelveUnrelatedCrashes` and `resultIsCompleteOnceItsFirstRowIsSent` are expected failures for the two remaining limits.

@@ -14,6 +14,7 @@ import dev.trivet.columnar.Vector;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Link;
 import dev.trivet.io.NetworkFault;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.node.QueryMessages.ReportRange;
 import dev.trivet.node.QueryMessages.RunFragment;
@@ -307,7 +308,19 @@ class QueryRecoveryTest extends ClusterFixture {
 
   /** The client already has rows, so the query cannot be repeated. */
   @Test
-  void corruptResultSpoolFailsTheStatement() throws SQLException {
+  void corruptResultSpoolFailsTheStatement() {
+    assertThatThrownBy(this::readCorruptResultSpool)
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("58030"))
+        .hasMessageContainingAll("wrong checksum", "temporary file");
+  }
+
+  @Test
+  void resultIsCompleteOnceItsFirstRowIsSent() {
+    ExpectedFailure.assertBugShows(93, "wrong checksum", this::readCorruptResultSpool);
+  }
+
+  private void readCorruptResultSpool() throws SQLException {
     startCluster(1, 1);
     try (Connection connection = cluster.connect();
         Statement statement = connection.createStatement()) {
@@ -318,15 +331,9 @@ class QueryRecoveryTest extends ClusterFixture {
       assertThat(listTemporaryFiles("coordinator-0"))
           .singleElement()
           .matches(file -> FileCorruption.ZERO_SECTOR.corruptFile(file, new Random(0)));
-      assertThatThrownBy(
-              () -> {
-                while (rows.next()) {
-                  assertThat(rows.getString(1)).hasSize(32).doesNotContain("\0");
-                }
-              })
-          .isInstanceOfSatisfying(
-              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("58030"))
-          .hasMessageContainingAll("wrong checksum", "temporary file");
+      while (rows.next()) {
+        assertThat(rows.getString(1)).hasSize(32).doesNotContain("\0");
+      }
     }
   }
 

@@ -45,7 +45,8 @@ final class CrashCounter {
       return;
     }
     List<String> crashedIds = diagnoser.findCrashedWorkers(suspectsByIncarnation.values());
-    if ((crashedIds.size() >= MAX_DOWN_WORKER_COUNT && countDownWorkers() >= MAX_DOWN_WORKER_COUNT)
+    if ((crashedIds.size() >= MAX_DOWN_WORKER_COUNT
+            && countDownWorkers(crashedIds) >= MAX_DOWN_WORKER_COUNT)
         || Math.min(runCount, crashedIds.size()) >= MAX_CRASHED_RUN_COUNT) {
       throw new TrivetException(
           SqlState.SYSTEM_ERROR,
@@ -54,8 +55,11 @@ final class CrashCounter {
     }
   }
 
-  /** Counts the crashed workers that no new process has replaced. */
-  private long countDownWorkers() {
+  /**
+   * Counts those of {@code crashedIds} that no new process has replaced. A crash after this call
+   * began may follow another worker's return, and so does not count.
+   */
+  private long countDownWorkers(List<String> crashedIds) {
     Map<String, Long> incarnations =
         membership.getUpWorkers().stream()
             .collect(toMap(WorkerStatus::getNodeId, WorkerStatus::incarnation));
@@ -66,6 +70,9 @@ final class CrashCounter {
                     incarnations.getOrDefault(worker.getNodeId(), worker.incarnation())
                         == worker.incarnation())
             .toList();
-    return diagnoser.findCrashedWorkers(unreplaced).stream().distinct().count();
+    return diagnoser.findCrashedWorkers(unreplaced).stream()
+        .distinct()
+        .filter(crashedIds::contains)
+        .count();
   }
 }

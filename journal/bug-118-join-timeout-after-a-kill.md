@@ -1,0 +1,9 @@
+# Bug 118: one join reached its timeout after a kill
+
+**Found by** the fault check of a3b67e70 (a model), once, on saturated machines: a join of 6 to 10 s with forced mirrors took over 40 s.
+
+**Not reproduced.** A four-table join of 2M rows with a hot key ran on four worker processes of 48 MB, with `materialize_all` and
+forced mirrors, on a busy machine. A random worker was killed in each of 30 runs; 13 of the kills fell within the query. All answers were
+exact, and the slowest took 1.3 s.
+
+Nothing was changed for it.
