@@ -8,6 +8,7 @@ import dev.trivet.execution.MemoryReservation;
 import dev.trivet.node.QueryMessages.LoadedRows;
 import dev.trivet.storage.LoadTarget;
 import dev.trivet.storage.LoadWriter;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +24,10 @@ final class OpenLoad implements ResultLoad, AutoCloseable {
 
   private final String label;
   private final Transaction transaction;
-  private final LoadWriter writer;
+  private final Function<LoadTarget, LoadWriter> createWriter;
   private final MemoryReservation memory;
   private Load load;
+  private LoadWriter writer;
   private boolean hasWorkerWrite;
   private @Nullable LoadedRows workerRows;
 
@@ -38,25 +40,29 @@ final class OpenLoad implements ResultLoad, AutoCloseable {
             MIN_BUFFER_BYTES,
             MAX_BUFFER_BYTES);
     transaction = session.transaction().getTransaction();
-    writer =
-        LoadWriter.createOnCoordinator(
-            session.getServices().transport(), load.getTarget(), bufferBytes);
+    createWriter =
+        target ->
+            LoadWriter.createOnCoordinator(session.getServices().transport(), target, bufferBytes);
+    writer = createWriter.apply(load.getTarget());
     memory = session.memory().reserveBytes(writer.getRetainedBytes(), "a load");
   }
 
   /** A statement that scans a table has a load of its own, so {@link #writer} has sent no rows. */
   @Override
   public LoadTarget beginWrite() {
-    if (hasWorkerWrite) {
-      load = transaction.restartLoad(load);
-    }
+    discardWrite();
     hasWorkerWrite = true;
     return load.getTarget();
   }
 
   @Override
-  public boolean hasBegunWrite() {
-    return hasWorkerWrite;
+  public void discardWrite() {
+    if (hasWorkerWrite) {
+      load = transaction.restartLoad(load);
+      writer = createWriter.apply(load.getTarget());
+      hasWorkerWrite = false;
+      workerRows = null;
+    }
   }
 
   @Override

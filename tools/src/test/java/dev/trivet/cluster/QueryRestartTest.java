@@ -7,6 +7,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.node.QueryMessages.CheckQuery;
+import dev.trivet.node.QueryMessages.LoadOutput;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
@@ -92,6 +93,40 @@ class QueryRestartTest extends ClusterFixture {
           "WITH s AS (SELECT id FROM numbers WHERE random() < 2) SELECT count(*) FROM s JOIN s t USING (id)",
           "3000");
       assertThat(ranOutOfMemory).isTrue();
+    }
+  }
+
+  /**
+   * One worker applies the limit itself, and so writes the rows. With two, the coordinator applies
+   * it and writes them.
+   */
+  @Test
+  void rowsOfAFailedWorkerWriteAreDiscardedBeforeTheCoordinatorWrites() throws SQLException {
+    try (SqlClient client = startLoadedCluster(2, 50_000)) {
+      AtomicBoolean hasFailed = new AtomicBoolean();
+      intercept(
+          "worker-1",
+          RunFragment.class,
+          _ -> {
+            if (!hasFailed.getAndSet(true)) {
+              throw createError(SqlState.IO_ERROR);
+            }
+          });
+      AtomicBoolean hasWritten = new AtomicBoolean();
+      intercept(
+          "worker-0",
+          LoadOutput.class,
+          request -> {
+            if (!hasWritten.getAndSet(true)) {
+              Futures.await(
+                  cluster.getNode("coordinator-0").getTransport().call("worker-0", request));
+              throw createError(SqlState.CONNECTION_FAILURE);
+            }
+          });
+      client.execute("CREATE TABLE top AS SELECT id FROM numbers ORDER BY id LIMIT 40000");
+      assertThat(hasWritten).isTrue();
+      client.assertRows(
+          "SELECT count(*), count(DISTINCT id), max(id) FROM top", "40000|40000|40000");
     }
   }
 

@@ -133,9 +133,12 @@ final class AttemptRunner {
     if (load != null
         && plan.offset() == 0
         && plan.limit() == Sort.NO_LIMIT
-        && (load.hasBegunWrite() || rowCount >= MIN_PARALLEL_LOAD_BATCH_ROW_COUNT * batchCount)) {
+        && rowCount >= MIN_PARALLEL_LOAD_BATCH_ROW_COUNT * batchCount) {
       load.completeWrite(loadResult(output, plan.resultColumns(), load.beginWrite()));
     } else {
+      if (load != null) {
+        load.discardWrite();
+      }
       new ResultFetcher(runner.transport, request, plan, output, firstBlocks)
           .fetchRows(rowCount, spool);
     }

@@ -8,8 +8,8 @@ public interface ResultLoad {
   /** Returns a target that has no rows. Those sent to an earlier target are discarded. */
   LoadTarget beginWrite();
 
-  /** Once true, the rows must come from the workers, however few a repeated run has. */
-  boolean hasBegunWrite();
+  /** Discards the rows that workers have sent, because the query's result has them all. */
+  void discardWrite();
 
   /** Records that the last target has received all of the query's rows. */
   void completeWrite(LoadedRows rows);
