@@ -11,13 +11,13 @@ reads and hashes its rows, and the entry compares the totals, so overlapping att
 matter. Other rows give 42710. NULLs do not enter the hash, so a retry still matches after `ADD COLUMN`. A retry without
 rows loses none and succeeds. The loader passes its checksum through `trivet.record_checksum`.
 
-**Cost.** A retry runs its query or parses its input. One whose values have changed, as with `now()`, gets 42710 in
-place of a notice: it cannot be told from a reused label, and that code already meant that an earlier attempt had
-committed.
+**Cost.** A retry runs its query or parses its input. One whose source table has changed gets 42710 in place of a
+notice: it cannot be told from a reused label. At first, so did one with `now()` ([bug 180](bug-180-volatile-retry.md)).
 
 **Limit.** An older label has no checksum, and its rows may have been changed since, so none can be computed. Its first
 retry is compared by row count, exactly while the last 1,000 loads include its own and otherwise by a lower bound, and
 then supplies the checksum. Refusing all such retries would break correct ones across the upgrade.
+`LabelWithoutChecksumTest` shows this as an expected failure.
 
 **Test.** `LoadLabelTest.refusesOtherRowsFromAnotherSession` and `comparesOverlappingAttemptsAtCommit` fail without the
 fix. `TransactionTest` and `StoredClusterTest` each expected the silent skip of a different row, and now expect 42710.

@@ -18,6 +18,15 @@ public record LabeledRows(
         label, tableId, tableName, checksum == null ? added : checksum.addRows(added));
   }
 
+  /** Returns these rows such that only their values can make them a repetition. */
+  public LabeledRows withoutSource() {
+    return new LabeledRows(
+        label,
+        tableId,
+        tableName,
+        checksum == null ? null : checksum.withSourceHash(checksum.hashSum()));
+  }
+
   /**
    * Throws if {@code state} has committed the label with other rows in the table, so that skipping
    * these would lose them. Unless {@code isComplete}, the transaction may still add rows.
@@ -31,11 +40,12 @@ public record LabeledRows(
     long rowCount = checksum.rowCount();
     long committedCount =
         committed == null ? inferRowCount(state, owner, rowCount) : committed.rowCount();
-    boolean isEqual = committed == null ? rowCount == committedCount : checksum.equals(committed);
+    boolean isEqual =
+        committed == null ? rowCount == committedCount : checksum.isRepetitionOf(committed);
     if (!isEqual && (isComplete || rowCount >= committedCount)) {
       throw new TrivetException(
           SqlState.DUPLICATE_OBJECT,
-          "load label \"%s\" is already committed with other rows in table \"%s\" (%d committed, %d in this transaction): choose another label to store them"
+          "load label \"%s\" is already committed with other rows in table \"%s\" (%d committed, %d in this transaction): if this is a retry, the first attempt is stored; new data needs another label"
               .formatted(label, tableName, committedCount, rowCount));
     }
   }

@@ -6,8 +6,18 @@ import dev.trivet.columnar.MultisetHash;
 import dev.trivet.io.TimeSlice;
 import java.util.function.Consumer;
 
-/** Identifies a multiset of rows by their count and their {@link MultisetHash}. */
-public record RowChecksum(long rowCount, long hashSum) {
+/**
+ * Identifies a multiset of rows by their count and their {@link MultisetHash}.
+ *
+ * @param sourceHash identifies the statements and inputs that computed the rows. Another evaluation
+ *     may give other values, as with {@code now()} or a floating-point sum.
+ */
+public record RowChecksum(long rowCount, long hashSum, long sourceHash) {
+  /** Creates the checksum of rows that a client has sent, which are their own source. */
+  public RowChecksum(long rowCount, long hashSum) {
+    this(rowCount, hashSum, hashSum);
+  }
+
   /** Reads all {@code rows}, and passes each batch on to {@code consumer}. */
   public static RowChecksum computeChecksum(BatchReader rows, Consumer<Batch> consumer) {
     MultisetHash hash = new MultisetHash();
@@ -22,6 +32,16 @@ public record RowChecksum(long rowCount, long hashSum) {
   }
 
   public RowChecksum addRows(RowChecksum other) {
-    return new RowChecksum(rowCount + other.rowCount, hashSum + other.hashSum);
+    return new RowChecksum(
+        rowCount + other.rowCount, hashSum + other.hashSum, sourceHash + other.sourceHash);
+  }
+
+  public RowChecksum withSourceHash(long newSourceHash) {
+    return new RowChecksum(rowCount, hashSum, newSourceHash);
+  }
+
+  boolean isRepetitionOf(RowChecksum other) {
+    return (rowCount == other.rowCount && hashSum == other.hashSum)
+        || sourceHash == other.sourceHash;
   }
 }

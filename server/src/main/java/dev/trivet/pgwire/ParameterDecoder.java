@@ -11,6 +11,7 @@ import dev.trivet.io.TimeSlice;
 import dev.trivet.pgcatalog.ParameterType;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.session.SessionMemory;
+import dev.trivet.sql.binder.ArrayLiteralParser;
 import io.netty.buffer.Unpooled;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,7 @@ record ParameterDecoder(int number, ZoneId zone, SessionMemory memory) {
             .append(
                 element == null
                     ? "NULL"
-                    : quoteElement(
+                    : ArrayLiteralParser.quoteElement(
                         elementFormat.format(Constants.toVector(codec.read(element)), 0)));
         long bytes = BYTES_PER_ARRAY_CHARACTER * text.length();
         if (bytes > reservation.getBytes()) {
@@ -64,9 +65,5 @@ record ParameterDecoder(int number, ZoneId zone, SessionMemory memory) {
       }
       return Constant.ofString(DataType.UNKNOWN, text.append('}').toString());
     }
-  }
-
-  private static String quoteElement(String text) {
-    return '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
   }
 }

@@ -24,6 +24,7 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * The statements that add rows to a table. Each is one load, except that consecutive INSERTs of
@@ -52,10 +53,20 @@ record LoadCommands(StatementContext context, QueryRecord record) {
         .addStagedBytes(STAGED_BYTES_PER_COLUMN * layout.columns().size());
   }
 
-  Result insert(Statement.Insert insert) {
+  Result insert(Statement.Insert insert, String sql) {
     Transaction transaction = context.beginWrite("INSERT");
     BoundInsert bound = context.createBinder().bindInsert(insert);
-    String tag = "INSERT 0 " + loadQuery(transaction, bound.table(), bound.query());
+    // Uncommitted rows have no version that would distinguish those of two transactions.
+    boolean hasSource =
+        !context.getSession().settings().getLoadLabel().isEmpty()
+            && transaction.readsOnlyCommittedRows(
+                bound.query().relationNames(), context.getSnapshot());
+    UnaryOperator<RowChecksum> addSource =
+        checksum ->
+            hasSource
+                ? checksum.withSourceHash(SourceHash.computeHash(sql, bound.query(), context))
+                : checksum;
+    String tag = "INSERT 0 " + loadQuery(transaction, bound.table(), bound.query(), addSource);
     return hasOnlyLiterals(insert) ? Result.ofTag(tag) : finishLoad(tag);
   }
 
@@ -67,7 +78,7 @@ record LoadCommands(StatementContext context, QueryRecord record) {
     BoundQuery query = context.createBinder().bindStoredQuery(create.query());
     TableDefinition definition = TableDefinitions.define(create, query);
     Table table = transaction.createTable(definition.name(), definition.layout());
-    return finishLoad("SELECT " + loadQuery(transaction, table, query));
+    return finishLoad("SELECT " + loadQuery(transaction, table, query, UnaryOperator.identity()));
   }
 
   Result copyFrom(Statement.CopyFrom copy) {
@@ -89,7 +100,7 @@ record LoadCommands(StatementContext context, QueryRecord record) {
             fieldIndexes,
             fieldNames.size(),
             type -> format.createParser(new TextFormat(type, zone)));
-    return finishLoad("COPY " + loadRows(load, table, rows));
+    return finishLoad("COPY " + loadRows(load, table, rows, UnaryOperator.identity()));
   }
 
   /** Adds written or skipped rows to the checksum that the commit stores or verifies. */
@@ -133,20 +144,28 @@ record LoadCommands(StatementContext context, QueryRecord record) {
     return open;
   }
 
-  private long loadQuery(Transaction transaction, Table table, BoundQuery query) {
+  private long loadQuery(
+      Transaction transaction,
+      Table table,
+      BoundQuery query,
+      UnaryOperator<RowChecksum> addSource) {
     Optional<OpenLoad> load = openLoad(transaction, table);
     try (BatchReader rows = new QueryCommands(context, record).runQuery(query, load.orElse(null))) {
-      return loadRows(load, table, rows);
+      return loadRows(load, table, rows, addSource);
     }
   }
 
   /** Returns the count of rows written. Without a {@code load}, they must repeat an earlier one. */
-  private long loadRows(Optional<OpenLoad> load, Table table, BatchReader rows) {
+  private long loadRows(
+      Optional<OpenLoad> load,
+      Table table,
+      BatchReader rows,
+      UnaryOperator<RowChecksum> addSource) {
     RowChecksum checksum =
         load.map(open -> writeRows(open, rows))
             .orElseGet(() -> RowChecksum.computeChecksum(rows, _ -> {}));
     SessionState session = context.getSession();
-    recordRows(session, session.settings().getLoadLabel(), table, checksum);
+    recordRows(session, session.settings().getLoadLabel(), table, addSource.apply(checksum));
     record.setRowCount(load.isPresent() ? checksum.rowCount() : 0);
     return record.getRowCount();
   }

@@ -64,10 +64,11 @@ final class LoadLabelGuard {
   /** Anticipates the check of the catalog entry, which also covers a label committed meanwhile. */
   void checkRepetition(LabeledRows rows, boolean isComplete) {
     try {
-      rows.checkRepetition(catalog.getLocalState(), isComplete);
-    } catch (TrivetException error) {
+      rows.withoutSource().checkRepetition(catalog.getLocalState(), isComplete);
+    } catch (TrivetException _) {
+      // Under a stale label, the same statement with other values is more likely a new load.
       checkNotStale(rows.label());
-      throw error;
+      rows.checkRepetition(catalog.getLocalState(), isComplete);
     }
   }
 

@@ -287,7 +287,10 @@ public final class Session implements AutoCloseable {
       result = executor.execute(portal.statement, portal.parameters, record);
       portal.setResult(result);
       if (result.rows() != null) {
-        executor.checkResultColumns(portal, result.rows().getColumns());
+        executor.checkResultColumns(
+            portal.statement,
+            portal.format == null ? null : portal.format.columns(),
+            result.rows().getColumns());
       }
     }
     RowCursor rows = result.rows();

@@ -45,6 +45,10 @@ final class StatementContext implements SessionContext, AutoCloseable {
     this.parameters = parameters;
   }
 
+  Parameters getParameters() {
+    return parameters;
+  }
+
   SessionState getSession() {
     return session;
   }

@@ -91,19 +91,20 @@ final class StatementExecutor {
         : prepared.columns();
   }
 
-  /** Throws unless a portal's rows have the columns that the client was told before any DDL. */
-  void checkResultColumns(Portal portal, List<ResultColumn> actual) {
-    if (portal.format == null) {
-      throw new StaleStatementException();
-    }
-    List<ResultColumn> described = portal.format.columns();
-    if (!matchColumns(described, actual, ResultColumn::name)
+  /**
+   * Throws unless a statement's rows have the columns that were {@code described} before any DDL.
+   */
+  void checkResultColumns(
+      PreparedStatement statement,
+      @Nullable List<ResultColumn> described,
+      List<ResultColumn> actual) {
+    if (described == null
+        || !matchColumns(described, actual, ResultColumn::name)
         || !matchColumns(described, actual, ResultColumn::pgType)) {
       throw new StaleStatementException();
     }
     if (!matchColumns(described, actual, ResultColumn::typeModifier)) {
       // Folding a parameter's value can also change a modifier, so compare without the values.
-      PreparedStatement statement = portal.statement;
       List<ResultColumn> current =
           prepare(Objects.requireNonNull(statement.parsed()), statement.declaredTypes()).columns();
       if (current == null || !matchColumns(described, current, ResultColumn::typeModifier)) {
@@ -232,7 +233,7 @@ final class StatementExecutor {
       case Statement.Select select -> queries.select(select.query());
       case Statement.Explain explain -> queries.explain(explain);
       case Statement.CopyTo copy -> queries.copyTo(copy);
-      case Statement.Insert insert -> loads.insert(insert);
+      case Statement.Insert insert -> loads.insert(insert, parsed.text());
       case Statement.ChangeRows change -> new RowChangeCommands(context, record).changeRows(change);
       case Statement.AlterTable alter -> TableAlteration.alterTable(alter, context);
       case Statement.Call call when RowChangeCommands.isWithdrawal(call) ->
@@ -338,7 +339,16 @@ final class StatementExecutor {
     for (int i = 0; i < types.size(); i++) {
       values.add(binder.bindConstant(execute.arguments().get(i), types.get(i).getDataType()));
     }
-    return execute(prepared, values, record);
+    Result result = execute(prepared, values, record);
+    if (result.rows() != null) {
+      try {
+        checkResultColumns(prepared, getCurrentColumns(prepared), result.rows().getColumns());
+      } catch (TrivetException error) {
+        result.rows().close();
+        throw error;
+      }
+    }
+    return result;
   }
 
   private Result declareCursor(

@@ -63,6 +63,20 @@ class LoadLabelTest extends SqlClientTestBase {
   }
 
   @Test
+  void skipsAVolatileStatementOnlyWhileItsInputsAreUnchanged() throws SQLException {
+    executeSql(
+        client, "CREATE TABLE @_source AS SELECT 1 id; CREATE VIEW @_view AS TABLE @_source");
+    String insert = "INSERT INTO @ (id, rate) SELECT id, random() FROM @_view; COMMIT";
+    executeSql(client, BEGIN + insert);
+    executeSql(client, "BEGIN; SET trivet.load_label = '@'; " + insert);
+    assertError(client, "BEGIN; " + insert, "55000");
+    executeSql(client, "ROLLBACK; UPDATE @_source SET id = 2");
+    assertError(client, BEGIN + insert, "42710");
+    client.execute("ROLLBACK");
+    client.assertRows("SELECT id FROM " + table, "1");
+  }
+
+  @Test
   void comparesOverlappingAttemptsAtCommit() throws SQLException {
     try (SqlClient same = connectWith("");
         SqlClient different = connectWith("");

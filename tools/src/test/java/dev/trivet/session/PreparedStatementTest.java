@@ -28,6 +28,9 @@ class PreparedStatementTest extends SqlClientTestBase {
           SELECT TIMESTAMP '2024-01-01 10:00' = ANY(?) | timestamptz | 2024-01-01 12:00+02 | t
           SELECT DATE '2024-01-01' < ALL(?) | timestamp | 2024-01-01 12:00 | t
           SELECT 0.1::real = ANY(?) | float8 | 0.1;0.2 | f
+          SELECT ? IS NULL | int4 | 1;3 | f
+          SELECT ? <> '{}' | int4 | 1;3 | t
+          SELECT ?::text | numeric | 01;3.0 | {1,3.0}
           SELECT 9 = ANY(?) | numeric | 9.0 | t
           SELECT sum(x) FROM unnest(?::int[]) u(x) | numeric | 1.6;2.6 | 5
           """)
@@ -108,6 +111,8 @@ class PreparedStatementTest extends SqlClientTestBase {
   void infersTheCommonTypeOfAnInList() throws SQLException {
     client.execute("PREPARE listed AS SELECT DATE '2024-01-01' IN ($1, TIMESTAMP '2020-01-01')");
     client.assertRows("EXECUTE listed('2024-01-01 10:00')", "f");
+    client.execute("PREPARE mixed AS SELECT $1 IN (1, 2.5, i) FROM generate_series(3, 3) i");
+    client.assertRows("EXECUTE mixed('2.5')", "t");
   }
 
   @Test
@@ -166,5 +171,27 @@ class PreparedStatementTest extends SqlClientTestBase {
   void infersTheBoundsOfASeriesFromItsStep() throws SQLException {
     client.execute("PREPARE series AS SELECT * FROM generate_series($1, $2, 0.5)");
     client.assertRows("EXECUTE series('1.5', '2')", "1.5", "2.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "t BETWEEN $1 AND $1::date + 1",
+        "CASE WHEN t IS NOT NULL THEN t >= $1 ELSE t >= $1::date END",
+      })
+  void takesAParameterTypeFromItsFirstUse(String expression) throws SQLException {
+    client.execute(
+        "PREPARE first_use AS SELECT "
+            + expression
+            + " FROM (SELECT TIMESTAMP '2024-01-05 09:00' t) s");
+    client.assertRows("EXECUTE first_use('2024-01-05 12:00')", "f");
+  }
+
+  @Test
+  void refusesSqlExecuteAfterItsColumnsHaveChanged() throws SQLException {
+    try (SqlClient simple = connectWith("&preferQueryMode=simple")) {
+      simple.execute("BEGIN; CREATE TABLE margins (a int, b int); PREPARE report AS TABLE margins");
+      simple.assertError("ALTER TABLE margins DROP a, ADD a int; EXECUTE report", "0A000");
+    }
   }
 }

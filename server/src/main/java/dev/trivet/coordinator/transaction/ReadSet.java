@@ -82,6 +82,14 @@ final class ReadSet {
     }
   }
 
+  boolean readsOnlyCommittedRows(Collection<String> relationNames, CatalogState visibleState) {
+    Set<String> sourceNames = new HashSet<>();
+    collectSources(relationNames, visibleState.views(), sourceNames);
+    return sourceNames.stream()
+        .map(visibleState.tables()::get)
+        .allMatch(table -> table == null || table.rowsVersion() <= statementState.version());
+  }
+
   private void recordRelation(String name) {
     firstReadRelations.putIfAbsent(name, Precondition.SameRelation.of(statementState, name));
   }

@@ -94,6 +94,12 @@ public final class Transaction implements AutoCloseable {
     getReadSet().recordReads(relationNames, snapshot.getState());
   }
 
+  /** Returns whether this transaction has changed no rows that a query of these relations reads. */
+  public boolean readsOnlyCommittedRows(
+      Collection<String> relationNames, CatalogSnapshot snapshot) {
+    return getReadSet().readsOnlyCommittedRows(relationNames, snapshot.getState());
+  }
+
   /** Fails the commit if the user loses a right that the current statement sees. */
   public void requireRights(String userName) {
     getReadSet().requireRights(userName);

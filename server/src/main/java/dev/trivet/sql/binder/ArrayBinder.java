@@ -3,6 +3,8 @@ package dev.trivet.sql.binder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.ConstantFolder;
+import dev.trivet.expression.Constants;
+import dev.trivet.expression.TextFormat;
 import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -16,6 +18,8 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Lists the elements of a one-dimensional array. There is no array type, so they must be known. */
 final class ArrayBinder {
@@ -24,6 +28,8 @@ final class ArrayBinder {
 
   /** How many elements one reservation covers. */
   private static final int RESERVED_ELEMENT_COUNT = 8;
+
+  private static final Pattern QUOTED_CHARACTER = Pattern.compile("[\\s\"{},\\\\]");
 
   private final BindContext context;
   private final ExpressionBinder expressions;
@@ -86,6 +92,42 @@ final class ArrayBinder {
           "an array that is not a constant or ARRAY[...]", array.position());
     }
     return bindLiteral(text, array.position());
+  }
+
+  /**
+   * Binds an operand whose use depends only on its text. An array parameter becomes the text that
+   * PostgreSQL prints for it.
+   */
+  Expression bindTextOperand(SqlExpression operand) {
+    if (!isArrayParameter(operand)) {
+      return expressions.bind(operand);
+    }
+    BoundArray array = bindArray(operand, ConstantFolder::evaluate);
+    TextFormat format = new TextFormat(array.elementType(), context.getSession().getTimeZone());
+    return array.isNull()
+        ? Constant.ofNull(DataType.TEXT)
+        : Constant.ofString(
+            DataType.TEXT,
+            array.elements().stream()
+                .map(element -> formatElement((Constant) element, format))
+                .collect(Collectors.joining(",", "{", "}")));
+  }
+
+  boolean isArrayParameter(SqlExpression operand) {
+    return operand instanceof SqlExpression.Parameter parameter
+        && expressions.getScope().functionArguments().isEmpty()
+        && context.getParameters().findElementType(parameter.number()).isPresent();
+  }
+
+  private static String formatElement(Constant element, TextFormat format) {
+    TimeSlice.checkpoint();
+    if (element.isNull()) {
+      return "NULL";
+    }
+    String text = format.format(Constants.toVector(element), 0);
+    boolean needsQuotes =
+        text.isEmpty() || text.equalsIgnoreCase("null") || QUOTED_CHARACTER.matcher(text).find();
+    return needsQuotes ? ArrayLiteralParser.quoteElement(text) : text;
   }
 
   /** Runs {@code step}, which parses a parameter's elements in the time zone of the execution. */

@@ -9,7 +9,7 @@ import dev.trivet.sql.SqlException;
 import java.util.function.Consumer;
 
 /** Reads the text form of a one-dimensional array, such as {@code {1,"a b",NULL}}. */
-final class ArrayLiteralParser {
+public final class ArrayLiteralParser {
   private final String text;
   private final int position;
   private int index;
@@ -18,6 +18,11 @@ final class ArrayLiteralParser {
   ArrayLiteralParser(String text, int position) {
     this.text = SqlWhitespace.stripText(text);
     this.position = position;
+  }
+
+  /** Returns the form of an element that this parser reads as {@code value}. */
+  public static String quoteElement(String value) {
+    return '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
   }
 
   /** Passes each element to {@code consumer}, as a constant of type UNKNOWN. */

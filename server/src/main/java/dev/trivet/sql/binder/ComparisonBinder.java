@@ -36,7 +36,26 @@ final class ComparisonBinder {
     this.expressions = expressions;
   }
 
+  /**
+   * Returns whether this compares an array parameter with '{}', the only text of an empty array.
+   */
+  private boolean isEmptyArrayTest(SqlExpression.Operation operation) {
+    return List.of("=", "<>").contains(operation.operator())
+        && operation.operands().stream()
+            .anyMatch(new ArrayBinder(context, expressions)::isArrayParameter)
+        && operation.operands().stream()
+            .anyMatch(
+                operand ->
+                    operand instanceof SqlExpression.Literal literal
+                        && literal.text().equals("{}"));
+  }
+
   Expression bindOperation(SqlExpression.Operation operation) {
+    if (isEmptyArrayTest(operation)) {
+      return typing.resolveCall(
+          operation.operator(),
+          operation.operands().stream().map(expressions::bindTextOperand).toList());
+    }
     String operator = operation.operator();
     SqlExpression first = operation.operands().getFirst();
     SqlExpression last = operation.operands().getLast();
@@ -70,7 +89,8 @@ final class ComparisonBinder {
       List<SqlExpression> fields =
           test.operand() instanceof SqlExpression.Row row ? row.fields() : List.of(test.operand());
       return Expressions.combineConjuncts(
-          expressions.bindAll(fields).stream()
+          fields.stream()
+              .map(expressions::bindTextOperand)
               .map(field -> Conditions.isNull(typing.resolveUntyped(field)))
               .map(applySign)
               .toList());
@@ -90,10 +110,17 @@ final class ComparisonBinder {
         field -> Expressions.checkSize(expressions.bind(field));
     List<Expression> operand = bindRow(between.operand(), bindField);
     List<Expression> low = bindRow(between.low(), bindField);
+    // This comparison may give a parameter its type, which the upper bound then sees.
+    Expression lowerTest = compareBound(">=", operand, low);
     List<Expression> high = bindRow(between.high(), bindField);
-    Expression ascending = testRange(operand, low, high);
+    Expression ascending =
+        new Expression.And(List.of(lowerTest, compareBound("<=", operand, high)));
     return between.symmetric()
-        ? combineDisjuncts(List.of(ascending, testRange(operand, high, low)))
+        ? combineDisjuncts(
+            List.of(
+                ascending,
+                new Expression.And(
+                    List.of(compareBound(">=", operand, high), compareBound("<=", operand, low)))))
         : ascending;
   }
 
@@ -102,7 +129,20 @@ final class ComparisonBinder {
     return in.operand() instanceof SqlExpression.Row
         ? combineDisjuncts(
             in.values().stream().map(value -> compareRows("=", operand, bindRow(value))).toList())
-        : typing.resolveIn(operand.getFirst(), expressions.bindAll(in.values()));
+        : resolveIn(operand.getFirst(), expressions.bindAll(in.values()));
+  }
+
+  /** As in PostgreSQL, two or more constants give a parameter its type before any column does. */
+  private Expression resolveIn(Expression operand, List<Expression> values) {
+    if (Typing.isUntyped(operand) && !(operand instanceof Constant)) {
+      List<Expression> constants =
+          values.stream().filter(value -> Expressions.findColumns(value).isEmpty()).toList();
+      if (constants.size() > 1) {
+        typing.resolveIn(operand, constants);
+        return typing.resolveIn(context.getParameters().applyInferredType(operand), values);
+      }
+    }
+    return typing.resolveIn(operand, values);
   }
 
   /** ALL is true exactly if the opposite comparison holds for no row, so it is NOT ANY. */
@@ -169,12 +209,6 @@ final class ComparisonBinder {
     List<SqlExpression> fields =
         operand instanceof SqlExpression.Row row ? row.fields() : List.of(operand);
     return fields.stream().map(bindField).toList();
-  }
-
-  private Expression testRange(
-      List<Expression> operand, List<Expression> low, List<Expression> high) {
-    return new Expression.And(
-        List.of(compareBound(">=", operand, low), compareBound("<=", operand, high)));
   }
 
   /** As in PostgreSQL, a parameter takes its type from the first comparison of BETWEEN. */

@@ -85,6 +85,10 @@ final class ExpressionBinder {
     return list.stream().map(this::bind).toList();
   }
 
+  Expression bindTextOperand(SqlExpression syntax) {
+    return new ArrayBinder(context, this).bindTextOperand(syntax);
+  }
+
   Expression bindCondition(SqlExpression syntax) {
     return bindBoolean(syntax, clause);
   }
@@ -103,7 +107,7 @@ final class ExpressionBinder {
       values.add(
           syntax instanceof SqlExpression.DefaultValue
               ? Constant.ofNull(targets.get(values.size()).type())
-              : bind(syntax));
+              : bindTextOperand(syntax));
     }
     for (int index = 0; index < row.size(); index++) {
       Expression value = values.get(index);
@@ -230,19 +234,22 @@ final class ExpressionBinder {
     Expression operand =
         choice.operand() == null ? null : resolveUntyped(bindRepeated(choice.operand()));
     List<Expression> conditions = new ArrayList<>();
+    List<Expression> results = new ArrayList<>();
+    // In the order of the text, because a parameter takes its type from its first use.
     for (SqlExpression condition : choice.conditions()) {
       conditions.add(
           operand == null
               ? bindBoolean(condition, "CASE/WHEN")
               : typing.resolveCall("=", operand, bind(condition)));
+      results.add(bind(choice.results().get(results.size())));
     }
     Expression otherwise =
         choice.otherwise() == null ? Constant.ofNull(DataType.UNKNOWN) : bind(choice.otherwise());
-    return typing.resolveCase(conditions, bindAll(choice.results()), otherwise);
+    return typing.resolveCase(conditions, results, otherwise);
   }
 
   private Expression bindCast(SqlExpression.TypeCast cast) {
-    Expression operand = bind(cast.operand());
+    Expression operand = bindTextOperand(cast.operand());
     return new CatalogFunctions(context)
         .bindCast(operand, cast.type())
         .orElseGet(() -> typing.castExplicitly(operand, TypeNames.resolve(cast.type())));

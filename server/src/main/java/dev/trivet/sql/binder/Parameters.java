@@ -11,6 +11,7 @@ import dev.trivet.sql.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,10 @@ public final class Parameters {
     return types.stream()
         .map(type -> type.equals(DataType.UNKNOWN) ? DataType.TEXT : type)
         .toList();
+  }
+
+  public List<Constant> getValues() {
+    return Objects.requireNonNull(values);
   }
 
   boolean hasValues() {
@@ -126,7 +131,7 @@ public final class Parameters {
 
   Expression bindParameter(int number, int position) {
     if (elementTypes.containsKey(number)) {
-      throw SqlException.unsupported("an array parameter outside ANY, ALL and unnest", position);
+      throw SqlException.unsupported("this use of an array parameter", position);
     }
     if (values == null) {
       while (types.size() < number) {
