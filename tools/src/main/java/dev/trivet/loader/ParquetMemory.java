@@ -28,6 +28,9 @@ record ParquetMemory(int batchRowCount, long readerBytes) {
 
   private static final int MAX_BATCH_ROW_COUNT = 8192;
 
+  /** Hardwood's time for a batch is cubic in the number of its dictionaries. */
+  private static final int MAX_ROW_GROUPS_PER_BATCH = 16;
+
   /** The decoder and the cast each hold a batch's values and strings, in arrays that double. */
   private static final int CONVERSION_BYTES = 6 * BATCH_BYTES;
 
@@ -70,7 +73,8 @@ record ParquetMemory(int batchRowCount, long readerBytes) {
         columns.stream()
             .mapToDouble(column -> column.maxValueWidth)
             .reduce(Long.BYTES * Math.max(tableColumnCount, columns.size()), Math::max);
-    int batchRowCount = Math.clamp((long) (BATCH_BYTES / maxWidth), 1, MAX_BATCH_ROW_COUNT);
+    int batchRowCount =
+        Math.clamp((long) (BATCH_BYTES / maxWidth), 1, getMaxBatchRowCount(rowGroups));
     double rowWidth =
         columns.stream().mapToDouble(column -> column.decodedBytes).sum()
             / rowGroups.stream().mapToLong(RowGroup::numRows).sum();
@@ -78,6 +82,19 @@ record ParquetMemory(int batchRowCount, long readerBytes) {
     long columnBytes =
         columns.stream().mapToLong(column -> column.estimateBytes(heldRowCount)).sum();
     return new ParquetMemory(batchRowCount, CONVERSION_BYTES + FETCH_AHEAD_BYTES + columnBytes);
+  }
+
+  private static int getMaxBatchRowCount(List<RowGroup> rowGroups) {
+    long rowCount = MAX_BATCH_ROW_COUNT;
+    for (int end = MAX_ROW_GROUPS_PER_BATCH; end <= rowGroups.size(); end++) {
+      rowCount =
+          Math.min(
+              rowCount,
+              rowGroups.subList(end - MAX_ROW_GROUPS_PER_BATCH, end).stream()
+                  .mapToLong(RowGroup::numRows)
+                  .sum());
+    }
+    return (int) rowCount;
   }
 
   /** The sizes of one column in all row groups of a reader. */

@@ -28,7 +28,9 @@ class LoadMemoryTest extends LoadTestBase {
 
   @Test
   void usesOnlyAsManyThreadsAsTheHeapHoldsBuffersFor() throws Exception {
-    String rows = "id,review\n" + ("1," + "x".repeat(3900) + "\n").repeat(18_000);
+    // The short rows make the buffer double just before it is full.
+    String rows =
+        "id,review\n" + "1,x\n".repeat(1700) + ("1," + "x".repeat(3900) + "\n").repeat(18_000);
     Path file = directory.resolve("0.csv.gz");
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
       output.write(rows.getBytes(UTF_8));
@@ -36,7 +38,7 @@ class LoadMemoryTest extends LoadTestBase {
     Files.copy(file, directory.resolve("1.csv.gz"));
     client.execute("CREATE TABLE reviews (id int, review text)");
     assertThat(loadWithHeap("360m", "--threads=2", "reviews", directory))
-        .contains("Loaded 36,000 rows");
+        .contains("Loaded 39,400 rows");
     client.execute("DROP TABLE reviews");
   }
 }
