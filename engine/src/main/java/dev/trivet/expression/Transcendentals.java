@@ -56,17 +56,30 @@ final class Transcendentals {
           ? round(BigDecimal.ZERO, scale)
           : round(base.pow(exponent.intValue(), getContext(digits, scale)), scale);
     }
-    int scale =
-        NumericMath.selectScale(
-            (int) Math.max(digits, -2000), Math.max(base.scale(), exponent.scale()));
     if (base.signum() == 0) {
       return round(BigDecimal.ZERO, NumericMath.MIN_SIGNIFICANT_DIGITS);
     }
+    int scale =
+        NumericMath.selectScale(
+            estimatePowerDigits(base.abs(), exponent, digits), Math.max(base.scale(), exponent.scale()));
     MathContext context = getContext(Math.min(digits, MAX_EXPONENT) + exponent.precision(), scale);
     BigDecimal result =
         evaluateExponential(evaluateLogarithm(base.abs(), context).multiply(exponent), context);
     return round(
         base.signum() < 0 && exponent.toBigInteger().testBit(0) ? result.negate() : result, scale);
+  }
+
+  /**
+   * Returns PostgreSQL's estimate of {@code digits}. It uses a logarithm of eight digits, whose
+   * rounding decides if {@code digits} is almost an integer.
+   */
+  private static int estimatePowerDigits(BigDecimal base, BigDecimal exponent, double digits) {
+    if (Math.abs(digits) > 2000 || Math.abs(digits - Math.rint(digits)) > 0.01) {
+      return (int) Math.max(digits, -2000);
+    }
+    int scale = Math.max(0, 8 - estimateLogarithmDigits(base));
+    BigDecimal logarithm = evaluateLogarithm(base, getContext(6, scale)).setScale(scale, RoundingMode.HALF_UP);
+    return (int) (logarithm.multiply(exponent).setScale(scale, RoundingMode.HALF_UP).doubleValue() / Math.log(10));
   }
 
   /** Sums the Taylor series of a halved argument, and squares the sum once per halving. */
