@@ -84,6 +84,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>-Xmx6g --enable-native-access=ALL-UNNAMED</argLine>
+          <!-- Test classes share a cluster, so their order must not depend on the file system. -->
+          <runOrder>alphabetical</runOrder>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

@@ -61,7 +61,8 @@ final class Transcendentals {
     }
     int scale =
         NumericMath.selectScale(
-            estimatePowerDigits(base.abs(), exponent, digits), Math.max(base.scale(), exponent.scale()));
+            estimatePowerDigits(base.abs(), exponent, digits),
+            Math.max(base.scale(), exponent.scale()));
     MathContext context = getContext(Math.min(digits, MAX_EXPONENT) + exponent.precision(), scale);
     BigDecimal result =
         evaluateExponential(evaluateLogarithm(base.abs(), context).multiply(exponent), context);
@@ -78,8 +79,11 @@ final class Transcendentals {
       return (int) Math.max(digits, -2000);
     }
     int scale = Math.max(0, 8 - estimateLogarithmDigits(base));
-    BigDecimal logarithm = evaluateLogarithm(base, getContext(6, scale)).setScale(scale, RoundingMode.HALF_UP);
-    return (int) (logarithm.multiply(exponent).setScale(scale, RoundingMode.HALF_UP).doubleValue() / Math.log(10));
+    BigDecimal logarithm =
+        evaluateLogarithm(base, getContext(6, scale)).setScale(scale, RoundingMode.HALF_UP);
+    return (int)
+        (logarithm.multiply(exponent).setScale(scale, RoundingMode.HALF_UP).doubleValue()
+            / Math.log(10));
   }
 
   /** Sums the Taylor series of a halved argument, and squares the sum once per halving. */

@@ -18,11 +18,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A load stores one version of all files below a directory, or fails. */
 class InputFilesTest extends LoadTestBase {
-  private static final String TABLE = "listed";
+  private static final String TABLE = "input_files";
 
   @BeforeEach
   void createTable() throws SQLException {
-    client.execute("DROP TABLE IF EXISTS listed; CREATE TABLE listed (id int, store_name text)");
+    client.execute(
+        "DROP TABLE IF EXISTS input_files; CREATE TABLE input_files (id int, store_name text)");
   }
 
   @ParameterizedTest
@@ -35,7 +36,7 @@ class InputFilesTest extends LoadTestBase {
                     LoadRequest.of(cluster.getUrl(), TABLE, List.of(file)),
                     () -> changeFile(file, change)))
         .hasMessageContaining("rows.csv: the file was modified, replaced or removed");
-    client.assertRows("SELECT count(*) FROM listed", "0");
+    client.assertRows("SELECT count(*) FROM input_files", "0");
   }
 
   @Test
@@ -80,7 +81,7 @@ class InputFilesTest extends LoadTestBase {
     writeRow("_old_store_name=x", 5);
     writeRow("store_name=NA", 3);
     loadFiles("--null=NA", TABLE, directory);
-    client.assertRows("SELECT * FROM listed ORDER BY 1", "1|Tromsø", "2|5%", "3|null");
+    client.assertRows("SELECT * FROM input_files ORDER BY 1", "1|Tromsø", "2|5%", "3|null");
     assertThat(failLoad(TABLE, writeRow("store_name=Troms%F8", 4))).contains("not valid UTF-8");
   }
 
@@ -108,7 +109,7 @@ class InputFilesTest extends LoadTestBase {
   @Test
   void appliesNullTextToParquetStrings() throws SQLException {
     loadFiles("--null=NA", TABLE, writeParquet("texts", "SELECT 'NA' id, 'NA' store_name", ""));
-    client.assertRows("SELECT * FROM listed", "null|null");
+    client.assertRows("SELECT * FROM input_files", "null|null");
   }
 
   @Test

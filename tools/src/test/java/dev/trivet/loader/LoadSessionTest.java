@@ -41,12 +41,12 @@ class LoadSessionTest extends LoadTestBase {
 
   @Test
   void reportsLoadThatAnOverlappingAttemptHasMadeRedundant() throws IOException, SQLException {
-    client.execute("CREATE TABLE overlapped (id int)");
+    client.execute("CREATE TABLE overlapped_files (id int)");
     Path file = writeFile("rows.csv", "id\n1\n");
     LoadRequest request =
         new LoadRequest(
             cluster.getUrl(),
-            "overlapped",
+            "overlapped_files",
             List.of(file),
             "overlap",
             false,
@@ -54,7 +54,7 @@ class LoadSessionTest extends LoadTestBase {
             1);
     assertThat(loadAfterAction(request, () -> FileLoader.load(request)))
         .isEqualTo(new LoadResult(0, 1, true));
-    client.assertRows("SELECT * FROM overlapped", "1");
+    client.assertRows("SELECT * FROM overlapped_files", "1");
   }
 
   @Test
