@@ -91,7 +91,9 @@ public final class CatalogSnapshot implements AutoCloseable {
     return Optional.ofNullable(state.tables().get(name));
   }
 
+  /** Throws if the catalog may be old, because a view can be read without any scan. */
   public Optional<View> findView(String name) {
+    checkNotBehind();
     return Optional.ofNullable(state.views().get(name));
   }
 

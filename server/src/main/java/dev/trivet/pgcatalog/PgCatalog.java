@@ -27,6 +27,10 @@ public record PgCatalog(CatalogSource source) implements VirtualTables {
   private static final int FIRST_SYSTEM_OID = 12_000;
   private static final int FIRST_USER_OID = 16_384;
 
+  /** They do not describe the catalog, and an operator needs them while it may be old. */
+  private static final Set<String> MONITORING_TABLES =
+      Set.of("nodes", "worker_usage", "queries", "pg_settings");
+
   @Override
   public Optional<VirtualTable> findTable(String schema, String name) {
     return Optional.ofNullable(CatalogDefinitions.TABLES.get(schema + "." + name))
@@ -44,6 +48,9 @@ public record PgCatalog(CatalogSource source) implements VirtualTables {
   }
 
   private Stream<CatalogRow> getRows(String schema, String name) {
+    if (!MONITORING_TABLES.contains(name)) {
+      source.getSnapshot().checkNotBehind();
+    }
     return switch (parseSchema(schema)) {
       case SYSTEM -> source.getSystemRows(name);
       case INFORMATION_SCHEMA -> new InformationSchemaRows(source, listRelations()).getRows(name);

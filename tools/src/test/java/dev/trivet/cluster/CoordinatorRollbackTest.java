@@ -25,6 +25,7 @@ class CoordinatorRollbackTest extends LoadFixture {
   void oldCatalogNeverAnswersWhileItsWorkersReturn(String lostStatement) throws Exception {
     startClusterWithTable(InProcessOptions.ofWorkers(2));
     commitLoad(0);
+    executeSql("CREATE VIEW constants AS SELECT 1");
     // A copy of the running coordinator, so that the statement is all that it lacks.
     copyDirectory(
         directory.resolve(COORDINATOR + "/disk-0/catalog"),
@@ -45,6 +46,9 @@ class CoordinatorRollbackTest extends LoadFixture {
               "SELECT count(*) FROM t",
               "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t",
               "BEGIN; CREATE TABLE u (i int); SELECT count(*) FROM t",
+              "TABLE constants",
+              "TABLE system.loads",
+              "TABLE information_schema.tables",
               "DROP TABLE t",
               lostStatement)) {
         assertThatThrownBy(() -> executeSql(sql), sql).hasMessageContaining("worker-1");

@@ -148,7 +148,10 @@ class ForeignDirectoryTest extends LoadFixture {
       restoreDisks(nodeId);
     }
     restartNode(COORDINATOR);
-    startWorkersAndAssertKept(listDataFiles());
+    List<Path> files = listDataFiles();
+    restartNode("worker-0");
+    cluster.killNode("worker-0");
+    startWorkersAndAssertKept(files);
 
     cluster.killNode(COORDINATOR);
     restoreDisks(COORDINATOR);
