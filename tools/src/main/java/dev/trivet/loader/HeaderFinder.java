@@ -134,8 +134,13 @@ final class HeaderFinder {
             .filter(delimiter -> !malformedDelimiters.contains(delimiter))
             .filter(delimiter -> countRows(delimiter, count -> count != fieldCount) == 0)
             .toList();
-    if (fitting.size() > 1 && fieldCount > 1) {
-      throw createAmbiguousDelimiter(rows.getFirst().lineNumber, fitting.get(0), fitting.get(1));
+    for (char other : DELIMITERS) {
+      if (fieldCount > 1
+          && !fitting.isEmpty()
+          && other != fitting.getFirst()
+          && (fitting.contains(other) || dividesRowsEqually(other))) {
+        throw createAmbiguousDelimiter(rows.getFirst().lineNumber, fitting.getFirst(), other);
+      }
     }
     return fitting.isEmpty()
         ? Collections.max(
@@ -151,6 +156,20 @@ final class HeaderFinder {
         "line %d may be data: its \"%s\" %s; if it is the header, use --header-line %1$d;"
                 .formatted(lineNumber, text, evidence)
             + " if the file has none, create the table and use --no-header");
+  }
+
+  /** Returns whether the file may have another column count. Commas are usual within values. */
+  private boolean dividesRowsEqually(char delimiter) {
+    List<Integer> fieldCounts =
+        rows.stream()
+            .filter(row -> row.delimiter == delimiter)
+            .map(row -> row.fields.size())
+            .distinct()
+            .toList();
+    return delimiter != ','
+        && !malformedDelimiters.contains(delimiter)
+        && fieldCounts.size() == 1
+        && fieldCounts.getFirst() > 1;
   }
 
   private long countRows(char delimiter, IntPredicate fieldCountFilter) {

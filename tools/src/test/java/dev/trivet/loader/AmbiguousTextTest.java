@@ -20,6 +20,7 @@ class AmbiguousTextTest extends LoadTestBase {
           a text, b numeric => --no-header      => Apple;1,50~Pear;2,25        => the delimiter may be "," or ";"
           a text, b text    => --no-header      => Doe, J\tHull~Li, K\tOslo    => the delimiter may be
           a text, b text    => --no-header      => a;b~c;d~e;f;g               => line 3 has 3 fields
+          a text, b numeric => --no-header      => Apple;x;1,50~Pear;y;2,25    => the delimiter may be "," or ";"
           a date            => --threads=1      => a~15-Mar-45                 => four digits
           a date            => --threads=1      => a~Mar 15 45                 => four digits
           a timestamp       => --allow-rounding => a~15 Mar 45 10:00           => four digits
