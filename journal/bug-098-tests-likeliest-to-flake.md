@@ -1,0 +1,9 @@
+# Bug 98: four tests could fail now and then
+
+**Found by** the reviewer (a model), by reading.
+
+**Claim.** `QueryRecoveryTest`, the failure timeout of `ClusterFixture`, `CancellationTest` and
+`TransportTest.calibrationMeasuresThrottledRates` depend on timing.
+
+**So far.** All passed in one full run on 32 cores at load averages of 40 to 230, with a raised scheduling priority.
+They have not been repeated many times under load.
