@@ -29,7 +29,7 @@ final class AppendPermits {
   /** Returns once the worker has room for {@code bytes} in the next message of a writer. */
   record AcquirePermit(long loadId, long writerId, int bytes) implements Request<Void> {}
 
-  private record Permit(AcquirePermit request, long grantNanos) {}
+  private record Permit(AcquirePermit request, long grantNanos, boolean isInUse) {}
 
   private final Clock clock = Clock.getSystemClock();
   private final StagingArea staging;
@@ -67,13 +67,19 @@ final class AppendPermits {
           wait(POLL_INTERVAL_MILLIS);
         }
         var _ = staging.openLoad(request.loadId);
-        permitsByWriter.put(request.writerId, new Permit(request, clock.getNanoTime()));
+        permitsByWriter.put(request.writerId, new Permit(request, clock.getNanoTime(), false));
       }
     } catch (InterruptedException e) {
       throw Futures.restoreInterrupt(e);
     } finally {
       queueHead.release();
     }
+  }
+
+  /** Keeps the permit of a message that has arrived from expiring, until it is released. */
+  synchronized void usePermit(long writerId) {
+    permitsByWriter.computeIfPresent(
+        writerId, (_, permit) -> new Permit(permit.request, permit.grantNanos, true));
   }
 
   synchronized void releasePermit(long writerId) {
@@ -88,7 +94,8 @@ final class AppendPermits {
         .removeIf(
             permit ->
                 !loadIds.contains(permit.request.loadId)
-                    || clock.getSecondsSince(permit.grantNanos) > EXPIRY_SECONDS);
+                    || (!permit.isInUse
+                        && clock.getSecondsSince(permit.grantNanos) > EXPIRY_SECONDS));
     long grantedBytes =
         permitsByWriter.values().stream().mapToLong(permit -> permit.request.bytes).sum();
     return permitsByWriter.isEmpty() || grantedBytes + bytes <= limitBytes;

@@ -56,8 +56,12 @@ final class DiskSet {
         disks.stream().mapToLong(disk -> disk.getRates().getRequestBytes()).max().orElseThrow());
   }
 
+  /** Returns the free space of the disks that new files use. */
   long getFreeBytes() {
-    return disks.stream().mapToLong(Disk::getFreeBytes).sum();
+    return disks.stream()
+        .filter(disk -> !failedDisks.contains(disk))
+        .mapToLong(Disk::getFreeBytes)
+        .sum();
   }
 
   List<Disk> getDisks() {

@@ -99,9 +99,19 @@ final class SectionDirectory {
         .collect(Collectors.toSet());
   }
 
-  /** Throws if a part of the file is missing or has another size, which displaces the trailer. */
-  void checkTrailer() {
-    var _ = readTrailer();
+  /**
+   * Throws if the trailer or the directory is damaged, or if a part of the file is missing or has
+   * another size, which displaces them.
+   */
+  void checkDirectory() {
+    verifyDirectory(readTrailer());
+  }
+
+  private void verifyDirectory(Trailer trailer) {
+    long end = trailer.directoryStart + trailer.directoryLength + TRAILER_BYTES - UNCHECKED_BYTES;
+    checkIntact(
+        computeChecksum(trailer.directoryStart, end) == trailer.checksum,
+        "its directory has a wrong checksum");
   }
 
   private Trailer readTrailer() {
@@ -118,10 +128,7 @@ final class SectionDirectory {
   private <T> List<T> readDirectory(Trailer trailer, Function<ByteInput, T> readElement) {
     long start = trailer.directoryStart;
     int length = trailer.directoryLength;
-    checkIntact(
-        computeChecksum(start, start + length + TRAILER_BYTES - UNCHECKED_BYTES)
-            == trailer.checksum,
-        "its directory has a wrong checksum");
+    verifyDirectory(trailer);
     checkVersions(trailer.formatVersion, trailer.hashVersion);
     ByteInput directory = new ByteInput(readBytes(start, length), 0);
     if (trailer.formatVersion >= 3) {

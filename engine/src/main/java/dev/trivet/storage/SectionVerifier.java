@@ -31,12 +31,12 @@ record SectionVerifier(SectionStore store, IoAccount account) {
                     sections,
                     () -> {
                       file.probeParts(account);
-                      new SectionDirectory(file, account).checkTrailer();
+                      new SectionDirectory(file, account).checkDirectory();
                     }));
   }
 
   /**
-   * Describes a load after a check of each file's size, and of a page on each of its disks.
+   * Describes a load after a check of each file's directory, and of a page on each of its disks.
    *
    * @param readPermits the worker's {@link #MAX_CONFIRMATION_BYTES} permits
    */
@@ -47,7 +47,7 @@ record SectionVerifier(SectionStore store, IoAccount account) {
                 runCheck(
                     sections,
                     () -> {
-                      new SectionDirectory(file, account).checkTrailer();
+                      new SectionDirectory(file, account).checkDirectory();
                       verifyPageOfEachPart(file, sections, readPermits);
                     }));
     return store.describeLoad(loadId);

@@ -167,6 +167,7 @@ public final class Storage implements AutoCloseable {
   private Reply<Void> appendRows(Call<AppendRows> call) {
     checkTokenScope(call, call.request().loadId());
     if (call.payload().length > 0) {
+      appendPermits.usePermit(call.request().writerId());
       try {
         staging.appendRows(call.request(), call.payload());
       } finally {

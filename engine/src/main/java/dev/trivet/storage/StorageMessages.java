@@ -108,7 +108,7 @@ public final class StorageMessages {
    *
    * @param stagedLoadIds the loads with rows that are not sealed yet
    * @param history the catalog entries that the worker knows of
-   * @param freeBytes the free space of all its disks
+   * @param freeBytes the free space of the disks that it writes to
    */
   public record Inventory(
       List<LoadInventory> loads,

@@ -152,6 +152,14 @@ class DiskFailureTest {
   }
 
   @Test
+  void aFileWithADamagedDirectoryIsNotConfirmed() throws IOException {
+    loadRows(100);
+    Path path = cluster.listFiles("a").getFirst();
+    flipByte(path, (int) Files.size(path) - 30);
+    assertThat(cluster.call("a", new ConfirmLoad(null, load.loadId())).buckets().size()).isZero();
+  }
+
+  @Test
   void aFileIsNotReadUnderTheNameOfAnotherLoad() throws IOException {
     loadRows(10);
     Path first = cluster.listFiles("a").getFirst();

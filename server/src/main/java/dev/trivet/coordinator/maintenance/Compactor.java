@@ -69,8 +69,7 @@ final class Compactor {
         }
       } catch (TrivetException e) {
         if (tier == CompactionTier.LARGE) {
-          long endNanos = clock.getNanoTime();
-          retryNanosByTable.put(table.id(), endNanos + RETRY_DELAY_RATIO * (endNanos - startNanos));
+          delayRetry(table, startNanos);
         }
         // A table whose statements keep defeating its merges must not starve the others.
         failure = e;
@@ -115,8 +114,29 @@ final class Compactor {
             loads,
             limitSources(tier.chooseSources(loads, isQuiet), reserveMerge),
             reserveRewrite,
-            sources -> merger.mergeRows(table, sources, openChanges.getDeletionLoadIds()));
+            sources -> mergeRows(table, sources, openChanges.getDeletionLoadIds()));
     return mergedRows || mergedDeletions;
+  }
+
+  /**
+   * Each new statement of an open transaction defeats a merge, so failed attempts must not take the
+   * time of other tables.
+   */
+  private void mergeRows(Table table, List<Long> sourceIds, List<Long> unaffectedIds) {
+    long startNanos = clock.getNanoTime();
+    boolean isCommitted = false;
+    try {
+      isCommitted = merger.mergeRows(table, sourceIds, unaffectedIds);
+    } finally {
+      if (!isCommitted && !unaffectedIds.isEmpty()) {
+        delayRetry(table, startNanos);
+      }
+    }
+  }
+
+  private void delayRetry(Table table, long startNanos) {
+    long endNanos = clock.getNanoTime();
+    retryNanosByTable.put(table.id(), endNanos + RETRY_DELAY_RATIO * (endNanos - startNanos));
   }
 
   /** Returns {@code sources}, or a merge of their smaller ones for which space is reserved. */

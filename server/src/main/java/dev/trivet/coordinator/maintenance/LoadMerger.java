@@ -40,16 +40,16 @@ record LoadMerger(
    * rows.
    *
    * @param unaffectedIds running deletion loads that mark no row of the sources
+   * @return whether it committed
    */
-  void mergeRows(Table table, List<Long> sourceIds, List<Long> unaffectedIds) {
+  boolean mergeRows(Table table, List<Long> sourceIds, List<Long> unaffectedIds) {
     CompactionBarrier barrier = transactions.getBarrier(table, unaffectedIds);
-    if (!barrier.hasLongRowChange()) {
-      runAsLoad(
-          table,
-          loadId ->
-              barrier.awaitRowChanges()
-                  && writeRows(table.id(), sourceIds, unaffectedIds, loadId, barrier));
-    }
+    return !barrier.hasLongRowChange()
+        && runAsLoad(
+            table,
+            loadId ->
+                barrier.awaitRowChanges()
+                    && writeRows(table.id(), sourceIds, unaffectedIds, loadId, barrier));
   }
 
   /** Returns the row changes that a merge must avoid, because it cannot wait for their end. */
@@ -76,11 +76,12 @@ record LoadMerger(
   /**
    * Registers a compaction for {@code action}, and aborts it unless that returns true for a commit.
    */
-  private void runAsLoad(Table table, LongPredicate action) {
+  private boolean runAsLoad(Table table, LongPredicate action) {
     long loadId = transactions.registerLoad(table, null, true, false).loadId();
     boolean isCommitted = false;
     try {
       isCommitted = action.test(loadId);
+      return isCommitted;
     } finally {
       if (isCommitted) {
         transactions.releaseLoad(loadId);
