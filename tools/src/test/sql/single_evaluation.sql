@@ -50,4 +50,7 @@ SELECT count(*) FROM products p WHERE nullif((SELECT quantity FROM sales s WHERE
 -- A use that a constant condition removes is no second evaluation.
 WITH sample AS (SELECT store_id FROM stores LIMIT 2) SELECT count(*), count(b.store_id) FROM sample a LEFT JOIN (SELECT * FROM sample WHERE false) b USING (store_id);
 --> 2|0
+-- The guards of join keys add other shared inputs to each use of the subquery of NOT IN.
+SELECT count(*) FROM stores WHERE 1 NOT IN (SELECT sign(abs(n)) FROM (SELECT count(*) - count(a.id) FROM stores x LEFT JOIN (SELECT 1 + channel_id AS id, stddev(weight) AS v FROM sales WHERE sale_id / quantity >= 0 AND quantity <> 0 GROUP BY channel_id) a ON (SELECT count(*) FROM stores y WHERE y.store_id < a.id + length(a.v::text)) > 0) c (n));
+--> 4
 DROP TABLE stores, products, sales;

@@ -22,11 +22,12 @@ public final class SharedInputs {
   public static PlanNode inlineCheapInputs(PlanNode root) {
     Map<Integer, Integer> useCounts = new HashMap<>();
     countUses(root, useCounts);
+    // An input that only a later use of another one contains has no count, and must stay shared.
     return PlanNodes.transformBottomUp(
         root,
         node ->
             node instanceof Shared shared
-                    && (useCounts.getOrDefault(shared.id(), 0) < 2
+                    && (useCounts.getOrDefault(shared.id(), 0) == 1
                         || isCheapAndDeterministic(shared.input()))
                 ? shared.input()
                 : node);
