@@ -105,8 +105,9 @@ class StorageAvailabilityTest extends LoadFixture {
     }
   }
 
-  @Test
-  void repeatableReadOutlivesAllWorkersOfItsSnapshot() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatableReadOutlivesAllWorkersOfItsSnapshot(boolean isTruncated) throws SQLException {
     startClusterWithTable(InProcessOptions.ofWorkers(2));
     commitLoad(0);
     List<String> oldIds = List.copyOf(cluster.getWorkerIds());
@@ -117,9 +118,12 @@ class StorageAvailabilityTest extends LoadFixture {
       operator.retireWorkers(oldIds);
       InProcessCluster.waitUntil("the old workers are spare", operator::isBalanced);
       oldIds.forEach(cluster::killNode);
+      if (isTruncated) {
+        operator.runStatement("TRUNCATE t", List.of());
+      }
 
       client.execute("INSERT INTO t TABLE t; COMMIT");
-      client.assertRows(SUM_QUERY, "999000");
+      client.assertRows(SUM_QUERY, isTruncated ? "499500" : "999000");
     }
   }
 }

@@ -12,6 +12,7 @@ import dev.trivet.coordinator.maintenance.Collector.Activity;
 import dev.trivet.coordinator.maintenance.Collector.GetActivity;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.coordinator.transaction.LastReplicaMaps;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeState;
@@ -44,6 +45,7 @@ public final class Maintenance implements AutoCloseable {
   private final RaftCatalog catalog;
   private final Membership membership;
 
+  private final LastReplicaMaps lastReplicaMaps;
   private final int workerCount;
   private final Supplier<User> createAdmin;
   private final PeriodicTask rounds;
@@ -71,6 +73,7 @@ public final class Maintenance implements AutoCloseable {
     this.catalog = catalog;
     this.membership = membership;
 
+    lastReplicaMaps = transactions.getLastReplicaMaps();
     this.workerCount = workerCount;
     this.createAdmin = createAdmin;
     node.getTransport()
@@ -120,6 +123,7 @@ public final class Maintenance implements AutoCloseable {
   }
 
   private void runRound() {
+    lastReplicaMaps.updateMaps(catalog.getLeases());
     followPlacement(catalog.getLocalState());
     if (!catalog.isLeader()) {
       leadership = null;

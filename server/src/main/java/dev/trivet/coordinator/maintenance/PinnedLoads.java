@@ -35,10 +35,11 @@ record PinnedLoads(Set<PinnedLoad> loads, Map<Long, ReplicaMap> replicaMaps) {
     PinnedLoads pinned = createEmpty();
     for (CatalogState state : leases.listOpenStates()) {
       if (state.version() < version) {
-        state
-            .getStoredLoads()
-            .values()
-            .forEach(load -> pinned.addLoad(load, state.getReplicaMap(load)));
+        for (StoredLoad load : state.getStoredLoads().values()) {
+          // A running statement reads from the first map, and later ones from the second.
+          pinned.addLoad(load, state.getReplicaMap(load));
+          pinned.addLoad(load, transactions.getLastReplicaMaps().getMap(state, load));
+        }
       }
     }
     transactions.listOpenLoads().forEach(open -> pinned.addLoad(open.load(), open.replicaMap()));

@@ -26,7 +26,7 @@ public record RetiringWorkers(Transport transport, List<String> coordinatorIds) 
   /** An idle snapshot follows the moves of live loads, so it needs only those that are gone. */
   private static List<String> findLocalUses(
       List<String> nodeIds, RaftCatalog catalog, Transactions transactions) {
-    CatalogState current = catalog.getLocalState();
+    CatalogState current = transactions.getLastReplicaMaps().updateMaps(catalog.getLeases());
     // Before the open loads, because a statement opens them.
     List<CatalogState> states =
         Stream.concat(Stream.of(current), transactions.listStatementStates().stream()).toList();

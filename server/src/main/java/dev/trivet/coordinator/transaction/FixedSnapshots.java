@@ -38,20 +38,19 @@ final class FixedSnapshots {
   }
 
   /**
-   * Returns {@code fixed} with the placement of {@code current}, and its replicas of the loads that
-   * both have. The lease of {@code fixed} covers them: no copy of a load is deleted while a
-   * snapshot has another map of it.
+   * Returns {@code fixed} with the current placement, and the latest replicas of each of its loads.
+   * The lease of {@code fixed} covers them: no copy of a load is deleted while a snapshot has
+   * another map of it.
    */
-  static CatalogState followMoves(CatalogState fixed, CatalogState current) {
+  static CatalogState followMoves(CatalogState fixed, LastReplicaMaps lastMaps) {
+    CatalogState current = lastMaps.recordMaps(fixed.getStoredLoads().keySet());
     if (current.version() <= fixed.version()) {
       return fixed;
     }
-    Map<Long, StoredLoad> liveLoads = current.getStoredLoads();
     Map<Long, ReplicaMap> maps = new HashMap<>();
     UnaryOperator<StoredLoad> moveLoad =
         load -> {
-          StoredLoad live = liveLoads.get(load.loadId());
-          ReplicaMap map = live == null ? fixed.getReplicaMap(load) : current.getReplicaMap(live);
+          ReplicaMap map = lastMaps.getMap(fixed, load);
           maps.put(map.id(), map);
           return load.withReplicaMapId(map.id());
         };

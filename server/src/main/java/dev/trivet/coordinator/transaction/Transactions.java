@@ -43,6 +43,7 @@ public final class Transactions {
   private final FailureDiagnoser diagnoser;
   private final Transport transport;
   private final Clock clock;
+  private final LastReplicaMaps lastReplicaMaps;
   private final Set<Long> activeLoadIds = ConcurrentHashMap.newKeySet();
   private final Map<Long, LoadReplicas> openLoads = new ConcurrentHashMap<>();
   private final Map<Long, Set<Long>> addressedLoadIds = new ConcurrentHashMap<>();
@@ -60,6 +61,7 @@ public final class Transactions {
     this.membership = membership;
     this.transport = transport;
     this.clock = clock;
+    lastReplicaMaps = new LastReplicaMaps(catalog);
   }
 
   /**
@@ -154,7 +156,7 @@ public final class Transactions {
         fixed == null
             ? catalog.openSnapshot()
             : fixed.withState(
-                FixedSnapshots.followMoves(fixed.getState(), catalog.getLocalState()), () -> {});
+                FixedSnapshots.followMoves(fixed.getState(), lastReplicaMaps), () -> {});
     statementSnapshots.add(snapshot);
     return snapshot.withState(
         snapshot.getState(),
@@ -225,6 +227,10 @@ public final class Transactions {
   /** Returns a barrier that does not wait for the row changes {@code ignoredLoadIds}. */
   public CompactionBarrier getBarrier(Table table, List<Long> ignoredLoadIds) {
     return new CompactionBarrier(catalog, clock, table, ignoredLoadIds);
+  }
+
+  public LastReplicaMaps getLastReplicaMaps() {
+    return lastReplicaMaps;
   }
 
   Catalog getCatalog() {
