@@ -178,6 +178,7 @@ class PreparedStatementTest extends SqlClientTestBase {
       strings = {
         "t BETWEEN $1 AND $1::date + 1",
         "CASE WHEN t IS NOT NULL THEN t >= $1 ELSE t >= $1::date END",
+        "string_agg((t >= $1)::text, '' ORDER BY t - $1::date)::boolean"
       })
   void takesAParameterTypeFromItsFirstUse(String expression) throws SQLException {
     client.execute(

@@ -113,7 +113,11 @@ final class CallBinder {
       return expressions.bind(
           new SqlExpression.TypeCast(call.arguments().getFirst(), type, call.position()));
     }
-    List<Expression> arguments = expressions.bindAll(call.arguments());
+    // PostgreSQL binds b first in position(a IN b), which decides a shared parameter's type.
+    List<Expression> arguments =
+        name.equals("position")
+            ? expressions.bindAll(call.arguments().reversed()).reversed()
+            : expressions.bindAll(call.arguments());
     if (name.startsWith("array_")) {
       return new CatalogArrays(context, "function " + name, call.position())
           .bindCall(name, arguments);
@@ -193,6 +197,8 @@ final class CallBinder {
               : "WITHIN GROUP is required for ordered-set aggregate " + name,
           call);
     }
+    List<Expression> arguments = expressions.bindAll(call.arguments());
+    Expression filter = bindFilter(call);
     List<OrderKey> order = bindOrder(call.order());
     if (name.equals("percentile_cont")
         && order.size() == 1
@@ -202,8 +208,6 @@ final class CallBinder {
       Expression value = context.getTyping().castExplicitly(key.expression(), DataType.DOUBLE);
       order = List.of(new OrderKey(value, key.descending(), key.nullsFirst()));
     }
-    List<Expression> arguments = expressions.bindAll(call.arguments());
-    Expression filter = bindFilter(call);
     if (call.withinGroup()) {
       arguments = Plans.concatenate(arguments, OrderKey.getExpressions(order));
     } else if (call.distinct() && !arguments.containsAll(OrderKey.getExpressions(order))) {
