@@ -11,6 +11,9 @@ reads and hashes its rows, and the entry compares the totals, so overlapping att
 matter. Other rows give 42710. NULLs do not enter the hash, so a retry still matches after `ADD COLUMN`. A retry without
 rows loses none and succeeds. The loader passes its checksum through `trivet.record_checksum`.
 
+A tester (a model) then found that integer 2 matched numeric 0.02 after a column was replaced, so the hash also covers
+the types (`LoadLabelTest.distinguishesEqualBitsOfDifferentTypes`).
+
 **Cost.** A retry runs its query or parses its input. One whose source table has changed gets 42710 in place of a
 notice: it cannot be told from a reused label. At first, so did one with `now()` ([bug 180](bug-180-volatile-retry.md)).
 

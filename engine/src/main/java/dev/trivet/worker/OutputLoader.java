@@ -43,7 +43,7 @@ final class OutputLoader {
   private void writeRows(BatchReader reader) {
     LoadWriter writer =
         new LoadWriter(worker.transport, request.target(), worker.sizing.getLoadBufferBytes());
-    MultisetHash hash = new MultisetHash();
+    MultisetHash hash = new MultisetHash(request.target().layout().getTypes());
     try (MemoryReservation memory = worker.memoryPool.createReservation()) {
       for (Batch stored; (stored = reader.read()) != null; ) {
         Batch batch = stored.selectColumns(request.columnIndexes());

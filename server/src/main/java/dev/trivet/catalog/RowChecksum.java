@@ -19,8 +19,9 @@ public record RowChecksum(long rowCount, long hashSum, long sourceHash) {
   }
 
   /** Reads all {@code rows}, and passes each batch on to {@code consumer}. */
-  public static RowChecksum computeChecksum(BatchReader rows, Consumer<Batch> consumer) {
-    MultisetHash hash = new MultisetHash();
+  public static RowChecksum computeChecksum(
+      Table table, BatchReader rows, Consumer<Batch> consumer) {
+    MultisetHash hash = new MultisetHash(table.layout().getTypes());
     long rowCount = 0;
     for (Batch batch; (batch = rows.read()) != null; ) {
       TimeSlice.checkpoint();

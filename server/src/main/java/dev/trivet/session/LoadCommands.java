@@ -162,8 +162,8 @@ record LoadCommands(StatementContext context, QueryRecord record) {
       BatchReader rows,
       UnaryOperator<RowChecksum> addSource) {
     RowChecksum checksum =
-        load.map(open -> writeRows(open, rows))
-            .orElseGet(() -> RowChecksum.computeChecksum(rows, _ -> {}));
+        load.map(open -> writeRows(open, table, rows))
+            .orElseGet(() -> RowChecksum.computeChecksum(table, rows, _ -> {}));
     SessionState session = context.getSession();
     recordRows(session, session.settings().getLoadLabel(), table, addSource.apply(checksum));
     record.setRowCount(load.isPresent() ? checksum.rowCount() : 0);
@@ -171,12 +171,13 @@ record LoadCommands(StatementContext context, QueryRecord record) {
   }
 
   /** If this throws, the rollback of the transaction aborts the load. */
-  private RowChecksum writeRows(OpenLoad load, BatchReader rows) {
+  private RowChecksum writeRows(OpenLoad load, Table table, BatchReader rows) {
     record.setRowCount(0);
     LoadedRows sent = load.getWorkerRows();
     return sent != null
         ? new RowChecksum(sent.summary().getRowCount(), sent.hashSum())
         : RowChecksum.computeChecksum(
+            table,
             rows,
             batch -> {
               load.writeRows(batch);

@@ -3,6 +3,7 @@ package dev.trivet.loader;
 import dev.hardwood.HardwoodContext;
 import dev.trivet.loader.DataFile.Split;
 import dev.trivet.session.LoadTicket;
+import dev.trivet.storage.TableLayout;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -40,13 +41,13 @@ public final class FileLoader {
         }
         Optional<LoadTicket> ticket = session.beginLoad();
         if (ticket.isEmpty()) {
-          List<ColumnLayout> columns = session.describeTable().columns();
+          TableLayout layout = session.describeTable();
           session.recordChecksum(
               readFiles(
                   files,
-                  columns,
+                  layout.columns(),
                   listener,
-                  splits -> SplitReader.computeChecksum(splits, request)));
+                  splits -> SplitReader.computeChecksum(splits, layout.getTypes(), request)));
           boolean _ = session.commitLoad();
           return new LoadResult(0, files.getFileCount(), true);
         }

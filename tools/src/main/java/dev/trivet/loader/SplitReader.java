@@ -3,6 +3,7 @@ package dev.trivet.loader;
 import dev.trivet.catalog.RowChecksum;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.MultisetHash;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 /** Reads the splits of a load once, on as many threads as the heap holds. */
 final class SplitReader implements AutoCloseable {
   private final Queue<Split> splits;
+  private final List<DataType> types;
   private final long threadBytes;
   private final int threadCount;
   private final boolean needsChecksum;
@@ -29,8 +31,9 @@ final class SplitReader implements AutoCloseable {
   private final LongAdder hashSum = new LongAdder();
 
   /** Reserves the heap of the threads, each of which needs {@code sinkBytes} beside its reader. */
-  SplitReader(List<Split> splits, LoadRequest request, long sinkBytes) {
+  SplitReader(List<Split> splits, List<DataType> types, LoadRequest request, long sinkBytes) {
     this.splits = new ConcurrentLinkedQueue<>(splits);
+    this.types = types;
     needsChecksum = request.label() != null;
     threadBytes = sinkBytes + splits.stream().mapToLong(Split::readerBytes).reduce(1, Math::max);
     threadCount =
@@ -39,8 +42,9 @@ final class SplitReader implements AutoCloseable {
   }
 
   /** Returns the checksum of a labeled load without writing its rows. */
-  static RowChecksum computeChecksum(List<Split> splits, LoadRequest request) {
-    try (SplitReader reader = new SplitReader(splits, request, 0)) {
+  static RowChecksum computeChecksum(
+      List<Split> splits, List<DataType> types, LoadRequest request) {
+    try (SplitReader reader = new SplitReader(splits, types, request, 0)) {
       var _ =
           reader.runThreads(
               () -> {
@@ -87,7 +91,7 @@ final class SplitReader implements AutoCloseable {
   }
 
   private void readSplit(Split split, Consumer<Batch> sink) {
-    MultisetHash hash = new MultisetHash();
+    MultisetHash hash = new MultisetHash(types);
     try (BatchReader reader = InputFiles.readFile(split.file(), split.opener())) {
       for (Batch batch; (batch = InputFiles.readFile(split.file(), reader::read)) != null; ) {
         Futures.checkInterrupted();

@@ -23,7 +23,11 @@ final class SplitWriter {
   static WrittenRows writeAll(LoadTicket ticket, List<Split> splits, LoadRequest request) {
     LoadTarget target = ticket.target();
     try (SplitReader reader =
-            new SplitReader(splits, request, LoadWriter.estimateClientBytes(target));
+            new SplitReader(
+                splits,
+                target.layout().getTypes(),
+                request,
+                LoadWriter.estimateClientBytes(target));
         Transport transport =
             new Transport(createConfig(ticket, request, reader.getThreadCount()))) {
       ticket

@@ -77,6 +77,14 @@ class LoadLabelTest extends SqlClientTestBase {
   }
 
   @Test
+  void distinguishesEqualBitsOfDifferentTypes() throws SQLException {
+    executeSql(
+        client, BEGIN + "ALTER TABLE @ ADD price int; INSERT INTO @ (price) SELECT 2; COMMIT");
+    executeSql(client, "ALTER TABLE @ DROP price, ADD price numeric(5,2)");
+    assertError(client, BEGIN + "INSERT INTO @ (price) SELECT 0.02; COMMIT", "42710");
+  }
+
+  @Test
   void comparesOverlappingAttemptsAtCommit() throws SQLException {
     try (SqlClient same = connectWith("");
         SqlClient different = connectWith("");
