@@ -9,6 +9,6 @@ the sorted view. PostgreSQL can only run such a join as a nested loop, and gives
 
 **Fix.** That of a3b67e70: every join has the order of a nested loop.
 
-**Cost.** The result of a join with a sorted subquery is sorted, unless an aggregate consumes it.
+**Cost.** Sorting the result of every such join caused bug 191, whose fix restricts that.
 
 **Test.** `sorted_inputs.sql`.

@@ -6,11 +6,11 @@ import dev.trivet.expression.ConstantFolder;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.Values;
+import dev.trivet.sql.planner.PlanProperties;
 import java.util.List;
 
 /** Local simplifications of one node whose children are already simplified. */
@@ -37,21 +37,13 @@ final class Simplifier {
       return PlanNodes.createJoin(
           swapped, join.right(), join.left(), join.residual(), join.outputs(), null);
     }
-    if ((type == JoinType.SINGLE || type == JoinType.LEFT) && hasExactlyOneRow(join.right())) {
+    if ((type == JoinType.SINGLE || type == JoinType.LEFT)
+        && PlanProperties.hasExactlyOneRow(join.right())) {
       JoinType simpler = join.residual().equals(Constant.TRUE) ? JoinType.INNER : JoinType.LEFT;
       return PlanNodes.createJoin(
           simpler, join.left(), join.right(), join.residual(), join.outputs(), null);
     }
     return join;
-  }
-
-  private static boolean hasExactlyOneRow(PlanNode node) {
-    return switch (node) {
-      case Project project -> hasExactlyOneRow(project.input());
-      case Aggregate aggregate -> aggregate.keys().isEmpty();
-      case Values values -> values.rows().size() == 1;
-      default -> false;
-    };
   }
 
   /** Moves a LIMIT without an order into the ordered subquery that it reads, as users expect. */

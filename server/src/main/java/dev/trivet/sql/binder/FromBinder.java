@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 /** Binds a FROM clause. */
 final class FromBinder {
   private final BindContext context;
+  private boolean hasCostlyOrder;
   private final Scope outer;
 
   FromBinder(BindContext context, Scope outer) {
@@ -137,10 +138,7 @@ final class FromBinder {
    * one without an equality, and a possible plan for the others. Its outer input is the preserved
    * one.
    */
-  private static List<SortKey> getJoinOrder(JoinType type, Source left, Source right) {
-    if (type == JoinType.RIGHT) {
-      return Plans.refineOrder(right.order(), left.order());
-    }
+  private List<SortKey> getJoinOrder(JoinType type, Source left, Source right) {
     if (left.order().isEmpty() && right.order().isEmpty()) {
       return List.of();
     }
@@ -149,7 +147,18 @@ final class FromBinder {
         PlanProperties.findReadColumns(right.plan(), left.plan().outputs()).stream()
             .map(column -> new SortKey(column, false, false))
             .toList();
-    return Plans.refineOrder(Plans.refineOrder(left.order(), outerKeys), right.order());
+    hasCostlyOrder |=
+        outerKeys.isEmpty()
+            && !PlanProperties.hasExactlyOneRow(left.plan())
+            && !PlanProperties.hasExactlyOneRow(right.plan());
+    return type == JoinType.RIGHT
+        ? Plans.refineOrder(right.order(), left.order())
+        : Plans.refineOrder(Plans.refineOrder(left.order(), outerKeys), right.order());
+  }
+
+  /** Returns whether the first rows in the bound source's order need all pairs of a join. */
+  boolean hasCostlyOrder() {
+    return hasCostlyOrder;
   }
 
   private PlanNode join(JoinType type, PlanNode left, PlanNode right, Expression condition) {

@@ -33,6 +33,10 @@ final class SelectBinder {
   private final BindContext context;
   private final SelectBlock block;
   private final Source source;
+
+  /** If false, only the calls that read all rows anyway see the source's order. */
+  private final boolean keepsSourceOrder;
+
   private final Scope scope;
   private final BlockCalls calls;
   private final PlanBuilder builder;
@@ -41,7 +45,9 @@ final class SelectBinder {
   SelectBinder(BindContext context, SelectBlock block, Scope outer) {
     this.context = context;
     this.block = block;
-    this.source = new FromBinder(context, outer).bindAll(block.from());
+    FromBinder from = new FromBinder(context, outer);
+    this.source = from.bindAll(block.from());
+    this.keepsSourceOrder = !from.hasCostlyOrder();
     this.scope =
         outer.nest(source.namespace()).markUnreachableIf(context.isEmptyCatalogPlan(source.plan()));
     this.calls = BlockCalls.create(block.windows());
@@ -187,7 +193,7 @@ final class SelectBinder {
         plan,
         columns.subList(0, list.getValues().size()),
         list.getNames(),
-        Plans.refineOrder(sortKeys, getInputOrder(plan)),
+        keepsSourceOrder ? Plans.refineOrder(sortKeys, getInputOrder(plan)) : sortKeys,
         untypedValues);
   }
 

@@ -22,6 +22,15 @@ import java.util.stream.Stream;
 public final class PlanProperties {
   private PlanProperties() {}
 
+  public static boolean hasExactlyOneRow(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Project project -> hasExactlyOneRow(project.input());
+      case PlanNode.Aggregate aggregate -> aggregate.keys().isEmpty();
+      case PlanNode.Values values -> values.rows().size() == 1;
+      default -> false;
+    };
+  }
+
   /** Returns those of {@code candidates} that an expression anywhere in {@code plan} reads. */
   public static Set<Column> findReadColumns(PlanNode plan, Collection<Column> candidates) {
     Set<Column> columns = new LinkedHashSet<>();
