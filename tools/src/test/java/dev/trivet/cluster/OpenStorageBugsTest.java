@@ -1,0 +1,142 @@
+package dev.trivet.cluster;
+
+import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Disk;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Transport;
+import dev.trivet.pgwire.SqlClient;
+import dev.trivet.storage.StorageMessages.CompactLoads;
+import dev.trivet.storage.StorageMessages.CopySections;
+import dev.trivet.storage.StorageMessages.ListInventory;
+import dev.trivet.storage.StorageMessages.SectionSource;
+import dev.trivet.storage.StoredLoad;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Expected failures of repair, error reporting and compaction. */
+class OpenStorageBugsTest extends LoadFixture {
+  private static final String DATA_FILE_PATTERN = ".*/loads/.*\\.data";
+  private static final int TRAILER_BYTES = 20;
+
+  /** Keeps the default failure timeout, because no test needs a node to be declared down. */
+  @BeforeEach
+  void startClusterWithLoad() {
+    cluster = InProcessCluster.start(directory, InProcessOptions.ofWorkers(2));
+    tableId = createTable(COORDINATOR, "t");
+    commitLoad(0);
+  }
+
+  @Test
+  void repairUsesTheBlocksOfAFileWithADamagedDirectoryAfterARestart() throws IOException {
+    StoredLoad load = getState().getStoredLoads().values().iterator().next();
+    int firstBucket = load.buckets().stream().min().orElseThrow();
+    long fileBytes = Files.size(listFiles("worker-1", DATA_FILE_PATTERN).getFirst());
+    cluster.killNode("worker-1");
+    flipBytes("worker-0", DATA_FILE_PATTERN, 0);
+    flipBytes("worker-1", DATA_FILE_PATTERN, (int) fileBytes - TRAILER_BYTES - 1);
+    cluster.startNode("worker-1");
+    waitForConnection("worker-1", "worker-0");
+    CopySections request =
+        new CopySections(
+            load.loadId(), List.of(new SectionSource(firstBucket, cluster.getWorkerIds())));
+    Transport transport = cluster.getNode("worker-1").getTransport();
+
+    assertBugShows(
+        6,
+        "worker-0=wrong checksum.*worker-1=the node does not store the section",
+        () -> Futures.await(transport.call("worker-1", request)));
+  }
+
+  @Test
+  void expiredSnapshotIsReportedAsTooOldAfterBothWorkersRestart() throws SQLException {
+    CatalogSnapshot expired = openSnapshot(COORDINATOR);
+    expired.close();
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("DROP TABLE t");
+    }
+    for (String workerId : cluster.getWorkerIds()) {
+      Disk disk = cluster.getNode(workerId).getDisks().getFirst();
+      InProcessCluster.waitUntil(
+          workerId + " has no data files", () -> disk.list("loads").isEmpty());
+      cluster.killNode(workerId);
+      restartNode(workerId);
+    }
+    waitForConnection("worker-1", "worker-0");
+
+    assertBugShows(
+        83,
+        "expected: SNAPSHOT_TOO_OLD\\s+but was: DATA_CORRUPTED",
+        () ->
+            assertThatExceptionOfType(TrivetException.class)
+                .isThrownBy(() -> scanRows(expired, "worker-1"))
+                .extracting(TrivetException::getSqlState)
+                .isEqualTo(SqlState.SNAPSHOT_TOO_OLD));
+  }
+
+  /** In a continuous series of row changes, every merge overlaps a new statement in this way. */
+  @Test
+  void mergeOfOtherLoadsCommitsDespiteTheNextUpdateOfAnOpenTransaction() throws SQLException {
+    CompletableFuture<Long> mergeStart = new CompletableFuture<>();
+    CompletableFuture<Void> updateEnd = new CompletableFuture<>();
+    cluster
+        .getNode("worker-0")
+        .getTransport()
+        .setRequestInterceptor(
+            request -> {
+              if (request instanceof CompactLoads merge) {
+                mergeStart.complete(merge.loadId());
+                Futures.await(updateEnd);
+              }
+            });
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("BEGIN; UPDATE t SET id = 0 WHERE id = 1");
+      IntStream.rangeClosed(1, 8).forEach(this::commitLoad);
+      long mergedLoadId = Futures.await(mergeStart);
+      client.execute("UPDATE t SET id = 0 WHERE id = 2");
+      updateEnd.complete(null);
+      InProcessCluster.waitUntil(
+          "the merge has ended", () -> !getState().runningLoads().containsKey(mergedLoadId));
+
+      assertBugShows(
+          92,
+          "the merge has committed",
+          () ->
+              assertThat(getState().getStoredLoads().keySet())
+                  .as("the merge has committed")
+                  .contains(mergedLoadId));
+    } finally {
+      updateEnd.complete(null);
+    }
+  }
+
+  /** A restarted worker serves reads only after it has received its peers' addresses. */
+  private void waitForConnection(String sourceId, String targetId) {
+    Transport transport = cluster.getNode(sourceId).getTransport();
+    InProcessCluster.waitUntil(
+        sourceId + " is connected to " + targetId,
+        () ->
+            transport.hasAddress(targetId)
+                && cluster.getNode(targetId).getTransport().hasAddress(sourceId)
+                && Futures.await(
+                    transport
+                        .call(targetId, new ListInventory())
+                        .handle((_, error) -> error == null)));
+  }
+
+  private CatalogState getState() {
+    return cluster.getCoordinator(COORDINATOR).getCatalog().getLocalState();
+  }
+}
