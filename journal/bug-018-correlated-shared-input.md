@@ -20,6 +20,6 @@ and then copied. Six of 5,000 generated joins showed the other: the empty leaf t
 
 **Cost.** Such a subquery stores its input once, and is no longer decorrelated by moving its predicates.
 
-**Test.** `single_evaluation.sql`, of which 12 queries fail at 259d100, and `NonRepeatableInputTest`, whose 60 generated
+**Test.** `single_evaluation.sql`, of which 12 queries fail at 259d100, and `NonRepeatableInputTest`, whose first 60 generated
 statements gave 32 wrong answers there without a fault. `SingleEvaluationTest.checkRejectsTwoCopiesOfALimit` tests the
 check. The script showed the bug at 259d100, and passes now.

@@ -15,4 +15,4 @@ The plan that runs after an error keeps exact domains, because a further value c
 
 **Cost.** Such a large domain computes the subquery for more values.
 
-**Test.** The last part of `subquery_operands.sql`, with 12 aggregates and with 11 limits. The script passes.
+**Test.** The second part of `subquery_operands.sql`, with 12 aggregates and with 11 limits. The script passes.

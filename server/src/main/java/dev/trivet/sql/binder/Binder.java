@@ -4,6 +4,8 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -125,6 +127,22 @@ public final class Binder {
         : relation.plan();
   }
 
+  /** Omits the guards of operands if they make the plan too large. */
+  private BoundQuery bindGuardedWithinLimits(Function<Binder, BoundQuery> bindStatement) {
+    try {
+      return bindGuarded(bindStatement);
+    } catch (TrivetException error) {
+      if (error.getSqlState() != SqlState.STATEMENT_TOO_COMPLEX) {
+        throw error;
+      }
+      return bindGuarded(
+          guarded -> {
+            guarded.context.getPlans().disableOperandGuards();
+            return bindStatement.apply(guarded);
+          });
+    }
+  }
+
   /** Only the complete plan shows whether a subquery has the only uses of a shared input. */
   private BoundQuery bindGuarded(Function<Binder, BoundQuery> bindStatement) {
     Binder first = createGuardedBinder();
@@ -157,6 +175,6 @@ public final class Binder {
         relation.names(),
         context.getPlans().getAllocator(),
         Set.copyOf(context.getRelationNames()),
-        hasGuardedPlan ? () -> bindGuarded(bindStatement) : null);
+        hasGuardedPlan ? () -> bindGuardedWithinLimits(bindStatement) : null);
   }
 }

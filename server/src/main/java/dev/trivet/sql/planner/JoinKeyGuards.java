@@ -36,6 +36,9 @@ record JoinKeyGuards(PlanContext context) {
    * NULL. One more branch for each operand raises its error, if any row of {@code plan} has it.
    */
   PlanNode applyKeys(PlanNode plan, List<Expression> keys) {
+    if (!context.mayCopyForGuard(plan)) {
+      return Plans.filter(plan, keys);
+    }
     List<PlanNode> branches = new ArrayList<>();
     PlanNode rows = shareJoinInputs(plan);
     for (Expression key : keys) {
@@ -105,18 +108,19 @@ record JoinKeyGuards(PlanContext context) {
 
   private GuardedInput guardInput(PlanNode.Join join, GuardedInput input, PlanNode other) {
     List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(input.condition));
-    PlanNode candidates =
-        context
-            .copy(rejectNullKeys(Plans.filter(other, findOwnTests(other, conjuncts)), conjuncts))
-            .plan();
-    Column rowCount = context.allocate("row_count", DataType.BIGINT);
-    AggregateCall count = Plans.createAggregateCall(rowCount, "count", List.of());
-    PlanNode counted = new PlanNode.Aggregate(candidates, List.of(), List.of(count), false);
-    Expression hasCandidates =
-        Conditions.compare(">", rowCount, Constant.ofLong(DataType.BIGINT, 0));
-    Expression canMatch =
-        Expressions.combineConjuncts(
-            Plans.concatenate(List.of(hasCandidates), findOwnTests(input.plan, conjuncts)));
+    List<Expression> tests = new ArrayList<>(findOwnTests(input.plan, conjuncts));
+    PlanNode plan = input.plan;
+    if (context.mayCopyForGuard(other)) {
+      PlanNode candidates =
+          rejectNullKeys(Plans.filter(other, findOwnTests(other, conjuncts)), conjuncts);
+      Column rowCount = context.allocate("row_count", DataType.BIGINT);
+      AggregateCall count = Plans.createAggregateCall(rowCount, "count", List.of());
+      PlanNode counted =
+          new PlanNode.Aggregate(context.copy(candidates).plan(), List.of(), List.of(count), false);
+      plan = Plans.join(JoinType.INNER, plan, counted, Constant.TRUE);
+      tests.addFirst(Conditions.compare(">", rowCount, Constant.ofLong(DataType.BIGINT, 0)));
+    }
+    Expression canMatch = Expressions.combineConjuncts(tests);
     conjuncts.replaceAll(
         conjunct ->
             Expressions.mapChildren(
@@ -125,9 +129,7 @@ record JoinKeyGuards(PlanContext context) {
                     isFallibleKey(conjunct, join) && isFallibleOperand(operand, input.plan)
                         ? Conditions.nullUnless(canMatch, operand)
                         : operand));
-    return new GuardedInput(
-        Plans.join(JoinType.INNER, input.plan, counted, Constant.TRUE),
-        Expressions.combineConjuncts(conjuncts));
+    return new GuardedInput(plan, Expressions.combineConjuncts(conjuncts));
   }
 
   /** Returns those of {@code conjuncts} that read only {@code input}, without their errors. */

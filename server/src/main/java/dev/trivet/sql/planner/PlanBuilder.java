@@ -159,9 +159,9 @@ public final class PlanBuilder {
           new Expression.Coalesce(
               replaceUntilDecided(
                   expression, value -> Conditions.negate(Conditions.isNull(value)), guard, values));
-      case Expression.Or _ when context.isGuarded() ->
+      case Expression.Or _ when context.guardsOperands() ->
           new Expression.Or(replaceUntilDecided(expression, value -> value, guard, values));
-      case Expression.And _ when context.isGuarded() ->
+      case Expression.And _ when context.guardsOperands() ->
           new Expression.And(replaceUntilDecided(expression, Conditions::negate, guard, values));
       default -> {
         Queue<Expression> operands = new ArrayDeque<>(Expressions.getChildren(expression));

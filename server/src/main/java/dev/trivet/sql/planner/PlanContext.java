@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the plans of one statement share: identifiers, limits and subqueries not yet joined. */
 public final class PlanContext {
+  /** A guard that copies the plan so far copies all earlier guards, and so doubles the plan. */
+  private static final int MAX_GUARD_NODE_COUNT = 100;
+
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final Map<Column, Subquery> subqueries = new HashMap<>();
   private final Set<Column> joinedPlaceholders = new HashSet<>();
@@ -27,6 +30,7 @@ public final class PlanContext {
   private final List<Integer> replacedSharedIds = new ArrayList<>();
   private final boolean guardsSubqueries;
   private boolean guardsSharedInputs = true;
+  private boolean guardsOperands = true;
   private boolean hasUnguardedSubquery;
   private int sharedCount;
   private int tableCount;
@@ -59,6 +63,20 @@ public final class PlanContext {
   /** Keeps guards out of the shared inputs that are not repeatable. Call it before binding. */
   public void disableSharedInputGuards() {
     guardsSharedInputs = false;
+  }
+
+  /** Omits the guards of join keys and of the operands of OR and AND. Call it before binding. */
+  public void disableOperandGuards() {
+    guardsOperands = false;
+  }
+
+  boolean guardsOperands() {
+    return guardsSubqueries && guardsOperands;
+  }
+
+  /** Returns whether the guard of an operand may copy {@code plan}. */
+  boolean mayCopyForGuard(PlanNode plan) {
+    return guardsOperands && Plans.listNodes(plan).size() <= MAX_GUARD_NODE_COUNT;
   }
 
   boolean guardsSharedInputs() {

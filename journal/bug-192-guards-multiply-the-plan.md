@@ -1,0 +1,15 @@
+# Bugs 190 and 192: regressions from the guards of operands
+
+**Found by** a tester of the fixes of bugs 72 and 114 (a model).
+
+**Symptom.** In the retry after an error, six ORed `IN` subqueries or nine `LEFT JOIN`s on computed keys gave 54001 (192). A CTE
+that is used twice gave XX000 (190), which the file of bug 114 describes.
+
+**Cause.** The guard of a join key copies the join's other input, with the guards of all earlier joins.
+
+**Fix.** Such a guard copies only a plan of up to 100 operators. If the statement is still too large, it is bound without the guards of
+join keys, `OR` and `AND`, which 259d100 did not have either.
+
+**Cost.** In such large statements, those operands can again raise errors on rows that the result does not need.
+
+**Test.** The last part of `subquery_operands.sql`. Both scripts pass.
