@@ -8,6 +8,7 @@ import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.search.FragmentGraph;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
+import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.planner.PlanCopies;
@@ -42,7 +43,9 @@ class SingleEvaluationTest {
   void checkRejectsTwoCopiesOfALimit() {
     ColumnAllocator allocator = new ColumnAllocator();
     List<Column> columns = List.of(allocator.allocate("id", DataType.BIGINT));
-    PlanNode limit = new PlanNode.Sort(new PlanNode.Values(columns, List.of()), List.of(), 0, 1);
+    PlanNode row =
+        new PlanNode.Values(columns, List.of(List.of(Constant.ofLong(DataType.BIGINT, 1))));
+    PlanNode limit = new PlanNode.Sort(row, List.of(), 0, 1);
     PlanNode shared = PlanNodes.createShared(limit, allocator);
     PlanNode copy = PlanNodes.copyPlan(shared, allocator);
 
