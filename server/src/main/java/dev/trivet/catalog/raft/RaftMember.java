@@ -86,6 +86,8 @@ final class RaftMember implements AutoCloseable {
   // Used only by the thread of peerPolls.
   private long lastFlushIndex;
   private int stalledPollCount;
+  private int firstElectionPollCount;
+  private boolean isFirstElectionOver;
 
   RaftMember(Transport transport, Disk disk, List<String> memberIds, Duration electionTimeout)
       throws IOException {
@@ -224,6 +226,22 @@ final class RaftMember implements AutoCloseable {
     guard.pollPeers();
     followers.replaceDeadAppenders(this::confirmsTerm, this::verifyLog);
     resignIfStalled();
+    endFailedFirstElection();
+  }
+
+  /**
+   * Ratis also applies its short timeout for the first election to the replies, and keeps it until
+   * a round is rejected. With slower replies it would repeat rounds for ever, so this rejects one.
+   */
+  private void endFailedFirstElection() {
+    if (findLeaderId().isPresent()) {
+      isFirstElectionOver = true;
+    } else if (!isFirstElectionOver
+        && !isAbstaining()
+        && ++firstElectionPollCount == POLLS_PER_ELECTION_TIMEOUT) {
+      isFirstElectionOver = true;
+      rpc.suspendRequests(requestTimeout.dividedBy(2));
+    }
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.catalog.raft.RaftRpc.Operation;
 import dev.trivet.catalog.raft.RaftRpc.RaftMessage;
+import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
 import dev.trivet.io.DiskFault;
 import dev.trivet.io.Futures;
@@ -13,6 +14,7 @@ import dev.trivet.storage.HistoryFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -188,6 +190,24 @@ class MemberStorageTest extends RaftGroupFixture {
     members.values().forEach(member -> member.disk().getThrottle().setRate(voteBytes * 2 / 3));
     stopMember(leaderId);
     assertViews(List.copyOf(members.keySet()), "");
+  }
+
+  /** The first rounds of an election end after at most 50 ms. */
+  @Test
+  void firstLeaderIsElectedAlthoughRepliesAreSlow() {
+    for (String nodeId : memberIds) {
+      startMember(nodeId);
+      members
+          .get(nodeId)
+          .transport()
+          .setRequestInterceptor(
+              request -> {
+                if (request instanceof RaftMessage) {
+                  Clock.getSystemClock().sleep(Duration.ofMillis(100));
+                }
+              });
+    }
+    assertViews(memberIds, "");
   }
 
   private void startGroupWithPurgedLog() {
