@@ -11,3 +11,5 @@ its control characters replaced, so a user name cannot forge a line.
 
 **Test.** Both cases of `ClientLimitTest.redactsAPasswordAnywhereInAFailedScript` fail without the fix. The script
 passes.
+
+A later tester (a model) found that a comment after `CREATE` hid a misspelled password clause. That is redacted too.

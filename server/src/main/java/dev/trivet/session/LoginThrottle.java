@@ -22,6 +22,9 @@ public final class LoginThrottle {
 
   private static final int MAX_ENTRY_COUNT = 100_000;
 
+  /** A name that keeps failing within this period counts only once against its address. */
+  private static final Duration RECENT_PERIOD = Duration.ofMinutes(10);
+
   /** Holds a hash, because the client chooses the length of the name. */
   private record Key(InetAddress address, int userNameHash) {}
 
@@ -54,6 +57,11 @@ public final class LoginThrottle {
       if (emptyTimesNanos.size() > MAX_ENTRY_COUNT) {
         emptyTimesNanos.pollFirstEntry();
       }
+    }
+
+    boolean hasRecentFailure(K key) {
+      Long emptyNanos = emptyTimesNanos.get(key);
+      return emptyNanos != null && nanoClock.getAsLong() - emptyNanos < RECENT_PERIOD.toNanos();
     }
 
     private long getBacklogNanos(K key) {
@@ -94,8 +102,11 @@ public final class LoginThrottle {
         knownLogins.removeFirst();
       }
     } else {
-      userBuckets.addFailure(new Key(address, userName.hashCode()));
-      addressBuckets.addFailure(address);
+      Key key = new Key(address, userName.hashCode());
+      if (!userBuckets.hasRecentFailure(key)) {
+        addressBuckets.addFailure(address);
+      }
+      userBuckets.addFailure(key);
     }
   }
 }

@@ -20,7 +20,7 @@ public final class QueryRecord {
   /** What can precede a password, even in a statement with a syntax error. */
   private static final Pattern PASSWORD_PREFIX =
       Pattern.compile(
-          "(password|\\bidentified|\\b(create|alter|replace)\\s++(user|role|login))\\b",
+          "(password|\\bidentified|\\b(create|alter|replace)(\\s++(user|role|login)|(?=\\s*+(/\\*|--))))\\b",
           Pattern.CASE_INSENSITIVE);
 
   /** The stages of a query. It ends in one of the last three. */

@@ -1,5 +1,6 @@
 package dev.trivet.session;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.InetAddress;
@@ -7,6 +8,18 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class LoginThrottleTest {
+  @Test
+  void servicesThatRetryOutdatedPasswordsLockOutNoOtherUser() {
+    LoginThrottle throttle = new LoginThrottle(() -> 0);
+    InetAddress address = InetAddress.ofLiteral("127.0.0.1");
+    for (int attempt = 0; attempt < 200; attempt++) {
+      throttle.recordAttempt(address, "service" + attempt % 20, false);
+    }
+
+    assertThatCode(() -> throttle.recordAttempt(address, "trivet", true))
+        .doesNotThrowAnyException();
+  }
+
   @Test
   void limitsOneGuessForEachOfManyNames() {
     AtomicLong nowNanos = new AtomicLong();

@@ -59,6 +59,7 @@ class ClientLimitTest extends SqlClientTestBase {
   @ParameterizedTest
   @CsvSource({
     "30000, CREATE USER a PASSWORD \"unlisted-secret\"",
+    "0, CREATE /* new */ USER a PASWORD 'unlisted-secret'",
     "0, GRANT ALL TO a IDENTIFIED BY 'unlisted-secret'"
   })
   void redactsAPasswordAnywhereInAFailedScript(int offset, String sql) throws SQLException {
