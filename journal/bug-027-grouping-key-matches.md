@@ -17,3 +17,6 @@ implicit cast that PostgreSQL has at each operand. Keys match only those. The sa
 **Cost.** `SELECT x IS NOT NULL ... GROUP BY x IS NULL` and the like now give 42803, as in PostgreSQL.
 
 **Test.** `grouping_matches.sql`, whose expected rows are PostgreSQL's.
+
+A later tester (a model) found that the operand of a simple `CASE` matched a key that casts it, which is fixed. The tester
+also saw PostgreSQL 15 give another value for `NOT q > $1` under `ROLLUP (q > $1)`; that lead is not followed yet.

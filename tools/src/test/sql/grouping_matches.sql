@@ -83,3 +83,6 @@ EXECUTE nested_keys (1, 1);
 --> NULL|1
 --> NULL|NULL
 DEALLOCATE ALL;
+SELECT CASE v WHEN 'a' THEN 1 END, CASE q WHEN 0.0 THEN 1 END FROM matched_items GROUP BY v, q, ROLLUP ((v::text, q::numeric));
+--> 1|1
+--> 1|1

@@ -240,7 +240,9 @@ final class ExpressionBinder {
       conditions.add(
           operand == null
               ? bindBoolean(condition, "CASE/WHEN")
-              : typing.resolveCall("=", operand, bind(condition)));
+              : context
+                  .getWrittenForms()
+                  .recordCaseTest(typing.resolveCall("=", operand, bind(condition))));
       results.add(bind(choice.results().get(results.size())));
     }
     Expression otherwise =

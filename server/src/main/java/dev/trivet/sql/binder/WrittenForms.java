@@ -28,6 +28,7 @@ final class WrittenForms {
 
   private final Set<Expression> writtenNodes = createIdentitySet();
   private final Set<Expression> generatedNodes = createIdentitySet();
+  private final Set<Expression> caseTests = createIdentitySet();
   private final Set<Expression> decimalOperations = createIdentitySet();
 
   /** Records the result of binding one piece of syntax, after those of its operands. */
@@ -63,12 +64,21 @@ final class WrittenForms {
     }
   }
 
+  /** Records a comparison of a simple CASE, in which PostgreSQL has no copy of its operand. */
+  Expression recordCaseTest(Expression comparison) {
+    caseTests.add(comparison);
+    return comparison;
+  }
+
   boolean isGenerated(Expression node) {
     return generatedNodes.contains(node);
   }
 
   /** Returns the implicit cast that PostgreSQL has where {@code parent} has {@code operand}. */
   Optional<Cast> findImplicitCast(Expression parent, Expression operand) {
+    if (caseTests.contains(parent) && Expressions.getChildren(parent).getFirst().equals(operand)) {
+      return Optional.empty();
+    }
     boolean isOperator =
         parent instanceof Expression.InList
             || (parent instanceof Call call && OPERATORS.contains(call.function()));
