@@ -11,3 +11,6 @@ node delays each check by 3 s.
 
 **Test.** `ClusterCommandTest.upOfACopyRefusesTheNodesOfTheOriginal`. It fails without the fix, and the reproduction
 script passes with it.
+
+A later tester (a model) found that `retire-worker` in the copy retired the original's worker. It and `add-workers` now make
+the same check.

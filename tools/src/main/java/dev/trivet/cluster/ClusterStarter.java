@@ -32,6 +32,9 @@ final class ClusterStarter {
   /** SQL works while a worker catches up, so a start waits only this long for that. */
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(20);
 
+  /** Empty coordinators report foreign workers until they have copied a restored one's catalog. */
+  private static final Duration CATALOG_COPY_TIMEOUT = Duration.ofSeconds(45);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int MAX_BASE_PORT = 65_536 - ClusterLayout.PORT_COUNT;
 
@@ -104,7 +107,9 @@ final class ClusterStarter {
       }
       clock.sleep(POLL_INTERVAL);
       checkNoNodeExited(cluster, status);
-      status.nodes().forEach(ClusterStarter::checkNotForeign);
+      if (clock.getNanoTime() - startNanos > CATALOG_COPY_TIMEOUT.toNanos()) {
+        status.nodes().forEach(ClusterStarter::checkNotForeign);
+      }
     }
   }
 

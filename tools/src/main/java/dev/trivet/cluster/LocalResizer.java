@@ -17,6 +17,7 @@ public final class LocalResizer {
     ClusterDirectory directory = openDirectory(path);
     try (var _ = directory.acquireLock()) {
       try (LocalCluster before = new LocalCluster(directory)) {
+        before.checkOwnProcesses();
         before.awaitReady();
         // An outdated password file must fail the command before it changes the profile.
         List<String> _ = new ResizeClient(before.getUrl()).runStatement("SELECT 1", List.of());
@@ -42,6 +43,7 @@ public final class LocalResizer {
     ClusterDirectory directory = openDirectory(path);
     try (var _ = directory.acquireLock();
         LocalCluster cluster = new LocalCluster(directory)) {
+      cluster.checkOwnProcesses();
       ClusterNode worker = cluster.getNode(nodeId);
       ResizeClient client = new ResizeClient(cluster.getUrl());
       client.retireWorkers(List.of(nodeId));

@@ -8,6 +8,7 @@ import dev.trivet.benchmark.ResourceAudit;
 import dev.trivet.cluster.ClusterNode;
 import dev.trivet.cluster.FreePorts;
 import dev.trivet.cluster.LocalCluster;
+import dev.trivet.cluster.LocalResizer;
 import dev.trivet.io.Clock;
 import dev.trivet.loader.SqlUrl;
 import dev.trivet.pgwire.SqlClient;
@@ -228,6 +229,8 @@ class ClusterCommandTest {
       Files.copy(directory.resolve(name), copy.resolve(name));
     }
     assertThatThrownBy(() -> LocalCluster.start(copy, null, null))
+        .hasMessageContaining("of another copy of this cluster");
+    assertThatThrownBy(() -> LocalResizer.retireWorker(copy, "worker-99"))
         .hasMessageContaining("of another copy of this cluster");
   }
 
