@@ -1,5 +1,7 @@
 package dev.trivet.knownbugs;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,6 +43,21 @@ class OpenBugsTest extends SqlClientTestBase {
         () ->
             client.assertError(
                 "SELECT CASE WHEN n > 0 THEN n ELSE 1 / 0 END FROM unneeded_operands", "22012"));
+  }
+
+  @Test
+  void subqueryBehindManyOthersRunsOnlyForUndecidedRows() throws SQLException {
+    client.execute("CREATE TABLE decided_rows AS SELECT x FROM generate_series(0, 3) x");
+    String conditions =
+        IntStream.rangeClosed(-12, 0)
+            .mapToObj("a.x IN (SELECT x - %d FROM decided_rows) OR "::formatted)
+            .collect(Collectors.joining());
+    String query =
+        "SELECT count(*) FROM decided_rows a WHERE "
+            + conditions
+            + "EXISTS (SELECT FROM decided_rows b WHERE b.x = 100 / a.x)";
+
+    assertBugShows(72, "division by zero", () -> client.execute(query));
   }
 
   @Test
