@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.User;
 import dev.trivet.cluster.InProcessCluster;
+import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.io.Futures;
 import dev.trivet.session.Session;
 import dev.trivet.session.SessionManager;
@@ -23,33 +24,54 @@ import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** TLS, the session limit and draining, on listeners of their own over the shared cluster. */
-class ListenerTest extends SqlClientTestBase {
+/**
+ * TLS, the session limit and draining, on additional listeners. A second {@link SessionManager} or
+ * {@link WebServer} replaces the coordinator's request handlers, so the cluster is not shared.
+ */
+class ListenerTest {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
   private static final int SSL_REQUEST_CODE = 80877103;
 
+  private static InProcessCluster cluster;
+
   private SessionManager sessions;
+  private SqlClient client;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster = InProcessCluster.start(directory, InProcessOptions.ofWorkers(2));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
 
   @BeforeEach
-  void createSessions() {
+  void createSessions() throws SQLException {
+    client = new SqlClient(cluster.connect());
     sessions =
         new SessionManager(cluster.getCoordinator("coordinator-0").getSessions().getServices());
   }
 
   @AfterEach
-  void closeSessions() {
+  void closeSessions() throws SQLException {
+    client.close();
     sessions.close();
   }
 
@@ -143,7 +165,9 @@ class ListenerTest extends SqlClientTestBase {
   }
 
   private SqlClient connectTo(PgServer server, String options) throws SQLException {
-    return connectWith("&PGPORT=" + server.getPort() + options);
+    return new SqlClient(
+        DriverManager.getConnection(
+            cluster.getJdbcUrl() + "&PGPORT=" + server.getPort() + options));
   }
 
   private static KeyStore createKeyStore(Path file) throws Exception {
