@@ -1,7 +1,5 @@
 package dev.trivet.knownbugs;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +10,8 @@ import dev.trivet.pgwire.SqlClientTestBase;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class OpenBugsTest extends SqlClientTestBase {
