@@ -79,15 +79,15 @@ public final class TextRecord {
     return index == end;
   }
 
-  byte[] getData() {
+  public byte[] getData() {
     return data;
   }
 
-  int getStart(int field) {
+  public int getStart(int field) {
     return offsets[field];
   }
 
-  int getEnd(int field) {
+  public int getEnd(int field) {
     return offsets[field + 1];
   }
 

@@ -181,11 +181,11 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
     DataRecords(CsvHeader header, CsvRange range, int[] fieldIndexes, boolean isExport)
         throws IOException {
       hasOneColumn = header.names().size() == 1;
+      endsFile = range.endOffset() == Files.size(path);
       reportRows =
           options.header() && options.headerLine() == null && !hasOneColumn && !isExport
-              ? new ReportRowGuard(header)
+              ? new ReportRowGuard(header, range.startOffset() == 0 && endsFile)
               : null;
-      endsFile = range.endOffset() == Files.size(path);
       source = new CsvSource(path, range, header.delimiter(), header.isPadded(), options);
       for (int i = 0; range.startOffset() == 0 && i <= header.recordIndex(); i++) {
         source.read();

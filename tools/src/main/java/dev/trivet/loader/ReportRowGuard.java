@@ -1,5 +1,6 @@
 package dev.trivet.loader;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.trivet.columnar.SqlState;
@@ -13,6 +14,12 @@ final class ReportRowGuard {
   private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand )?totals?|sum):?");
   private static final Pattern NUMBER = Pattern.compile("[-+]?[\\d.,'\\h]+");
 
+  /** A spreadsheet's limit. A longer file is no report, and is spared the additions. */
+  private static final int MAX_SUMMED_LINE_COUNT = 1 << 20;
+
+  /** One for each decimal separator that the file may have. */
+  private final List<ColumnSums> sums;
+
   private final CsvHeader header;
   private final byte[] lastName;
   private final int lastField;
@@ -20,7 +27,8 @@ final class ReportRowGuard {
   /** The line of the latest record if that resembles a total, and otherwise 0. */
   private long totalLineNumber;
 
-  ReportRowGuard(CsvHeader header) {
+  ReportRowGuard(CsvHeader header, boolean readsWholeFile) {
+    sums = !readsWholeFile ? List.of() : Stream.of('.', ',').map(separator -> new ColumnSums(header.names().size(), separator)).toList();
     this.header = header;
     lastField = header.names().size() - 1;
     lastName = header.names().getLast().getBytes(UTF_8);
@@ -36,7 +44,13 @@ final class ReportRowGuard {
             .equals(header.names())) {
       throw createError(record.getLineNumber(), "repeats the header", header.lineNumber());
     }
-    totalLineNumber = isTotal(record) ? record.getLineNumber() : 0;
+    boolean isTotal = isTotal(record);
+    if (record.getLineNumber() <= MAX_SUMMED_LINE_COUNT) {
+      for (ColumnSums reading : sums) {
+        isTotal |= reading.addRecord(record);
+      }
+    }
+    totalLineNumber = isTotal ? record.getLineNumber() : 0;
   }
 
   void checkEndOfFile() {

@@ -35,6 +35,9 @@ class AmbiguousTextTest extends LoadTestBase {
           a text, b text    => --threads=1      => a,b~x,y~a,b~z,w             => line 3 repeats the header
                             => --create         => a,b~x,1~a,b~z,2             => line 3 repeats the header
           a text, b int     => --threads=1      => a,b~x,1~y,2~Total,3~        => line 4 may be the total
+          a text, b int     => --threads=1      => a,b~x,7~y,-2~z,9~All stores,14 => line 5 may be the total
+                            => --create         => a;b~x;1.200,5~y;0,1~z;0,2~Gesamt;1.200,8~ => line 5 may be the total
+                            => --create         => a,b,c~1,0.1,1~2,0.2,~3,12,1~,12.3,2 => line 5 may be the total
                             => --create         => a,b~,kg~x,1~y,2             => line 2 may be a row of units
                             => --create         => Ann,Oslo~Bob,Rome~Eve,Oslo  => recurs on line 3
                             => --create         => Ann,a@b.no~Bob,c@d.no       => has the format of the values
@@ -63,6 +66,8 @@ class AmbiguousTextTest extends LoadTestBase {
           a numeric         => --decimal-separator=. => a~1.234~950           => 1.234~950
           a text, b text    => --header-line=1  => a,b~a,b~Total,3            => Total|3~a|b
           a text, b int     => --threads=1      => a,b~Total,3~Esso,2         => Esso|2~Total|3
+          a text, b int     => --threads=1      => a,b~x,100~y,200~z,300      => x|100~y|200~z|300
+          a int, b int, c text => --threads=1   => a,b,c~1,7,w~2,8,x~3,9,y~4,24,z => 1|7|w~2|8|x~3|9|y~4|24|z
           a int, " b" text  => --keep-blank-rows => a, b~1, x                 => 1| x
           a text            => --keep-blank-rows => a~red~a;a                 => a;a~red
           a text, b text    => --keep-blank-rows => a,b~a,b~Total,3           => Total|3~a|b

@@ -25,7 +25,7 @@ class LoaderKnownBugsTest extends LoadTestBase {
   }
 
   @Test
-  void totalRowWithAnotherLabelIsRefused() throws IOException {
+  void totalOfTwoRowsWithAnotherLabelIsRefused() throws IOException {
     Path file = writeFile("rows.csv", "store,amount\nVik,1\nVoss,2\nAll stores,3\n");
     assertBugShows(86, "Loaded 3 rows", () -> failLoad("--create", "known_total", file));
   }
