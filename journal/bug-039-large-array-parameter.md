@@ -10,5 +10,5 @@
 literals alike. Decoding a binary array reserves its text. Both loops have checkpoints. On a default coordinator,
 200,000 elements succeeded in `ANY` and 900,000 in `unnest`, as did 12 sessions with 100,000 each.
 
-**Test.** `ClientLimitTest.refusesAnArrayWhoseElementsDoNotFit`. It was not run without the fix; the script was, and now
+**Test.** `ClientLimitTest.refusesAnArrayWhoseElementsDoNotFit` fails without the reservation. The script now
 passes, also with 40 sessions.

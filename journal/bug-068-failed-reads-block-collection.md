@@ -9,4 +9,4 @@
 **Fix.** It leases from the latest version that a collector has asked about, if that is higher. A linearizable read that
 starts later cannot return less. There is no cost.
 
-**Test.** `SnapshotLeasesTest`. The script fails at 259d100 and passes now.
+**Test.** `SnapshotLeasesTest`, which fails without the fix. The script fails at 259d100 and passes now.

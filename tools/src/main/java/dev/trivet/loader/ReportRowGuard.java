@@ -1,6 +1,5 @@
 package dev.trivet.loader;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.trivet.columnar.SqlState;
@@ -8,6 +7,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.copy.TextRecord;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Refuses rows that a report or a concatenation adds to the data: a second header, and a total. */
 final class ReportRowGuard {
@@ -28,7 +28,12 @@ final class ReportRowGuard {
   private long totalLineNumber;
 
   ReportRowGuard(CsvHeader header, boolean readsWholeFile) {
-    sums = !readsWholeFile ? List.of() : Stream.of('.', ',').map(separator -> new ColumnSums(header.names().size(), separator)).toList();
+    sums =
+        !readsWholeFile
+            ? List.of()
+            : Stream.of('.', ',')
+                .map(separator -> new ColumnSums(header.names().size(), separator))
+                .toList();
     this.header = header;
     lastField = header.names().size() - 1;
     lastName = header.names().getLast().getBytes(UTF_8);
