@@ -9,15 +9,29 @@ only one node was down at a time.
 
 **Cause.** `CrashCounter` keeps a statement that crashes workers from taking down the cluster, and stopped at two crashes.
 
-**Fix.** It stops a statement once two workers that crashed under it are both still down, or after eight crashes. A limit must
-remain: `kill -9` and the kernel's out-of-memory killer look the same to every other process.
+**Fix.** The limit is still two crashes, but an exit stops counting once the worker's next process reports that its cause was
+external. The evidence is `CrashMarker`, a file that the JVM creates on an `OutOfMemoryError` or a fatal error. The kernel's
+out-of-memory killer leaves none, so `OomKillMonitor` compares its count in `/proc/vmstat` with the one that the last process saved.
+Exits count once for each run that they end, and the coordinator now pings the run's workers to assign each exit to its run.
 
-**Cost.** A statement that does crash workers, and runs longer than their restart takes, now crashes up to eight, one at a time.
+**What failed.** The first fix used no evidence, and allowed eight crashes if the workers returned. So a statement could cause eight,
+and still failed after eight unrelated ones. `-XX:+CrashOnOutOfMemoryError` would need no shell command, but changes the log line
+that scripts search for.
 
-**Test.** `FailureAttributionTest.queryOutlastsSuccessiveRestartsOfTwoWorkers`. It replaces `onlyCrashesOfTwoWorkersEndAQuery`, which
-required the bug. `QueryRestartTest.queryEndsOnceTwoWorkersThatCrashedUnderItAreDown` and `queryEndsAfterEightCrashesOfWorkersThatReturn`
-test both limits. They first required the error at exactly the second and the eighth crash, and one run had none after the eighth. A crash
-counts only once the coordinator has lost its own connection, so they now require the error, and that it comes no earlier.
+**What remains.** The marker does not name a statement: the thread whose allocation fails need not be the one that filled the heap.
+So a statement that runs beside two such crashes gets 58000 too, as at 259d100. A worker that has not returned has given no
+evidence, and counts.
+
+**Cost.** Two files in a worker's first data directory, and a field in the heartbeat. A restart waits for one ping, for at most 1 s.
+
+**Test.** `FailureAttributionTest.onlyCrashesOfTwoWorkersEndAQuery` tells a shutdown, a kill and a crash apart. `QueryRestartTest` requires
+the error after exactly two crashes, with the workers' names, and none after twelve kills or three shutdowns. `CrashMarkerTest` ends real
+JVMs. The kernel's counter is tested with a file; a real kill by the kernel was not tried.
+
+**A crash that was not counted.** The tests' exact counts failed once, and were relaxed for a while on the guess that a peer had reported
+the crash first. Logging showed another cause, in 2 of 280 checks: the coordinator had lost its connection, and then had a new one to the
+same process. `Network.close` ended the sessions before the event loops, which meanwhile completed the handshake of the coordinator's
+ping. A closing transport now refuses handshakes; `TransportTest.closingNodeAcceptsNoNewSession` fails without that.
 
 ## A corrupt spool
 
@@ -26,4 +40,4 @@ query again does not help either: its rows may come in another order, or differ.
 whole. The client gets only rows with valid checksums, and then 58030 in place of a completion, as from a PostgreSQL
 server whose disk fails during a result. `QueryRecoveryTest.corruptResultSpoolFailsTheStatement` tests that.
 
-`queryOutlastsTwelveUnrelatedCrashes` and `resultIsCompleteOnceItsFirstRowIsSent` are expected failures for the two remaining limits.
+`queryOutlastsCrashesThatAnotherStatementCauses` and `resultIsCompleteOnceItsFirstRowIsSent` are expected failures for the two remaining limits.

@@ -143,6 +143,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void continueHandshake(Frame frame) {
+    if (network.isClosed()) {
+      closeWithReason("the local transport is closed");
+      return;
+    }
     if (frame.type() == Frame.Type.START_TLS
         && expectedHandshake == Frame.Type.CHALLENGE
         && !usesTls()) {

@@ -90,6 +90,10 @@ final class Network implements AutoCloseable {
     wire.setFault(fault);
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   Link getLink() {
     return link;
   }

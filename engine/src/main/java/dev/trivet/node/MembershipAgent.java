@@ -76,7 +76,8 @@ public final class MembershipAgent implements AutoCloseable {
             transport.getIncarnation(),
             config.laneCount(),
             node.getDisks().size(),
-            config.memoryBytes());
+            config.memoryBytes(),
+            new CrashMarker(config.dataDirectories()).consumeFile());
     watchdog = new CarrierWatchdog(config.timing());
     Duration stallTimeout =
         Collections.max(

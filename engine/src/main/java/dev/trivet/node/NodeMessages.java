@@ -10,9 +10,18 @@ import org.jspecify.annotations.Nullable;
 public final class NodeMessages {
   private NodeMessages() {}
 
-  /** What stays the same for the life of a worker's process. */
+  /**
+   * What stays the same for the life of a worker's process.
+   *
+   * @param followsCrash whether the previous process left a {@link CrashMarker}
+   */
   public record WorkerDescription(
-      NodeAddress address, long incarnation, int laneCount, int diskCount, long memoryBytes) {}
+      NodeAddress address,
+      long incarnation,
+      int laneCount,
+      int diskCount,
+      long memoryBytes,
+      boolean followsCrash) {}
 
   /**
    * From a worker to each coordinator. The first one registers the worker.

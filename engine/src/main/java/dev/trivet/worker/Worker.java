@@ -14,9 +14,11 @@ import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.GetWorkerUsage;
 import dev.trivet.node.NodeMessages.WorkerUsage;
 import dev.trivet.node.NodeProcess;
+import dev.trivet.node.OomKillMonitor;
 import dev.trivet.node.RateService;
 import dev.trivet.storage.BufferCache;
 import dev.trivet.storage.Storage;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A running worker: stores buckets and runs fragments. Several can share one JVM. */
@@ -73,7 +75,8 @@ public final class Worker implements AutoCloseable {
 
   /** Runs the worker that the TOML file {@code arguments[0]} configures. */
   public static void main(String[] arguments) {
-    NodeProcess.runNode(arguments, config -> start(config, null).node);
+    NodeProcess.runNode(
+        arguments, config -> start(config, null, OomKillMonitor::startMonitor).node);
   }
 
   /**
@@ -82,13 +85,23 @@ public final class Worker implements AutoCloseable {
    * @param fixedRates rates to report in place of a calibration, or null to measure them
    */
   public static Worker start(NodeConfig config, @Nullable NodeRates fixedRates) {
+    return start(config, fixedRates, _ -> {});
+  }
+
+  private static Worker start(
+      NodeConfig config, @Nullable NodeRates fixedRates, Consumer<Node> startProcessServices) {
     if (config.coordinatorOptions() != null) {
       throw new TrivetException(
           SqlState.CONFIG_FILE_ERROR,
           "node_id = \"%s\" is listed in coordinators; expected the id of a worker"
               .formatted(config.getNodeId()));
     }
-    return Node.assemble(config, node -> new Worker(node, fixedRates));
+    return Node.assemble(
+        config,
+        node -> {
+          startProcessServices.accept(node);
+          return new Worker(node, fixedRates);
+        });
   }
 
   public Node getNode() {

@@ -93,6 +93,24 @@ class TransportTest {
   }
 
   @Test
+  void closingNodeAcceptsNoNewSession() {
+    callSplit(client, "server");
+    CompletableFuture<Void> disconnect = new CompletableFuture<>();
+    client.addDisconnectListener((_, _) -> disconnect.complete(null));
+    // The listener blocks close() between the end of the sessions and that of the event loop.
+    CompletableFuture<Void> testEnd = new CompletableFuture<>();
+    server.addDisconnectListener((_, _) -> Futures.await(testEnd));
+    var closing = CompletableFuture.runAsync(server::close, Thread::startVirtualThread);
+    try {
+      Futures.await(disconnect);
+      assertFailsWith(SqlState.CONNECTION_FAILURE, () -> callSplit(client, "server"));
+    } finally {
+      testEnd.complete(null);
+      Futures.await(closing);
+    }
+  }
+
+  @Test
   void carriesTheHandlersSqlState() {
     server.register(
         Split.class,

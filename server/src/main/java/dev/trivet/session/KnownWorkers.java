@@ -39,6 +39,7 @@ final class KnownWorkers {
     return new WorkerStatus(
         new NodeAddress(nodeId, host, 0),
         /* incarnation= */ 0,
+        /* followsCrash= */ false,
         NodeState.DOWN,
         /* laneCount= */ 0,
         diskCount,

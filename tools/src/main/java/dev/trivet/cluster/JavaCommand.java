@@ -3,6 +3,7 @@ package dev.trivet.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.node.CrashMarker;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.server.Coordinator;
 import dev.trivet.worker.Worker;
@@ -112,6 +113,7 @@ public final class JavaCommand {
     WorkerHeap heap = new WorkerHeap(config.memoryBytes(), laneCount);
     List<String> options = new ArrayList<>(heap.getSizeOptions());
     options.addAll(heap.getCollectorOptions());
+    options.addAll(new CrashMarker(config.dataDirectories()).getJvmOptions());
     options.add("-XX:-UsePerfData");
     options.add("-XX:ActiveProcessorCount=" + Math.max(2, laneCount));
     options.add("-Djdk.virtualThreadScheduler.parallelism=" + laneCount);

@@ -9,9 +9,11 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.Disk;
+import dev.trivet.node.CrashMarker;
 import dev.trivet.storage.TableLayout;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -121,5 +123,15 @@ abstract class ClusterFixture {
       bytes[offset] = (byte) ~bytes[offset];
       Files.write(file, bytes);
     }
+  }
+
+  /** Stops a worker as an {@code OutOfMemoryError} would. */
+  protected void crashWorker(String nodeId) {
+    try {
+      new CrashMarker(cluster.getConfig(nodeId).dataDirectories()).createFile();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    cluster.killNode(nodeId);
   }
 }

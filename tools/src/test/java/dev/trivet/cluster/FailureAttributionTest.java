@@ -23,12 +23,18 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A statement fails only for a real fault, and its error names the right cause. */
 class FailureAttributionTest extends LoadFixture {
   private static final String ENDLESS_QUERY =
       "SELECT count(*) FROM t a, t b, t c, t d WHERE a.id + b.id < c.id * d.id";
+
+  enum ExitCause {
+    SHUTDOWN,
+    KILL,
+    CRASH
+  }
 
   @Test
   void loadAndQueryOutlastStalledSyncsOnEveryNode() {
@@ -95,8 +101,9 @@ class FailureAttributionTest extends LoadFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void queryOutlastsSuccessiveRestartsOfTwoWorkers(boolean isCrash) throws Exception {
+  @EnumSource
+  void onlyCrashesOfTwoWorkersEndAQuery(ExitCause cause) throws Exception {
+    boolean isCrash = cause == ExitCause.CRASH;
     startClusterWithTable(InProcessOptions.ofWorkers(3));
     commitLoad(0);
     List<AtomicInteger> runCounts = List.of(countRuns("worker-0"), countRuns("worker-1"));
@@ -106,21 +113,29 @@ class FailureAttributionTest extends LoadFixture {
           CompletableFuture.runAsync(
               () ->
                   SqlClient.assertFailure(
-                      () -> statement.execute(ENDLESS_QUERY), "57014", "user request"),
+                      () -> statement.execute(ENDLESS_QUERY),
+                      isCrash ? "58000" : "57014",
+                      isCrash ? "worker-0, worker-1 crashed" : "user request"),
               Thread::startVirtualThread);
       for (int index : List.of(0, 1)) {
         String nodeId = "worker-" + index;
         // Two crashes in one run count as one, so the second must wait for the restart.
         InProcessCluster.waitUntil(
             nodeId + " runs the query", () -> runCounts.get(index).get() > index);
-        if (!isCrash) {
+        if (cause == ExitCause.SHUTDOWN) {
           cluster.getWorker(nodeId).close();
         }
-        cluster.killNode(nodeId);
+        if (isCrash) {
+          crashWorker(nodeId);
+        } else {
+          cluster.killNode(nodeId);
+        }
         restartNode(nodeId);
       }
-      waitUntilRunningOn("worker-0");
-      statement.cancel();
+      if (!isCrash) {
+        waitUntilRunningOn("worker-0");
+        statement.cancel();
+      }
       result.get();
     }
   }

@@ -12,6 +12,8 @@ import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,8 +26,7 @@ import org.junit.jupiter.api.Test;
 class QueryRestartTest extends ClusterFixture {
   private static final String QUERY = "SELECT sum(id) FROM numbers";
 
-  /** A peer can report a crash before the coordinator sees it, which then counts one run later. */
-  private static final int CRASH_COUNT = 12;
+  private static final int STOP_COUNT = 12;
 
   private final Set<Long> failedAttemptIds = ConcurrentHashMap.newKeySet();
 
@@ -132,37 +133,46 @@ class QueryRestartTest extends ClusterFixture {
 
   @Test
   void queryEndsOnceTwoWorkersThatCrashedUnderItAreDown() throws SQLException, IOException {
-    try (SqlClient client = startLoadedCluster(6, 1)) {
-      for (String nodeId : cluster.getWorkerIds()) {
-        if (listFiles(nodeId, ".*\\.data").isEmpty()) {
-          intercept(
-              nodeId,
-              RunFragment.class,
-              run -> {
-                if (failedAttemptIds.add(run.attemptId())) {
-                  cluster.killNode(nodeId);
-                }
-              });
-        }
-      }
-      client.assertError(QUERY, "58000", "crashed while they ran it");
-      assertThat(failedAttemptIds).hasSizeGreaterThanOrEqualTo(2);
+    try (SqlClient client = startLoadedCluster(5, 1)) {
+      stopEmptyWorkers(cluster::killNode);
+      assertEndsAfterTwoCrashes(client, getEmptyWorkerIds().subList(0, 2));
     }
   }
 
   @Test
-  void queryEndsAfterEightCrashesOfWorkersThatReturn() throws SQLException {
+  void queryOutlastsShutdownsOfWorkersThatStayDown() throws SQLException, IOException {
+    try (SqlClient client = startLoadedCluster(5, 1)) {
+      stopEmptyWorkers(
+          nodeId -> {
+            cluster.getWorker(nodeId).close();
+            cluster.killNode(nodeId);
+          });
+      client.assertRows(QUERY, "1");
+      assertThat(failedAttemptIds).hasSize(3);
+    }
+  }
+
+  @Test
+  void queryEndsAfterTwoCrashesOfWorkersThatReturn() throws SQLException {
     try (SqlClient client = startLoadedCluster(3, 100)) {
-      crashInTurn("worker-0", "worker-1");
-      client.assertError(QUERY, "58000", "crashed while they ran it");
-      assertThat(failedAttemptIds).hasSizeGreaterThanOrEqualTo(8);
+      stopInTurn("worker-0", "worker-1", this::crashWorker);
+      assertEndsAfterTwoCrashes(client, List.of("worker-0", "worker-1"));
     }
   }
 
   @Test
   void queryOutlastsTwelveUnrelatedCrashes() throws SQLException {
     try (SqlClient client = startLoadedCluster(3, 100)) {
-      crashInTurn("worker-0", "worker-1");
+      stopInTurn("worker-0", "worker-1", cluster::killNode);
+      client.assertRows(QUERY, "5050");
+      assertThat(failedAttemptIds).hasSize(STOP_COUNT);
+    }
+  }
+
+  @Test
+  void queryOutlastsCrashesThatAnotherStatementCauses() throws SQLException {
+    try (SqlClient client = startLoadedCluster(3, 100)) {
+      stopInTurn("worker-0", "worker-1", this::crashWorker);
       ExpectedFailure.assertBugShows(93, "crashed while they ran it", () -> client.execute(QUERY));
     }
   }
@@ -175,21 +185,53 @@ class QueryRestartTest extends ClusterFixture {
     }
   }
 
-  /** Kills {@code nodeId} when it gets a fragment, but only after {@code nextId} is ready again. */
-  private void crashInTurn(String nodeId, String nextId) {
+  private void assertEndsAfterTwoCrashes(SqlClient client, List<String> nodeIds) {
+    client.assertError(QUERY, "58000", "processes of " + String.join(", ", nodeIds) + " crashed");
+    assertThat(failedAttemptIds).hasSize(2);
+  }
+
+  private List<String> getEmptyWorkerIds() throws IOException {
+    List<String> nodeIds = new ArrayList<>();
+    for (String nodeId : cluster.getWorkerIds()) {
+      if (listFiles(nodeId, ".*\\.data").isEmpty()) {
+        nodeIds.add(nodeId);
+      }
+    }
+    return nodeIds;
+  }
+
+  /** Has each attempt stop the first of its workers that stores no rows. */
+  private void stopEmptyWorkers(Consumer<String> stopWorker) throws IOException {
+    List<String> nodeIds = getEmptyWorkerIds();
+    for (String nodeId : nodeIds) {
+      List<String> earlierIds = nodeIds.subList(0, nodeIds.indexOf(nodeId));
+      intercept(
+          nodeId,
+          RunFragment.class,
+          run -> {
+            if (Collections.disjoint(earlierIds, run.layout().taskNodeIds())) {
+              failedAttemptIds.add(run.attemptId());
+              stopWorker.accept(nodeId);
+            }
+          });
+    }
+  }
+
+  /** Stops {@code nodeId} when it gets a fragment, but only after {@code nextId} is ready again. */
+  private void stopInTurn(String nodeId, String nextId, Consumer<String> stopWorker) {
     intercept(
         nodeId,
         RunFragment.class,
         run -> {
-          if (failedAttemptIds.size() == CRASH_COUNT || !failedAttemptIds.add(run.attemptId())) {
+          if (failedAttemptIds.size() == STOP_COUNT || !failedAttemptIds.add(run.attemptId())) {
             return;
           }
           if (failedAttemptIds.size() > 1) {
             cluster.startNode(nextId);
             cluster.waitUntilReady();
           }
-          crashInTurn(nextId, nodeId);
-          cluster.killNode(nodeId);
+          stopInTurn(nextId, nodeId, stopWorker);
+          stopWorker.accept(nodeId);
         });
   }
 

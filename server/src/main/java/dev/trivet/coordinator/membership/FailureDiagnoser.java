@@ -90,29 +90,34 @@ public final class FailureDiagnoser {
   }
 
   /**
-   * Returns the sorted ids of those {@code workers} whose process has ended without a shutdown
-   * request. A worker that is only silent, or has only lost a connection, is not among them.
+   * Returns those {@code workers} whose process has ended without a shutdown request. A worker that
+   * is only silent, or has only lost a connection, is not among them.
    */
-  public List<String> findCrashedWorkers(Collection<WorkerStatus> workers) {
-    List<WorkerStatus> disconnected =
-        workers.stream()
-            .filter(
-                worker ->
-                    !stoppedIncarnations.contains(worker.incarnation()) && !isConnected(worker))
-            .toList();
-    // The ping is refused, or reaches a new process. Heartbeats would show that only later.
-    Set<String> nodeIds =
-        disconnected.stream().map(WorkerStatus::getNodeId).collect(Collectors.toSet());
-    List<String> responsiveIds = pingWorkers(nodeIds, Future::isDone);
-    return disconnected.stream()
-        .filter(worker -> responsiveIds.contains(worker.getNodeId()) && !isConnected(worker))
-        .map(WorkerStatus::getNodeId)
-        .sorted()
+  public List<WorkerStatus> findCrashedWorkers(Collection<WorkerStatus> workers) {
+    // A peer can report an exit while this node's connection still seems open. A ping ends that.
+    var _ = pingWorkers(selectIds(workers, this::isConnected), Future::isDone);
+    // The dial is refused, or reaches a new process. Heartbeats would show that only later.
+    List<String> responsiveIds = pingWorkers(selectIds(workers, this::isMissing), Future::isDone);
+    return workers.stream()
+        .filter(worker -> responsiveIds.contains(worker.getNodeId()) && isMissing(worker))
         .toList();
   }
 
-  private boolean isConnected(WorkerStatus worker) {
+  /** Returns whether this node has a connection to the same process of {@code worker}. */
+  public boolean isConnected(WorkerStatus worker) {
     return transport.getPeerIncarnation(worker.getNodeId()) == worker.incarnation();
+  }
+
+  private boolean isMissing(WorkerStatus worker) {
+    return !isConnected(worker) && !stoppedIncarnations.contains(worker.incarnation());
+  }
+
+  private static Set<String> selectIds(
+      Collection<WorkerStatus> workers, Predicate<WorkerStatus> condition) {
+    return workers.stream()
+        .filter(condition)
+        .map(WorkerStatus::getNodeId)
+        .collect(Collectors.toSet());
   }
 
   /** The first reply decides, so that a frozen coordinator delays nothing. */

@@ -323,6 +323,7 @@ final class HeartbeatMonitor implements Membership {
     return new WorkerStatus(
         worker.address(),
         worker.incarnation(),
+        worker.followsCrash(),
         entry.getState(tick),
         worker.laneCount(),
         worker.diskCount(),

@@ -8,10 +8,12 @@ import dev.trivet.node.NodeState;
  * What a coordinator knows about a worker.
  *
  * @param incarnation differs for every start of the worker's process
+ * @param followsCrash whether the previous process ran out of memory or had a fatal JVM error
  */
 public record WorkerStatus(
     NodeAddress address,
     long incarnation,
+    boolean followsCrash,
     NodeState state,
     int laneCount,
     int diskCount,

@@ -48,7 +48,7 @@ final class DistributedQuery {
     this.queryId = queryId;
     startNanos = runner.clock.getNanoTime();
     selector = new WorkerSelector(runner.membership, runner.stalls, request.snapshot().getState());
-    crashes = new CrashCounter(runner.diagnoser, runner.membership);
+    crashes = new CrashCounter(runner);
     resources = runner.diagnoser.callWithConfirmedView(this::selectResources);
     execution =
         new PlanExecution(
@@ -159,11 +159,11 @@ final class DistributedQuery {
     LOG.warn("query {} restarts after a failure of {}", queryId, failure.getMessage());
     selector.recordFailure(failure);
     execution.abortReleasedAttempts(failure.nodeId);
-    List<WorkerStatus> unfinishedWorkers =
-        resources.workers().stream().filter(execution::isUnfinishedOn).toList();
+    crashes.recordFailedRun(
+        resources.workers().stream().filter(execution::isUnfinishedOn).toList());
     // First, because an unavailable table is the more useful error.
     changeWorkers();
-    crashes.recordFailedRun(unfinishedWorkers);
+    crashes.checkLimit();
   }
 
   /**

@@ -143,6 +143,7 @@ class HeartbeatMonitorTest {
   }
 
   private static WorkerDescription describeWorker(String nodeId, long incarnation) {
-    return new WorkerDescription(new NodeAddress(nodeId, "127.0.0.1", 0), incarnation, 1, 1, 1);
+    return new WorkerDescription(
+        new NodeAddress(nodeId, "127.0.0.1", 0), incarnation, 1, 1, 1, false);
   }
 }
