@@ -6,12 +6,16 @@
 query with 53200. And a query failed after 12 restarts, whatever their causes, so a rolling restart of 12 workers ended it.
 
 **Fix.** After such a 53200 the query is planned again for the remaining workers, with one task on each, and starts over.
-Lost connections and shutdowns are counted for each worker process. Disk errors still have one count, since the query itself may fill every disk.
 
-**What remains.** A query fails once one process has ended 12 of its runs. Packet loss that breaks a connection in every
-run therefore still fails it; without a limit it would only wait for its timeout. Real packet loss was not tried.
+`FailureCounter` counts the other failures for each worker process, and a broken connection for both ends. When a query could not run
+without all workers that had failed it, it forgot all failures, and so returned to the faulty worker again and again. Now it keeps
+avoiding those with three failures, the most frequent first, as far as the replicas allow. It gives up only on workers that it needs:
+after 12 immediate restarts and 24 more over 6 s, since a burst of resets can use up 12 runs within a second.
 
-**Cost.** The committed outputs are discarded in the first case. A fault that affects all workers takes more restarts to end a query.
+**Limit.** A query that needs a worker whose connections keep breaking gets 08006, in place of a hang. Disk errors share one count
+of 12, since the query itself may fill every disk; at 259d100 they counted toward the same 12 as all failures. Real packet loss was not tried.
 
-**Test.** `QueryRestartTest.queryIsPlannedAgainIfASurvivorLacksTheMemoryForTwoTasks` and `onlyRepeatedFailuresOfOneProcessEndAQuery`,
-both with injected errors. `queryOutlastsThirtyBrokenConnections` is an expected failure for what remains.
+**Cost.** The committed outputs are discarded after the 53200. A fault that affects all workers takes more restarts, and 6 s more, to end a query.
+
+**Test.** In `QueryRestartTest`, with injected errors: `queryIsPlannedAgainIfASurvivorLacksTheMemoryForTwoTasks`,
+`onlyRepeatedFailuresOfOneProcessEndAQuery`, `queryStopsUsingAWorkerThatEndsEachOfItsRuns` and `queryOutlastsThirtyBrokenConnections`.

@@ -19,8 +19,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** When a query runs again after a failure, and when it gives up. */
 class QueryRestartTest extends ClusterFixture {
@@ -181,7 +184,39 @@ class QueryRestartTest extends ClusterFixture {
   void queryOutlastsThirtyBrokenConnections() throws SQLException {
     try (SqlClient client = startLoadedCluster(2, 100)) {
       failAttempts(30);
-      ExpectedFailure.assertBugShows(89, "injected error", () -> client.execute(QUERY));
+      client.assertRows(QUERY, "5050");
+      assertThat(failedAttemptIds).hasSize(30);
+    }
+  }
+
+  /** Each pair of three workers shares buckets, so the query can avoid only one of them. */
+  @ParameterizedTest
+  @EnumSource(names = {"CONNECTION_FAILURE", "IO_ERROR"})
+  void queryStopsUsingAWorkerThatEndsEachOfItsRuns(SqlState sqlState) throws SQLException {
+    try (SqlClient client = startLoadedCluster(3, 3000)) {
+      AtomicInteger faultyRunCount = new AtomicInteger();
+      intercept(
+          "worker-2",
+          RunFragment.class,
+          _ -> {
+            faultyRunCount.incrementAndGet();
+            throw createError(sqlState);
+          });
+      intercept("worker-0", RunFragment.class, run -> failAttemptsWithout("worker-2", run, 0));
+      intercept("worker-1", RunFragment.class, run -> failAttemptsWithout("worker-2", run, 2));
+      client.assertRows(QUERY, "4501500");
+      assertThat(failedAttemptIds).hasSize(4);
+      assertThat(faultyRunCount).hasValue(3);
+    }
+  }
+
+  /** Fails two attempts that avoid {@code nodeId}, after {@code firstIndex} others have failed. */
+  private synchronized void failAttemptsWithout(String nodeId, RunFragment run, int firstIndex) {
+    int index = failedAttemptIds.size();
+    if (!run.layout().taskNodeIds().contains(nodeId)
+        && (index == firstIndex || index == firstIndex + 1)
+        && failedAttemptIds.add(run.attemptId())) {
+      throw createError(SqlState.CONNECTION_FAILURE);
     }
   }
 

@@ -15,9 +15,10 @@ import dev.trivet.io.Futures;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.plan.FragmentSize;
 import dev.trivet.plan.QueryStatistics;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +26,6 @@ import org.slf4j.LoggerFactory;
 /** Runs one query on the workers. After each run, its {@link RunOutcome} decides what follows. */
 final class DistributedQuery {
   private static final Logger LOG = LoggerFactory.getLogger(DistributedQuery.class);
-  private static final int MAX_FAILURE_COUNT = 12;
 
   private final QueryRunner runner;
   private final QueryRequest request;
@@ -33,13 +33,12 @@ final class DistributedQuery {
   private final long startNanos;
   private final WorkerSelector selector;
   private final CrashCounter crashes;
+  private final FailureCounter failures = new FailureCounter();
   private final PlanExecution execution;
   private PlanExecution.Resources resources;
   private double planningSeconds;
   private double queuedSeconds;
   private int replanCount;
-  private int diskFailureCount;
-  private final Map<Long, Integer> failureCountsByIncarnation = new HashMap<>();
 
   /** Plans the query. */
   DistributedQuery(QueryRunner runner, QueryRequest request, long queryId) {
@@ -47,7 +46,9 @@ final class DistributedQuery {
     this.request = request;
     this.queryId = queryId;
     startNanos = runner.clock.getNanoTime();
-    selector = new WorkerSelector(runner.membership, runner.stalls, request.snapshot().getState());
+    selector =
+        new WorkerSelector(
+            runner.membership, runner.stalls, failures, request.snapshot().getState());
     crashes = new CrashCounter(runner);
     resources = runner.diagnoser.callWithConfirmedView(this::selectResources);
     execution =
@@ -152,7 +153,8 @@ final class DistributedQuery {
   }
 
   private void handleNodeFailure(NodeFailure failure) {
-    if (countFailure(failure) >= MAX_FAILURE_COUNT) {
+    Optional<Duration> restartDelay = failures.recordFailure(failure, resources.workers());
+    if (restartDelay.isEmpty()) {
       runner.diagnoser.awaitConfirmedView();
       throw failure;
     }
@@ -161,21 +163,10 @@ final class DistributedQuery {
     execution.abortReleasedAttempts(failure.nodeId);
     crashes.recordFailedRun(
         resources.workers().stream().filter(execution::isUnfinishedOn).toList());
+    runner.clock.sleep(restartDelay.get());
     // First, because an unavailable table is the more useful error.
     changeWorkers();
     crashes.checkLimit();
-  }
-
-  /**
-   * Returns how often the cause of {@code failure} has ended a run. Failures of different
-   * processes, as in a rolling restart, are unrelated. But the query itself may fill every disk.
-   */
-  private int countFailure(NodeFailure failure) {
-    if (failure.getSqlState() == SqlState.DISK_FULL || failure.getSqlState() == SqlState.IO_ERROR) {
-      return ++diskFailureCount;
-    }
-    long incarnation = getIncarnations(resources.workers()).getOrDefault(failure.nodeId, 0L);
-    return failureCountsByIncarnation.merge(incarnation, 1, Integer::sum);
   }
 
   /** Throws {@code error}, unless it may be due to the plan or to the choice of workers. */
@@ -187,7 +178,7 @@ final class DistributedQuery {
     if (revised != null) {
       recordReplanning("the key of a late lookup may not be unique");
       restartWithRevision(revised);
-    } else if (error.getSqlState() == SqlState.DATA_CORRUPTED && selector.forgetFailures()) {
+    } else if (error.getSqlState() == SqlState.DATA_CORRUPTED && selector.readmitAllWorkers()) {
       // The intact copy of a corrupt section may be on a worker that this query has avoided.
       execution.abortReleasedAttempts(null);
       changeWorkers();
@@ -237,18 +228,30 @@ final class DistributedQuery {
   /** Returns workers that have a replica of every scanned bucket. */
   private PlanExecution.Resources selectResources() {
     while (true) {
-      List<WorkerStatus> workers = selector.selectWorkers();
-      TableVersions tables =
-          new TableVersions(request.snapshot(), getIncarnations(workers).keySet());
+      List<WorkerStatus> workers = selector.selectWorkers(this::canRunOn);
       try {
-        tables.find(request.query().root());
-        return new PlanExecution.Resources(QueryRunner.checkAnyWorker(workers), tables);
+        return createResources(workers);
       } catch (TrivetException e) {
         if (!selector.forgetFailures()) {
           throw e;
         }
       }
     }
+  }
+
+  private boolean canRunOn(List<WorkerStatus> workers) {
+    try {
+      var _ = createResources(workers);
+      return true;
+    } catch (TrivetException _) {
+      return false;
+    }
+  }
+
+  private PlanExecution.Resources createResources(List<WorkerStatus> workers) {
+    TableVersions tables = new TableVersions(request.snapshot(), getIncarnations(workers).keySet());
+    tables.find(request.query().root());
+    return new PlanExecution.Resources(QueryRunner.checkAnyWorker(workers), tables);
   }
 
   private QueryStatistics publishStatistics(long resultRowCount) {

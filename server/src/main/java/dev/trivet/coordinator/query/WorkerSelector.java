@@ -13,12 +13,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Chooses the workers of one query's attempts, avoiding those that failed it.
  *
  * <p>A broken connection does not say which end is at fault. The selector avoids one end of each,
- * preferring the node with the most broken connections, so a wrong guess costs one more attempt.
+ * preferring the node with the most broken connections, so a wrong guess costs one more attempt. If
+ * the query cannot run without all avoided workers, it keeps avoiding those that failed most.
  */
 final class WorkerSelector {
   private record Connection(String reporterId, String peerId) {}
@@ -26,17 +28,21 @@ final class WorkerSelector {
   private final Membership membership;
   private final CatalogState catalog;
   private final StallDetector stalls;
+  private final FailureCounter failures;
   private final Map<String, Long> selectedIncarnations = new HashMap<>();
   private final Map<String, Long> failedIncarnations = new HashMap<>();
   private final Set<Connection> brokenConnections = new LinkedHashSet<>();
   private final Set<String> lostIds = new HashSet<>();
   private boolean avoidsStalledWorkers = true;
+  private boolean avoidsUnreliableWorkers = true;
 
   /** Creates a selector among the workers that {@code catalog} uses. */
-  WorkerSelector(Membership membership, StallDetector stalls, CatalogState catalog) {
+  WorkerSelector(
+      Membership membership, StallDetector stalls, FailureCounter failures, CatalogState catalog) {
     this.catalog = catalog;
     this.membership = membership;
     this.stalls = stalls;
+    this.failures = failures;
   }
 
   /** Returns the workers that are up, without the stalled ones unless the query needs them. */
@@ -55,7 +61,8 @@ final class WorkerSelector {
     peerIds.forEach(peerId -> brokenConnections.add(new Connection(failure.nodeId, peerId)));
   }
 
-  List<WorkerStatus> selectWorkers() {
+  /** Returns the next run's workers. {@code isSufficient} says if some have all scanned buckets. */
+  List<WorkerStatus> selectWorkers(Predicate<List<WorkerStatus>> isSufficient) {
     List<WorkerStatus> workers = new ArrayList<>();
     Set<String> missingIds = new HashSet<>(selectedIncarnations.keySet());
     for (WorkerStatus worker : getResponsiveWorkers()) {
@@ -64,13 +71,22 @@ final class WorkerSelector {
         brokenConnections.removeIf(connection -> touches(connection, worker.getNodeId()));
         lostIds.add(worker.getNodeId());
       }
-      if (catalog.usesWorker(worker.getNodeId())
-          && failedIncarnations.getOrDefault(worker.getNodeId(), 0L) != worker.incarnation()) {
+      if (catalog.usesWorker(worker.getNodeId())) {
         workers.add(worker);
-        missingIds.remove(worker.getNodeId());
+        if (!hasFailed(worker)) {
+          missingIds.remove(worker.getNodeId());
+        }
       }
     }
     lostIds.addAll(missingIds);
+    if (avoidsUnreliableWorkers) {
+      for (WorkerStatus worker : failures.findUnreliableWorkers(workers)) {
+        if (isSufficient.test(workers.stream().filter(other -> !other.equals(worker)).toList())) {
+          workers.remove(worker);
+        }
+      }
+    }
+    workers.removeIf(this::hasFailed);
     Set<String> suspectIds = findSuspects(workers);
     workers.removeIf(worker -> suspectIds.contains(worker.getNodeId()));
     return workers;
@@ -94,6 +110,19 @@ final class WorkerSelector {
     failedIncarnations.clear();
     brokenConnections.clear();
     return hadFailures;
+  }
+
+  /** Like {@link #forgetFailures}, and includes the workers that have failed repeatedly. */
+  boolean readmitAllWorkers() {
+    boolean hadUnreliableWorkers =
+        avoidsUnreliableWorkers
+            && !failures.findUnreliableWorkers(membership.getUpWorkers()).isEmpty();
+    avoidsUnreliableWorkers = false;
+    return forgetFailures() || hadUnreliableWorkers;
+  }
+
+  private boolean hasFailed(WorkerStatus worker) {
+    return failedIncarnations.getOrDefault(worker.getNodeId(), 0L) == worker.incarnation();
   }
 
   /** A greedy vertex cover of the broken connections between {@code workers}. */
