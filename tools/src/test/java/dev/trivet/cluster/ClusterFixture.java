@@ -1,5 +1,10 @@
 package dev.trivet.cluster;
 
+import java.nio.file.FileVisitResult;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -107,11 +112,28 @@ abstract class ClusterFixture {
   }
 
   List<Path> listFiles(String nodeId, String pathPattern) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory.resolve(nodeId))) {
-      return paths
-          .filter(path -> Files.isRegularFile(path) && path.toString().matches(pathPattern))
-          .toList();
-    }
+    List<Path> files = new ArrayList<>();
+    Files.walkFileTree(
+        directory.resolve(nodeId),
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            if (attributes.isRegularFile() && file.toString().matches(pathPattern)) {
+              files.add(file);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          /** A running node renames and deletes files during the walk. */
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException error) throws IOException {
+            if (error instanceof NoSuchFileException && !file.endsWith(nodeId)) {
+              return FileVisitResult.CONTINUE;
+            }
+            throw error;
+          }
+        });
+    return files;
   }
 
   /** Inverts one byte of each of the node's files that {@code pathPattern} matches. */
