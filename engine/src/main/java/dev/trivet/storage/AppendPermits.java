@@ -2,64 +2,60 @@ package dev.trivet.storage;
 
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
-import dev.trivet.io.IoAccount;
-import dev.trivet.io.Reply;
 import dev.trivet.io.Request;
 import dev.trivet.io.Sizing;
-import dev.trivet.io.Transport;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 
 /**
- * Bounds the bytes of the large {@link AppendRows} messages that a worker holds at once. A message
- * is in the heap before its handler runs, so its writer must ask first.
+ * Bounds the bytes of the {@link AppendRows} messages that a worker holds at once. A message is in
+ * the heap before its handler runs, so its writer must ask first. To save that round trip, a
+ * limited number of writers get a slot, which admits their ordinary messages until their load ends.
  */
 final class AppendPermits {
-  /** A smaller message is sent without a permit, which saves a round trip. */
-  private static final int MIN_PERMIT_BYTES = 256 << 10;
+  /** A smaller message needs no permit, because a waiting request takes about as much memory. */
+  private static final int MIN_PERMIT_BYTES = 4 << 10;
+
+  private static final int SLOT_BYTES = 2 * ReplicaSender.MESSAGE_BYTES;
 
   /** A writer that has frozen or ended blocks the others for at most this long. */
   private static final long EXPIRY_SECONDS = 10;
 
   private static final long POLL_INTERVAL_MILLIS = 100;
 
-  /** Returns once the worker has room for {@code bytes} in the next message of a writer. */
-  record AcquirePermit(long loadId, long writerId, int bytes) implements Request<Void> {}
+  /** Waits for room for {@code bytes} in a writer's next message. Returns whether it has a slot. */
+  record AcquirePermit(long loadId, long writerId, int bytes) implements Request<Boolean> {}
+
+  private record Slot(long loadId, long writerId) {}
 
   private record Permit(AcquirePermit request, long grantNanos, boolean isInUse) {}
 
   private final Clock clock = Clock.getSystemClock();
   private final StagingArea staging;
   private final long limitBytes;
+  private final long slotCount;
 
   /** Is held by the first waiter, so that permits are granted in order. */
   private final Semaphore queueHead = new Semaphore(1, true);
 
   private final Map<Long, Permit> permitsByWriter = new HashMap<>();
+  private final Set<Slot> slots = new HashSet<>();
 
   AppendPermits(StagingArea staging, Sizing sizing) {
     this.staging = staging;
     limitBytes = sizing.getStagingBytes() / 2;
+    slotCount = limitBytes / SLOT_BYTES;
   }
 
-  /** Sends {@code payload} to a worker, after its permit if it needs one. */
-  static CompletableFuture<?> sendRows(
-      Transport transport, String nodeId, AppendRows request, byte[] payload, IoAccount account) {
-    if (payload.length < MIN_PERMIT_BYTES) {
-      return transport.call(nodeId, request, payload, account);
-    }
-    AcquirePermit permit = new AcquirePermit(request.loadId(), request.writerId(), payload.length);
-    return transport
-        .call(nodeId, permit, Reply.NO_PAYLOAD, account)
-        .thenComposeAsync(
-            _ -> transport.call(nodeId, request, payload, account), Thread::startVirtualThread);
+  static boolean needsPermit(int messageBytes, boolean hasSlot) {
+    return messageBytes >= (hasSlot ? SLOT_BYTES : MIN_PERMIT_BYTES);
   }
 
   /** Waits until the message fits the limit, or is the only one. Throws if its load has ended. */
-  void acquirePermit(AcquirePermit request) {
+  boolean acquirePermit(AcquirePermit request) {
     Futures.acquirePermits(queueHead, 1);
     try {
       synchronized (this) {
@@ -68,6 +64,8 @@ final class AppendPermits {
         }
         var _ = staging.openLoad(request.loadId);
         permitsByWriter.put(request.writerId, new Permit(request, clock.getNanoTime(), false));
+        Slot slot = new Slot(request.loadId, request.writerId);
+        return slots.contains(slot) || (slots.size() < slotCount && slots.add(slot));
       }
     } catch (InterruptedException e) {
       throw Futures.restoreInterrupt(e);
@@ -88,7 +86,8 @@ final class AppendPermits {
   }
 
   private boolean hasRoom(int bytes) {
-    List<Long> loadIds = staging.listLoadIds();
+    Set<Long> loadIds = Set.copyOf(staging.listLoadIds());
+    slots.removeIf(slot -> !loadIds.contains(slot.loadId));
     permitsByWriter
         .values()
         .removeIf(

@@ -23,6 +23,7 @@ final class ReplicaSender {
   private ByteOutput message = new ByteOutput();
   private CompletableFuture<?> inFlight = CompletableFuture.completedFuture(null);
   private @Nullable TrivetException failure;
+  private volatile boolean hasSlot;
 
   ReplicaSender(Transport transport, String nodeId, long loadId, long writerId, IoAccount account) {
     this.transport = transport;
@@ -55,12 +56,27 @@ final class ReplicaSender {
     }
     awaitReply();
     if (failure == null) {
-      inFlight =
-          AppendPermits.sendRows(transport, nodeId, nextRequest, message.toByteArray(), account);
+      inFlight = sendRows(nextRequest, message.toByteArray());
       nextRequest =
           new AppendRows(nextRequest.loadId(), nextRequest.writerId(), nextRequest.sequence() + 1);
     }
     message = new ByteOutput();
+  }
+
+  private CompletableFuture<?> sendRows(AppendRows request, byte[] payload) {
+    if (!AppendPermits.needsPermit(payload.length, hasSlot)) {
+      return transport.call(nodeId, request, payload, account);
+    }
+    var permit =
+        new AppendPermits.AcquirePermit(request.loadId(), request.writerId(), payload.length);
+    return transport
+        .call(nodeId, permit, Reply.NO_PAYLOAD, account)
+        .thenComposeAsync(
+            reply -> {
+              hasSlot = reply.response();
+              return transport.call(nodeId, request, payload, account);
+            },
+            Thread::startVirtualThread);
   }
 
   void awaitReply() {

@@ -158,10 +158,9 @@ public final class Storage implements AutoCloseable {
     }
   }
 
-  private Reply<Void> acquirePermit(Call<AppendPermits.AcquirePermit> call) {
+  private Reply<Boolean> acquirePermit(Call<AppendPermits.AcquirePermit> call) {
     checkTokenScope(call, call.request().loadId());
-    appendPermits.acquirePermit(call.request());
-    return Reply.ofPayload(Reply.NO_PAYLOAD);
+    return new Reply<>(appendPermits.acquirePermit(call.request()));
   }
 
   private Reply<Void> appendRows(Call<AppendRows> call) {

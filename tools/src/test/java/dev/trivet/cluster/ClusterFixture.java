@@ -1,10 +1,5 @@
 package dev.trivet.cluster;
 
-import java.nio.file.FileVisitResult;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,8 +14,13 @@ import dev.trivet.storage.TableLayout;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -124,7 +124,7 @@ abstract class ClusterFixture {
             return FileVisitResult.CONTINUE;
           }
 
-          /** A running node renames and deletes files during the walk. */
+          // A running node renames and deletes files during the walk.
           @Override
           public FileVisitResult visitFileFailed(Path file, IOException error) throws IOException {
             if (error instanceof NoSuchFileException && !file.endsWith(nodeId)) {

@@ -1,6 +1,5 @@
 package dev.trivet.storage;
 
-import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.cluster.InProcessCluster;
@@ -11,9 +10,10 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Transport;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,14 +21,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** The expected failure of the memory limit for load messages that need no permit. */
 @Timeout(120)
 @Execution(ExecutionMode.CONCURRENT)
 class SmallMessageMemoryTest {
   private static final int MESSAGE_BYTES = 255 << 10;
-
-  /** Too short for expiring permits to admit the worker's memory size, at a tenth in each 10 s. */
-  private static final Duration RECEIVE_TIMEOUT = Duration.ofSeconds(60);
 
   private static final TableLayout LAYOUT =
       TableLayout.of(
@@ -40,7 +36,8 @@ class SmallMessageMemoryTest {
   void pendingMessagesOfManyWritersFitInTheWorkersMemory(@TempDir Path directory) {
     InProcessOptions options = InProcessOptions.ofWorkers(2);
     AtomicLong pendingBytes = new AtomicLong();
-    CompletableFuture<Void> memoryExceeded = new CompletableFuture<>();
+    Set<Long> startedWriterIds = ConcurrentHashMap.newKeySet();
+    long writerCount = options.memoryBytes() / MESSAGE_BYTES + 1;
     CompletableFuture<Void> testEnd = new CompletableFuture<>();
     try (InProcessCluster cluster = InProcessCluster.start(directory, options);
         Transaction transaction =
@@ -52,27 +49,25 @@ class SmallMessageMemoryTest {
           .getTransport()
           .setRequestInterceptor(
               request -> {
-                if (request instanceof AppendRows) {
-                  if (pendingBytes.addAndGet(MESSAGE_BYTES) > options.memoryBytes()) {
-                    memoryExceeded.complete(null);
-                  }
+                if (request instanceof AppendPermits.AcquirePermit permit) {
+                  startedWriterIds.add(permit.writerId());
+                } else if (request instanceof AppendRows rows) {
+                  pendingBytes.addAndGet(MESSAGE_BYTES);
+                  startedWriterIds.add(rows.writerId());
                   Futures.await(testEnd);
                 }
               });
       Transport sender = cluster.getNode("coordinator-0").getTransport();
       byte[] payload = new byte[MESSAGE_BYTES];
-      for (long writerId = 0; writerId <= options.memoryBytes() / MESSAGE_BYTES; writerId++) {
-        AppendRows request = new AppendRows(loadId, writerId, 0);
-        var _ = AppendPermits.sendRows(sender, "worker-0", request, payload, new IoAccount());
+      for (long writerId = 0; writerId < writerCount; writerId++) {
+        new ReplicaSender(sender, "worker-0", loadId, writerId, new IoAccount())
+            .addBatch(0, new BatchSummary(1, MESSAGE_BYTES, new long[0]), payload);
       }
 
-      assertBugShows(
-          32,
-          "pending messages exceed memory_bytes",
-          () ->
-              assertThat(Futures.awaitQuietly(List.of(memoryExceeded), RECEIVE_TIMEOUT))
-                  .as("pending messages exceed memory_bytes=%d", options.memoryBytes())
-                  .isFalse());
+      InProcessCluster.waitUntil(
+          "each writer has sent a request",
+          () -> startedWriterIds.size() == writerCount && pendingBytes.get() > 0);
+      assertThat(pendingBytes).hasValueLessThan(options.memoryBytes());
     } finally {
       // Cancellation fails the calls before a handler decodes their placeholder payload.
       testEnd.cancel(false);
