@@ -13,6 +13,14 @@ public interface OperatorContext {
    */
   int getBatchRowCount();
 
+  /**
+   * Returns the string bytes beyond which a buffer must not take another batch, whatever memory is
+   * free. A column's strings are one array, whose length must stay below 2^30 to be doubled.
+   */
+  default long getMaxBufferStringBytes() {
+    return 896L << 20;
+  }
+
   /** Returns the size of the largest arrays of a join table. */
   int getTablePageBytes();
 

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 public final class TestOperatorContext implements OperatorContext {
   private final int batchRowCount;
   private final MemoryPool pool;
+  private long maxBufferStringBytes = OperatorContext.super.getMaxBufferStringBytes();
   private int spillFileCount;
   private int openSpillFileCount;
 
@@ -30,6 +31,15 @@ public final class TestOperatorContext implements OperatorContext {
   /** Returns how many spill files were ever created. */
   public int getSpillFileCount() {
     return spillFileCount;
+  }
+
+  public void setMaxBufferStringBytes(long bytes) {
+    maxBufferStringBytes = bytes;
+  }
+
+  @Override
+  public long getMaxBufferStringBytes() {
+    return maxBufferStringBytes;
   }
 
   public void assertReleased() {

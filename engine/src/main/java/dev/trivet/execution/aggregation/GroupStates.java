@@ -51,6 +51,10 @@ final class GroupStates implements AutoCloseable {
     return table.getGroupCount();
   }
 
+  boolean hasMaxKeyBytes() {
+    return table.getStringBytes() >= context.getMaxBufferStringBytes();
+  }
+
   long getReservedBytes() {
     return memory.getBytes();
   }
@@ -74,6 +78,7 @@ final class GroupStates implements AutoCloseable {
     }
     bytes = Math.max(bytes, retainedBytes + table.getGrowthBytes());
     return neededCapacity <= maxGroupCount
+ && !hasMaxKeyBytes()
         && (bytes <= memory.getBytes() || memory.tryResize(bytes));
   }
 

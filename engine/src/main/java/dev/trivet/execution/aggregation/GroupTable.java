@@ -135,6 +135,10 @@ public final class GroupTable {
     }
   }
 
+  long getStringBytes() {
+    return Math.max(packedKeys.getStringBytes(), originalKeys == null ? 0 : originalKeys.getStringBytes());
+  }
+
   public long getGrowthBytes() {
     return packedKeys.getGrowthBytes() + (originalKeys == null ? 0 : originalKeys.getGrowthBytes());
   }

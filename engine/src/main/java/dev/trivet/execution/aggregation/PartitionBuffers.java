@@ -19,6 +19,9 @@ import java.util.function.ObjIntConsumer;
  * loaded once for many rows. The rows of a group keep their order.
  */
 final class PartitionBuffers {
+  /** A partition is passed on at this size, however few rows it has. */
+  private static final long MAX_STRING_BYTES = 32 << 20;
+
   private final int batchRowCount;
   private final ObjIntConsumer<Batch> consumer;
   private final List<DataType> packedTypes;
@@ -53,7 +56,7 @@ final class PartitionBuffers {
   void drain(int minRowCount) {
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       BatchBuilder buffer = buffers[partition];
-      if (buffer.getRowCount() >= minRowCount) {
+      if (buffer.getRowCount() >= minRowCount || buffer.getStringBytes() >= MAX_STRING_BYTES) {
         Batch rows = buffer.build();
         for (int start = 0; start < rows.rowCount(); start += batchRowCount) {
           output.clear();

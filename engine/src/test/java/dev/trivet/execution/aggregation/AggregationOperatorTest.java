@@ -117,6 +117,23 @@ class AggregationOperatorTest {
     assertThat(context.getSpillFileCount() > 0).isEqualTo(spills);
   }
 
+  /** The table reaches its limit before or after it is partitioned, at 512 keys of 100 bytes. */
+  @ParameterizedTest
+  @CsvSource({"20000, true", "100000, false"})
+  void keysBeyondTheLargestArrayMatchModel(long maxStringBytes, boolean spills) {
+    Random random = new Random(5);
+    List<List<Object>> rows = createRows(random, 10_000);
+    rows.forEach(row -> row.set(text.id(), "%0100d".formatted(random.nextInt(5000))));
+    List<Column> keys = List.of(text);
+    TestOperatorContext context = new TestOperatorContext(8, 1L << 35);
+    context.setMaxBufferStringBytes(maxStringBytes);
+    List<List<Object>> expected = computeExpected(rows, keys);
+
+    assertSameRows(aggregate(createNode(keys, calls, false), fields, rows, context), expected);
+    assertThat(context.getSpillFileCount() > 0).isEqualTo(spills);
+    assertSameRows(aggregateInTwoSteps(keys, rows, context), expected);
+  }
+
   @Test
   void partialStepCombinesAHotKeyAmongDistinctOnes() {
     List<Column> keys = List.of(wide);
