@@ -9,6 +9,12 @@ shows it; a real full disk was not tried.
 **Labels.** They grow for ever, because each applies once for the life of the cluster. Dropping one would break that
 promise.
 
-**Still open.** A seal waits for as long as a query holds its worker's memory (`OpenBugsTest`). Oversized rows and
+**A load beside a query.** A seal waited for as long as a query held its worker's memory, because a finished hash table never
+spills. After 10 s, `MemoryPreemptor` now ends the largest attempt, and the coordinator resumes the query with half of what it held as its
+grant. That costs the query the attempt, and a spill. Giving the seal the pool's headroom was rejected without a trial: operators need it in order to
+spill, and would fail with 53200. A seal that does not fit even an idle pool used to wait while any query held a byte; it now ignores
+queries that hold 1/8 of the pool in all. `MemoryPreemptionTest` shows the first, and `MemoryPoolTest.backgroundWorkDoesNotWaitForSmallQueries` the second.
+
+**Still open.** Oversized rows and
 exchange reserves lie outside the pool. a3b67e70 charged those to the pool, together with speed work on the same
 classes. That change has not been separated and taken over yet.

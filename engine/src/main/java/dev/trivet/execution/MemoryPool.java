@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * comes later.
  */
 public final class MemoryPool {
+  /** Background work does not wait for queries that together hold at most this part of the pool. */
+  public static final double MIN_AWAITED_FRACTION = 1.0 / 8;
+
   private static final double SPILLABLE_FRACTION = 0.8;
 
   /** Background work may enter the headroom a little, so that a small load rarely waits. */
@@ -80,10 +83,16 @@ public final class MemoryPool {
 
   /**
    * Reserves a working set of background work, at most half the pool. It waits until queries have
-   * released enough, and meanwhile they spill as if it were reserved. If no query holds memory and
-   * it still does not fit, waiting cannot help, and the reservation is empty.
+   * released enough, and meanwhile they spill as if it were reserved. If queries hold little memory
+   * and it still does not fit, waiting cannot help, and the reservation is empty.
    */
   public MemoryReservation awaitReservation(long workingBytes) {
+    return awaitReservation(workingBytes, _ -> {});
+  }
+
+  /** Like the other {@code awaitReservation}, and reports the nanoseconds so far at each poll. */
+  public MemoryReservation awaitReservation(long workingBytes, LongConsumer onWait) {
+    long startNanos = System.nanoTime();
     long bytes = Math.min(workingBytes, limitBytes / 2);
     long maxBytes = (long) (limitBytes * BACKGROUND_FRACTION);
     Reservation reservation = new Reservation();
@@ -93,7 +102,10 @@ public final class MemoryPool {
       while (!reservation.resizeWithin(bytes, maxBytes, maxBytes) && mayWait) {
         Clock.getSystemClock().sleep(POLL_INTERVAL);
         synchronized (root) {
-          mayWait = root.grantedBytes > 0;
+          mayWait = root.grantedBytes > limitBytes * MIN_AWAITED_FRACTION;
+        }
+        if (mayWait) {
+          onWait.accept(System.nanoTime() - startNanos);
         }
       }
       return reservation;
@@ -110,6 +122,11 @@ public final class MemoryPool {
     synchronized (root) {
       return usedBytes;
     }
+  }
+
+  /** Returns the used bytes, up to the size at which operators spill. */
+  public long getUsedSpillableBytes() {
+    return Math.min(getUsedBytes(), spillableLimitBytes);
   }
 
   /** Returns the largest use since the last call, and starts a new interval. */

@@ -40,6 +40,16 @@ public record ExecutionOptions(
           DEFAULT_MIN_DIRECT_BLOCK_BYTES,
           Compression.AUTO);
 
+  public ExecutionOptions limitGrant(long maxGrantBytes) {
+    return new ExecutionOptions(
+        batchRowCount,
+        Math.min(getGrantBytes(), maxGrantBytes),
+        usesBufferCache,
+        sharesFairly,
+        minDirectBlockBytes,
+        exchangeCompression);
+  }
+
   public long getGrantBytes() {
     return memoryBytes == 0 ? Long.MAX_VALUE : memoryBytes;
   }

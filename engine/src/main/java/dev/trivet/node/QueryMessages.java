@@ -105,6 +105,9 @@ public final class QueryMessages {
   /** The replicated build side of a join has more rows than its broadcast allows. */
   public record Overflowed(int joinId) implements FragmentOutcome {}
 
+  /** A load needs the attempt's memory, so the query must spill beyond {@code grantBytes}. */
+  public record Preempted(long grantBytes) implements FragmentOutcome {}
+
   /** An error, with the peers that caused it or that the worker lost during the attempt. */
   public record Failed(SqlState sqlState, String message, List<String> lostNodeIds)
       implements FragmentOutcome {}

@@ -14,7 +14,9 @@ import dev.trivet.storage.StorageMessages.SectionSummary;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
@@ -34,6 +36,7 @@ final class LoadSealer {
   private final WriteMemory writeMemory;
   private final Sizing sizing;
   private final CpuScheduler cpu;
+  private final Queue<Long> clientSealStartNanos = new ConcurrentLinkedQueue<>();
   private final IoAccount account = BackgroundAccounts.createForLoads();
 
   LoadSealer(
@@ -59,6 +62,22 @@ final class LoadSealer {
     List<ObservedDomain> domains = writeFiles(request);
     staging.closeLoad(request.loadId());
     return new SealedSections(summarizeSections(request.loadId(), request.buckets()), domains);
+  }
+
+  /** Like {@link #seal}, for a load that a client waits for. */
+  SealedSections sealClientLoad(SealLoad request) {
+    Long startNanos = System.nanoTime();
+    clientSealStartNanos.add(startNanos);
+    try {
+      return seal(request);
+    } finally {
+      clientSealStartNanos.remove(startNanos);
+    }
+  }
+
+  long getLongestClientSealNanos() {
+    Long startNanos = clientSealStartNanos.peek();
+    return startNanos == null ? 0 : System.nanoTime() - startNanos;
   }
 
   List<SectionSummary> summarizeSections(long loadId, int[] buckets) {

@@ -41,6 +41,7 @@ public final class Storage implements AutoCloseable {
   private final DiskSet diskSet;
   private final SectionStore store;
   private final StagingArea staging;
+  private final LoadSealer sealer;
   private final AppendPermits appendPermits;
   private final ScanResources scanResources;
   private final List<Thread> backgroundThreads;
@@ -71,13 +72,13 @@ public final class Storage implements AutoCloseable {
         new ScanResources(
             store, disks, replicas, cache, new ScanBuffers(sizing), new SharedDeletions(sizing), 0);
     WriteMemory writeMemory = new WriteMemory(sizing, awaitMemory);
-    LoadSealer sealer =
+    sealer =
         new LoadSealer(
             staging, store, new EncoderSlots(sizing, awaitMemory), writeMemory, sizing, cpu);
     appendPermits = new AppendPermits(staging, sizing);
     transport.registerForTokens(AppendPermits.AcquirePermit.class, this::acquirePermit);
     transport.registerForTokens(AppendRows.class, this::appendRows);
-    transport.register(SealLoad.class, sealer::seal);
+    transport.register(SealLoad.class, sealer::sealClientLoad);
     transport.register(
         CompactLoads.class,
         new LoadCompactor(scanResources, staging, sealer, sizing, maintenanceAccount)::compact);
@@ -103,6 +104,11 @@ public final class Storage implements AutoCloseable {
         List.of(
             Thread.startVirtualThread(scrubber::runUntilInterrupted),
             Thread.startVirtualThread(rewriter::runUntilInterrupted));
+  }
+
+  /** Returns for how long the oldest running seal of a client's load has run, or 0 without one. */
+  public long getLongestClientSealNanos() {
+    return sealer.getLongestClientSealNanos();
   }
 
   /** Like the other {@code openScan}, for one lane. It emits each section in stored order. */

@@ -108,6 +108,7 @@ final class FragmentAttempt implements FragmentInputs {
         ExecutionContext context =
             new ExecutionContext(grant, worker.space, worker.cpu, account, batchRowCount)) {
       ThreadScope threads = query.beginAttempt(request.attemptId(), end, monitoring);
+      worker.preemptor.addAttempt(grant, threads::fail);
       FragmentExecutor executor =
           new FragmentExecutor(
               analysis,
@@ -139,11 +140,12 @@ final class FragmentAttempt implements FragmentInputs {
           firstBlocks,
           checkpoints == null ? 0 : checkpoints.getReusedTableCount());
     } catch (RuntimeException e) {
-      if (checkpoints != null) {
+      if (checkpoints != null && !(e instanceof MemoryPreemptor.PreemptionException)) {
         checkpoints.retainTables();
       }
       throw e;
     } finally {
+      worker.preemptor.removeAttempt(grant);
       worker.transport.removeAccount(account);
     }
   }

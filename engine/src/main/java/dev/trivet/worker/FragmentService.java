@@ -27,6 +27,7 @@ import dev.trivet.node.QueryMessages.GetProgress;
 import dev.trivet.node.QueryMessages.LoadOutput;
 import dev.trivet.node.QueryMessages.MirrorBlock;
 import dev.trivet.node.QueryMessages.Overflowed;
+import dev.trivet.node.QueryMessages.Preempted;
 import dev.trivet.node.QueryMessages.RaiseThreshold;
 import dev.trivet.node.QueryMessages.ReadBlock;
 import dev.trivet.node.QueryMessages.ReadFromReplicas;
@@ -49,6 +50,7 @@ public final class FragmentService implements AutoCloseable {
   final Storage storage;
   final ExchangeService exchanges;
   final MemoryPool memoryPool;
+  final MemoryPreemptor preemptor;
   final CpuScheduler cpu;
   final Sizing sizing;
   final TemporarySpace space;
@@ -57,13 +59,14 @@ public final class FragmentService implements AutoCloseable {
   private final RateService rates;
 
   /** Registers the handlers. */
-  public FragmentService(
+  FragmentService(
       Transport transport,
       Clock clock,
       List<Disk> disks,
       Storage storage,
       ExchangeService exchanges,
       MemoryPool memoryPool,
+      MemoryPreemptor preemptor,
       CpuScheduler cpu,
       RateService rates,
       Sizing sizing) {
@@ -74,6 +77,7 @@ public final class FragmentService implements AutoCloseable {
     this.storage = storage;
     this.exchanges = exchanges;
     this.memoryPool = memoryPool;
+    this.preemptor = preemptor;
     this.cpu = cpu;
     this.sizing = sizing;
     space = new TemporarySpace(disks, memoryPool);
@@ -139,6 +143,9 @@ public final class FragmentService implements AutoCloseable {
       }
       if (error instanceof BroadcastLimitException excess) {
         return new Overflowed(excess.getJoinId());
+      }
+      if (error instanceof MemoryPreemptor.PreemptionException preemption) {
+        return new Preempted(preemption.grantBytes);
       }
       if (error instanceof PeerDiskFailure failure) {
         return new Failed(error.getSqlState(), error.getMessage(), List.of(failure.getNodeId()));

@@ -18,12 +18,16 @@ import dev.trivet.node.OomKillMonitor;
 import dev.trivet.node.RateService;
 import dev.trivet.storage.BufferCache;
 import dev.trivet.storage.Storage;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A running worker: stores buckets and runs fragments. Several can share one JVM. */
 public final class Worker implements AutoCloseable {
+  private static final Duration MEMORY_WAIT_TIMEOUT = Duration.ofSeconds(10);
+
   private final Node node;
+  private final MemoryPreemptor preemptor;
   private final Storage storage;
   private final FragmentService fragments;
 
@@ -37,6 +41,7 @@ public final class Worker implements AutoCloseable {
     MemoryReservation cacheMemory = memoryPool.createReservation();
     BufferCache cache = new BufferCache(cacheMemory::tryResize);
     memoryPool.setReclaimer(cache::evictBytes);
+    preemptor = new MemoryPreemptor(MEMORY_WAIT_TIMEOUT);
     storage =
         node.addService(
             new Storage(
@@ -44,7 +49,7 @@ public final class Worker implements AutoCloseable {
                 node.getDisks(),
                 config.getSizing(),
                 memoryPool.createReservation()::tryResize,
-                bytes -> memoryPool.awaitReservation(bytes)::close,
+                bytes -> memoryPool.awaitReservation(bytes, this::reportMemoryWait)::close,
                 cache,
                 cpu));
     ExchangeService exchanges = new ExchangeService(transport, config.getSizing());
@@ -57,6 +62,7 @@ public final class Worker implements AutoCloseable {
                 storage,
                 exchanges,
                 memoryPool,
+                preemptor,
                 cpu,
                 rates,
                 config.getSizing()));
@@ -102,6 +108,11 @@ public final class Worker implements AutoCloseable {
           startProcessServices.accept(node);
           return new Worker(node, fixedRates);
         });
+  }
+
+  /** Maintenance may wait, unless a load does too, perhaps for the encoder that it holds. */
+  private void reportMemoryWait(long waitNanos) {
+    preemptor.reportWait(Math.min(waitNanos, storage.getLongestClientSealNanos()));
   }
 
   public Node getNode() {

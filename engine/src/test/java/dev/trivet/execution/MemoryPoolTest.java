@@ -84,6 +84,14 @@ class MemoryPoolTest {
 
   @Test
   @Timeout(30)
+  void backgroundWorkDoesNotWaitForSmallQueries() {
+    pool.createReservation().resize(700);
+    pool.createGrant(800).createReservation().resize(10);
+    assertThat(pool.awaitReservation(400).getBytes()).isZero();
+  }
+
+  @Test
+  @Timeout(30)
   void backgroundWorkDoesNotWaitForMemoryThatNoQueryHolds() {
     pool.createReservation().resize(700);
     assertThat(pool.awaitReservation(400).getBytes()).isZero();

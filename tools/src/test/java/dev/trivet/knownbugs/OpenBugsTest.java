@@ -1,38 +1,14 @@
 package dev.trivet.knownbugs;
 
 import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.execution.MemoryPool;
-import dev.trivet.execution.MemoryReservation;
-import dev.trivet.io.Futures;
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.sql.SQLException;
-import java.time.Duration;
-import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class OpenBugsTest extends SqlClientTestBase {
-  @Test
-  void sealGetsMemoryBesideAQueryThatFillsTheWorker() {
-    long poolBytes = 48_000_000;
-    MemoryPool pool = new MemoryPool(poolBytes);
-    try (MemoryReservation hashTable = pool.createGrant(poolBytes).createReservation()) {
-      assertThat(hashTable.tryResize(MemoryPool.getSpillableBytes(poolBytes))).isTrue();
-      var seal = Futures.supplyAsync(() -> pool.awaitReservation(poolBytes / 8));
-
-      assertBugShows(
-          88,
-          "the seal has its memory",
-          () ->
-              assertThat(Futures.awaitQuietly(List.of(seal), Duration.ofSeconds(1)))
-                  .as("the seal has its memory")
-                  .isTrue());
-    }
-  }
-
   @Test
   void unneededOperandFailsAsInPostgresql() throws SQLException {
     client.execute("CREATE TABLE unneeded_operands AS SELECT 1 AS n");

@@ -124,7 +124,8 @@ final class FinalAggregation implements BatchSink {
   private void aggregatePartition(Batch batch, int partition) {
     context.checkpoint();
     GroupStates groups = getStates();
-    if (groups.getGroupCount() <= MAX_TABLE_BATCH_COUNT * context.getBatchRowCount() && !groups.hasMaxKeyBytes()) {
+    if (groups.getGroupCount() <= MAX_TABLE_BATCH_COUNT * context.getBatchRowCount()
+        && !groups.hasMaxKeyBytes()) {
       aggregate(groups, batch);
       return;
     }

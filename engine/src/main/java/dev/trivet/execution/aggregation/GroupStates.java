@@ -78,7 +78,7 @@ final class GroupStates implements AutoCloseable {
     }
     bytes = Math.max(bytes, retainedBytes + table.getGrowthBytes());
     return neededCapacity <= maxGroupCount
- && !hasMaxKeyBytes()
+        && !hasMaxKeyBytes()
         && (bytes <= memory.getBytes() || memory.tryResize(bytes));
   }
 

@@ -136,7 +136,8 @@ public final class GroupTable {
   }
 
   long getStringBytes() {
-    return Math.max(packedKeys.getStringBytes(), originalKeys == null ? 0 : originalKeys.getStringBytes());
+    return Math.max(
+        packedKeys.getStringBytes(), originalKeys == null ? 0 : originalKeys.getStringBytes());
   }
 
   public long getGrowthBytes() {

@@ -48,7 +48,8 @@ public final class TopFilterOperator implements BatchSink {
     long bytes =
         2 * buffer.getRetainedBytes()
             + HeapFootprint.getArrayBytes(buffer.getRowCount(), Long.BYTES);
-    if (buffer.getStringBytes() >= context.getMaxBufferStringBytes() || (bytes > memory.getBytes() && !memory.tryResize(bytes))) {
+    if (buffer.getStringBytes() >= context.getMaxBufferStringBytes()
+        || (bytes > memory.getBytes() && !memory.tryResize(bytes))) {
       flush();
     }
   }

@@ -12,6 +12,7 @@ import dev.trivet.node.QueryMessages.FragmentOutcome;
 import dev.trivet.node.QueryMessages.LoadOutput;
 import dev.trivet.node.QueryMessages.LoadedRows;
 import dev.trivet.node.QueryMessages.Overflowed;
+import dev.trivet.node.QueryMessages.Preempted;
 import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.StoredOutput;
@@ -209,6 +210,7 @@ final class AttemptRunner {
     switch (reply) {
       case Completed _ -> {}
       case Overflowed(int joinId) -> end.complete(new RunOutcome.BroadcastExceeded(joinId));
+      case Preempted(long grantBytes) -> end.complete(new RunOutcome.GrantReduced(grantBytes));
       case Failed(SqlState state, String message, List<String> lostNodeIds) ->
           end.complete(
               RunOutcome.ofError(

@@ -110,6 +110,7 @@ final class DistributedQuery {
             continueWithRevision(
                 execution.replanLargeBroadcast(joinId),
                 "the replicated build side of join " + joinId + " exceeds its limit");
+        case RunOutcome.GrantReduced(long grantBytes) -> continueWithGrant(grantBytes);
         case RunOutcome.NodeFailed(NodeFailure failure) -> handleNodeFailure(failure);
         case RunOutcome.QueryFailed(TrivetException error) -> handleQueryError(error);
       }
@@ -202,6 +203,16 @@ final class DistributedQuery {
     } else {
       LOG.info("query {} resumes from its committed outputs and ranges", queryId);
     }
+  }
+
+  private void continueWithGrant(long grantBytes) {
+    LOG.info(
+        "query {} restarts with {} bytes on each worker, because a load needs memory",
+        queryId,
+        grantBytes);
+    execution.limitGrant(grantBytes);
+    execution.abortReleasedAttempts(null);
+    changeWorkers();
   }
 
   private void continueWithRevision(OptimizedPlan plan, String reason) {

@@ -3,6 +3,7 @@ package dev.trivet.coordinator.query;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Priority;
+import dev.trivet.node.ExecutionOptions;
 import dev.trivet.node.QueryMessages.AbortAttempt;
 import dev.trivet.node.QueryMessages.CheckpointSpec;
 import dev.trivet.node.QueryMessages.DemoteQuery;
@@ -54,6 +55,7 @@ final class PlanExecution {
   private final Map<Integer, FragmentRun> runs = new TreeMap<>();
   private final SortedMap<Integer, FragmentCheckpoints> checkpoints = new TreeMap<>();
   private final List<Long> startedRangeIds = new ArrayList<>();
+  private ExecutionOptions options;
   private OptimizedPlan optimized;
   private FragmentScheduler scheduler;
   private @Nullable AttemptRunner lastAttempt;
@@ -65,6 +67,7 @@ final class PlanExecution {
     this.request = request;
     this.queryId = queryId;
     this.startNanos = startNanos;
+    options = request.options();
     optimized = plan;
     scheduler = new FragmentScheduler(plan.plan());
   }
@@ -86,6 +89,11 @@ final class PlanExecution {
   boolean hasWorkerWithSeveralTasks() {
     List<String> nodeIds = scheduler.getLayout().taskNodeIds();
     return Set.copyOf(nodeIds).size() < nodeIds.size();
+  }
+
+  /** Has the operators of all later attempts spill beyond {@code grantBytes}. */
+  void limitGrant(long grantBytes) {
+    options = options.limitGrant(grantBytes);
   }
 
   /** Runs on the admission thread. Workers that are contacted later get it with their fragment. */
@@ -261,7 +269,7 @@ final class PlanExecution {
         List.copyOf(releasedAttemptIds),
         priority,
         compressesExchanges(),
-        request.options());
+        options);
   }
 
   private boolean isLast(Fragment fragment) {
