@@ -86,3 +86,31 @@ DEALLOCATE ALL;
 SELECT CASE v WHEN 'a' THEN 1 END, CASE q WHEN 0.0 THEN 1 END FROM matched_items GROUP BY v, q, ROLLUP ((v::text, q::numeric));
 --> 1|1
 --> 1|1
+-- BETWEEN, IN and the equality of rows consist of comparisons, which match keys with parameters too.
+PREPARE both_bounds (int) AS SELECT q BETWEEN $1 AND 2 FROM matched_items GROUP BY ROLLUP (q >= $1, q <= 2);
+EXECUTE both_bounds (0);
+--> NULL
+--> NULL
+--> t
+PREPARE one_bound (int, int) AS SELECT q BETWEEN $1 AND 2, q BETWEEN $2 AND 2, q BETWEEN $2 AND $1, q BETWEEN SYMMETRIC 2 AND $1, q NOT BETWEEN $1 AND 2
+FROM matched_items GROUP BY q, ROLLUP (q >= $1);
+EXECUTE one_bound (0, 0);
+--> NULL|NULL|NULL|NULL|f
+--> t|t|t|t|f
+PREPARE equal_fields (int, int) AS SELECT (q, f) = ($1, 0.5), (q, q) = ($2, $2), (q, q) = ($2, $1), q IN ($1), q IN ($1, q + 1), q IN ($2, q + 1), q IN ($1, $2), (q, f) IN (($2, 1), ($1, 0.5))
+FROM matched_items GROUP BY q, f, ROLLUP (q = $1);
+EXECUTE equal_fields (0, 0);
+--> NULL|NULL|NULL|NULL|NULL|NULL|t|NULL
+--> t|t|t|t|t|t|t|t
+SELECT q IN (0), q IN (0, q + 1), q IN (0, 1), q IN (0, 1, q + 1), (q, f) IN ((0, 1), (0, 0.5)) FROM matched_items GROUP BY q, f, ROLLUP (q = 0);
+--> NULL|NULL|t|t|NULL
+--> t|t|t|t|t
+SELECT q NOT BETWEEN 1 AND 2, q NOT IN (1), q NOT IN (1, q + 1) FROM matched_items GROUP BY q, ROLLUP ((q < 1, q <> 1));
+--> NULL|NULL|NULL
+--> t|t|t
+PREPARE negated_tests AS SELECT q NOT BETWEEN $1 AND 2, q NOT BETWEEN SYMMETRIC $1 AND 2, q NOT IN ($1), q NOT IN ($1, $2), q NOT IN ($2), (q, q) NOT IN (($1, 0)), q NOT IN (3, 4, q + 1)
+FROM matched_items GROUP BY q, ROLLUP ((q < $1, q <> $1, q NOT IN (3, 4, q + 1)));
+EXECUTE negated_tests (1, 1);
+--> NULL|NULL|NULL|t|NULL|NULL|NULL
+--> t|t|t|t|t|t|t
+DEALLOCATE ALL;

@@ -3,6 +3,7 @@ package dev.trivet.sql.binder;
 import static dev.trivet.sql.planner.Conditions.combineDisjuncts;
 import static dev.trivet.sql.planner.Conditions.negate;
 
+import java.util.function.Predicate;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.ConstantFolder;
@@ -63,6 +64,8 @@ final class ComparisonBinder {
       return negate(expressions.bindBoolean(first, "NOT"));
     }
     if (operator.equals(SqlExpression.Operation.INFIX_NOT)) {
+if (expressions.hasSeveralGroupingSets() && first instanceof SqlExpression.Between between) { return bindBetween(between, true); }
+if (expressions.hasSeveralGroupingSets() && first instanceof SqlExpression.InValues in) { return bindExpandedIn(in, true); }
       Expression test = expressions.bindBoolean(first, "NOT");
       context.getWrittenForms().recordGenerated(test);
       if (test instanceof Expression.And || test instanceof Expression.Or) {
@@ -105,32 +108,49 @@ final class ComparisonBinder {
   }
 
   /** As in PostgreSQL, each comparison evaluates a volatile operand again. */
-  Expression bindBetween(SqlExpression.Between between) {
+  Expression bindBetween(SqlExpression.Between between, boolean negated) {
+String lowerOperator = negated ? "<" : ">=";
+String upperOperator = negated ? ">" : "<=";
     Function<SqlExpression, Expression> bindField =
         field -> Expressions.checkSize(expressions.bind(field));
     List<Expression> operand = bindRow(between.operand(), bindField);
     List<Expression> low = bindRow(between.low(), bindField);
     // This comparison may give a parameter its type, which the upper bound then sees.
-    Expression lowerTest = compareBound(">=", operand, low);
-    List<Expression> high = bindRow(between.high(), bindField);
-    Expression ascending =
-        new Expression.And(List.of(lowerTest, compareBound("<=", operand, high)));
-    return between.symmetric()
-        ? combineDisjuncts(
-            List.of(
-                ascending,
-                new Expression.And(
-                    List.of(compareBound(">=", operand, high), compareBound("<=", operand, low)))))
-        : ascending;
-  }
+Expression lowerTest = compareBound(lowerOperator, operand, low);
+List<Expression> high = bindRow(between.high(), bindField);
+Expression ascending = combineTests(!negated, List.of(lowerTest, compareBound(upperOperator, operand, high)));
+if (!between.symmetric()) { return ascending; }
+Expression descending = combineTests(!negated, List.of(compareBound(lowerOperator, operand, high), compareBound(upperOperator, operand, low)));
+return combineTests(negated, List.of(ascending, descending));
+}
 
-  Expression bindIn(SqlExpression.InValues in) {
-    List<Expression> operand = bindRow(in.operand());
-    return in.operand() instanceof SqlExpression.Row
-        ? combineDisjuncts(
-            in.values().stream().map(value -> compareRows("=", operand, bindRow(value))).toList())
-        : resolveIn(operand.getFirst(), expressions.bindAll(in.values()));
-  }
+private static Expression combineTests(boolean isConjunction, List<Expression> tests) {
+return isConjunction && tests.size() > 1 ? new Expression.And(List.copyOf(tests)) : combineDisjuncts(tests);
+}
+
+/** Binds IN or NOT IN to PostgreSQL's tree, in which grouping keys are matched: two or more constants form a list, and each other value has its own comparison. */
+private Expression bindExpandedIn(SqlExpression.InValues in, boolean negated) {
+String operator = negated ? "<>" : "=";
+List<Expression> operand = bindRow(in.operand());
+if (in.operand() instanceof SqlExpression.Row) {
+return combineTests(negated, in.values().stream().map(value -> compareRows(operator, operand, bindRow(value))).toList());
+}
+List<Expression> values = new ArrayList<>(expressions.bindAll(in.values()));
+Predicate<Expression> isConstant = value -> Expressions.findColumns(Parameters.replaceWithNulls(value)).isEmpty();
+List<Expression> constants = values.stream().filter(isConstant).toList();
+List<Expression> tests = new ArrayList<>();
+if (constants.size() > 1) {
+Expression listTest = resolveIn(operand.getFirst(), constants);
+tests.add(negated ? negate(listTest) : listTest);
+values.removeIf(isConstant);
+}
+values.forEach(value -> tests.add(compareBound(operator, operand, List.of(value))));
+return combineTests(negated, tests);
+}
+
+Expression bindIn(SqlExpression.InValues in) {
+return in.operand() instanceof SqlExpression.Row || expressions.hasSeveralGroupingSets() ? bindExpandedIn(in, false) : resolveIn(expressions.bindRepeated(in.operand()), expressions.bindAll(in.values()));
+}
 
   /** As in PostgreSQL, two or more constants give a parameter its type before any column does. */
   private Expression resolveIn(Expression operand, List<Expression> values) {
@@ -215,7 +235,8 @@ final class ComparisonBinder {
   private Expression compareBound(
       String operator, List<Expression> operand, List<Expression> bound) {
     UnaryOperator<Expression> typer = context.getParameters()::applyInferredType;
-    return compareRows(
+if (operand.size() == 1 && bound.size() == 1) { return expressions.resolveComparison(operator, typer.apply(operand.getFirst()), typer.apply(bound.getFirst())); }
+return compareRows(
         operator, operand.stream().map(typer).toList(), bound.stream().map(typer).toList());
   }
 
@@ -229,8 +250,8 @@ final class ComparisonBinder {
     }
     return switch (operator) {
       case "=", "is_not_distinct_from" ->
-          Expressions.combineConjuncts(compareFields(operator, left, right));
-      case "<>" -> combineDisjuncts(compareFields(operator, left, right));
+          Expressions.combineConjuncts(matchFields(operator, left, right));
+      case "<>" -> combineDisjuncts(matchFields(operator, left, right));
       case "<", "<=", ">", ">=" -> compareLexicographically(operator, left, right);
       default -> throw SqlException.unsupported("operator " + operator + " on rows", 0);
     };
@@ -257,7 +278,12 @@ final class ComparisonBinder {
         .toList();
   }
 
-  private interface RowComparator {
+  /** Like {@link #compareFields}, but each comparison can be a grouping key. */
+private List<Expression> matchFields(String operator, List<Expression> left, List<Expression> right) {
+return IntStream.range(0, left.size()).mapToObj(index -> expressions.resolveComparison(operator, left.get(index), right.get(index))).toList();
+}
+
+private interface RowComparator {
     Expression compare(List<Expression> left, List<Expression> right);
   }
 }

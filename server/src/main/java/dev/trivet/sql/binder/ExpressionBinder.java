@@ -129,7 +129,15 @@ final class ExpressionBinder {
     return ExpressionProperties.isVolatile(value) ? context.getPlans().isolateValue(value) : value;
   }
 
-  Expression resolveUntyped(Expression expression) {
+  boolean hasSeveralGroupingSets() { return parameterizedKeys != null; }
+
+/** Resolves one of the comparisons that BETWEEN, IN and the equality of rows consist of. Each can be a grouping key. */
+Expression resolveComparison(String operator, Expression left, Expression right) {
+Expression comparison = typing.resolveCall(operator, left, right);
+return parameterizedKeys == null ? comparison : parameterizedKeys.matchComparison(comparison, left, right);
+}
+
+Expression resolveUntyped(Expression expression) {
     return typing.resolveUntyped(expression);
   }
 
@@ -164,7 +172,7 @@ final class ExpressionBinder {
       case SqlExpression.Operation operation -> createComparisons().bindOperation(operation);
       case SqlExpression.Connective connective -> bindConnective(connective);
       case SqlExpression.IsTest test -> createComparisons().bindTest(test);
-      case SqlExpression.Between between -> createComparisons().bindBetween(between);
+      case SqlExpression.Between between -> createComparisons().bindBetween(between, false);
       case SqlExpression.InValues in -> createComparisons().bindIn(in);
       case SqlExpression.Quantified quantified -> createComparisons().bindQuantified(quantified);
       case SqlExpression.Subquery subquery -> bindScalarSubquery(subquery);
