@@ -42,3 +42,19 @@ LATERAL (SELECT day, last_value(id) OVER (ORDER BY day) FROM (SELECT * FROM peer
 --> 1|0|6
 --> 1|1|4
 --> 1|2|2
+-- The calls of one window see the same order of the ties that the subquery's order leaves.
+SELECT count(*) FROM (
+  SELECT id, row_number() OVER w AS position, string_agg(id::text, ',') OVER w AS ids
+  FROM (SELECT a.id * 100 + b.id AS id, a.day, b.day AS region FROM peer_sales a, peer_sales b ORDER BY a.store) s WINDOW w AS (PARTITION BY region ORDER BY day)) t
+WHERE split_part(ids, ',', position::int) <> id::text;
+--> 0
+SELECT count(*) FROM (
+  SELECT id, string_agg(id::text, ',') OVER w AS ids, row_number() OVER w AS position
+  FROM (SELECT a.id * 100 + b.id AS id, a.day FROM peer_sales a, peer_sales b ORDER BY a.store) s WINDOW w AS (ORDER BY day)) t
+WHERE split_part(ids, ',', position::int) <> id::text;
+--> 0
+SELECT count(*), max(reverse_position) FROM (
+  SELECT id, string_agg(id::text, ',') OVER w AS ids, rank() OVER (ORDER BY id DESC) AS reverse_position, row_number() OVER w AS position
+  FROM (SELECT * FROM peer_sales ORDER BY store) s WINDOW w AS (ORDER BY day)) t
+WHERE split_part(ids, ',', position::int) <> id::text;
+--> 0|NULL
