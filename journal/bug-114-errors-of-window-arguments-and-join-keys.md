@@ -17,9 +17,7 @@ other input was empty, or another join removed the row. So did `LEFT JOIN b ON a
 
 An outer join's key is still computed on rows that only a later join removes. PostgreSQL does the same when it keeps the written join order.
 
-The first version of this fix had a fault. Each use of a shared input got its own new shared inputs, and `SharedInputs` inlined those
-of the later uses, which it had not counted. The check of bug 18 turned that into XX000 for 2 of 500 generated statements. It now
-inlines only what it has counted once; the last query of `single_evaluation.sql` tests that.
+The first version of this fix caused bugs 190 and 192.
 
 **Cost.** Only the plan after an error changes. It runs a join once more for each operand of a key that can fail.
 

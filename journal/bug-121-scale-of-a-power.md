@@ -11,4 +11,4 @@
 **Same run.** Its 50,000 expressions gave two more differences, both in errors of operands that a NULL makes unneeded.
 They belong to bug 115.
 
-**Test.** The last statement of `number_functions.sql`.
+**Test.** The last statement of `number_functions.sql`, which fails without the fix.

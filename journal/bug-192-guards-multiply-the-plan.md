@@ -1,9 +1,8 @@
-# Bugs 190 and 192: regressions from the guards of operands
+# Bug 192: the guards of operands multiplied the plan
 
 **Found by** a tester of the fixes of bugs 72 and 114 (a model).
 
-**Symptom.** In the retry after an error, six ORed `IN` subqueries or nine `LEFT JOIN`s on computed keys gave 54001 (192). A CTE
-that is used twice gave XX000 (190), which the file of bug 114 describes.
+**Symptom.** In the retry after an error, six ORed `IN` subqueries or nine `LEFT JOIN`s on computed keys gave 54001.
 
 **Cause.** The guard of a join key copies the join's other input, with the guards of all earlier joins.
 
@@ -12,4 +11,5 @@ join keys, `OR` and `AND`, which 259d100 did not have either.
 
 **Cost.** In such large statements, those operands can again raise errors on rows that the result does not need.
 
-**Test.** The last part of `subquery_operands.sql`. Both scripts pass.
+**Test.** The last two queries of `subquery_operands.sql`, which are the script's. Both give 54001 with cf99ebd4 reverted. They replace
+two queries that passed without the fix. The script passes.

@@ -54,8 +54,28 @@ SELECT id, n FROM orders o JOIN LATERAL (SELECT count(*) + 1 AS n FROM deliverie
 --> 4|1
 
 -- The guards of the plan that runs after an error do not multiply it.
-SELECT id FROM orders o WHERE 1 / (o.id - 1) >= 0 AND o.id <> 1 AND (id + 0 IN (SELECT month + 0 FROM deliveries) OR id + 1 IN (SELECT month + 1 FROM deliveries) OR id + 2 IN (SELECT month + 2 FROM deliveries) OR id + 3 IN (SELECT month + 3 FROM deliveries) OR id + 4 IN (SELECT month + 4 FROM deliveries) OR id + 5 IN (SELECT month + 5 FROM deliveries) OR id + 6 IN (SELECT month + 6 FROM deliveries) OR id + 7 IN (SELECT month + 7 FROM deliveries));
---> 2
-SELECT count(*), sum(d2.month) FROM orders o LEFT JOIN deliveries d0 ON d0.id + 0 = o.id + 1 LEFT JOIN deliveries d1 ON d1.id + 1 = o.id + 1 LEFT JOIN deliveries d2 ON d2.id + 2 = o.id + 1 LEFT JOIN deliveries d3 ON d3.id + 3 = o.id + 1 LEFT JOIN deliveries d4 ON d4.id + 4 = o.id + 1 LEFT JOIN deliveries d5 ON d5.id + 5 = o.id + 1 LEFT JOIN deliveries d6 ON d6.id + 6 = o.id + 1 LEFT JOIN deliveries d7 ON d7.id + 7 = o.id + 1 LEFT JOIN deliveries d8 ON d8.id + 8 = o.id + 1 LEFT JOIN deliveries d9 ON d9.id + 9 = o.id + 1 WHERE 1 / (o.id - 1) >= 0 AND o.id <> 1;
---> 3|22
-DROP TABLE orders, deliveries;
+CREATE TABLE coded_sales AS SELECT i AS id, i::text AS code, i % 4 AS quantity FROM generate_series(1, 20) i;
+SELECT count(CASE WHEN s.quantity <> 0 THEN price END) FROM (SELECT id, quantity, 100 / quantity AS price FROM coded_sales) s
+UNION ALL SELECT count(*) FROM coded_sales s
+WHERE id IN (SELECT code::int FROM coded_sales WHERE id % 6 = 0)
+  OR id IN (SELECT code::int FROM coded_sales WHERE id % 6 = 1)
+  OR id IN (SELECT code::int FROM coded_sales WHERE id % 6 = 2)
+  OR id IN (SELECT code::int FROM coded_sales WHERE id % 6 = 3)
+  OR id IN (SELECT code::int FROM coded_sales WHERE id % 6 = 4)
+  OR id IN (SELECT code::int FROM coded_sales WHERE id % 6 = 5);
+--> 15
+--> 20
+SELECT count(CASE WHEN s.quantity <> 0 THEN price END) FROM (SELECT id, quantity, 100 / quantity AS price FROM coded_sales) s
+UNION ALL SELECT count(*) FROM coded_sales s
+  LEFT JOIN coded_sales t1 ON t1.code::int = s.id + 1
+  LEFT JOIN coded_sales t2 ON t2.code::int = s.id + 2
+  LEFT JOIN coded_sales t3 ON t3.code::int = s.id + 3
+  LEFT JOIN coded_sales t4 ON t4.code::int = s.id + 4
+  LEFT JOIN coded_sales t5 ON t5.code::int = s.id + 5
+  LEFT JOIN coded_sales t6 ON t6.code::int = s.id + 6
+  LEFT JOIN coded_sales t7 ON t7.code::int = s.id + 7
+  LEFT JOIN coded_sales t8 ON t8.code::int = s.id + 8
+  LEFT JOIN coded_sales t9 ON t9.code::int = s.id + 9;
+--> 15
+--> 20
+DROP TABLE orders, deliveries, coded_sales;

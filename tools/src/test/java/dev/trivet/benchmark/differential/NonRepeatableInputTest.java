@@ -31,7 +31,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 class NonRepeatableInputTest {
   private static final long FIRST_SEED = Long.getLong("seed", 0);
-  private static final int STATEMENT_COUNT = Integer.getInteger("statementCount", 30);
+  private static final int STATEMENT_COUNT = Integer.getInteger("statementCount", 60);
   private static final int WORKER_COUNT = 3;
   private static final String VICTIM = "worker-2";
 
