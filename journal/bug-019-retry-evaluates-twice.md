@@ -19,8 +19,7 @@ Never guarding a shared input would be simpler, but then a failing CTE in an unt
 An uncorrelated aggregate that is written inside a correlated subquery, and is not a CTE, is still computed for each outer
 value, as PostgreSQL does. That skips the groups that no row needs.
 
-**Cost.** If a statement uses a non-repeatable CTE both inside and outside a guarded subquery, its non-repeatable CTEs run
-even where no row needs them, and can raise their errors.
+**Cost.** Such CTEs then ran even where no row needed them, which is bug 193.
 
 **Test.** The third part of `single_evaluation.sql`, and a third of the statements of `NonRepeatableInputTest`. The script
 showed the bug at 259d100, and passes now.

@@ -1,12 +1,15 @@
-# Bug 193 (open): a CTE that two untaken branches read is evaluated
+# Bug 193: a CTE that two untaken branches read was evaluated
 
 **Found by** a tester of the fix of bug 19 (a model).
 
-**Symptom.** A CTE with a floating-point sum, read by two scalar subqueries in untaken `CASE` branches, raises 22012. 259d100 answered.
+**Symptom.** A CTE with a floating-point sum, read by two scalar subqueries in untaken `CASE` branches, raised 22012. 259d100 answered.
 
-**Cause.** Each subquery would guard its own copy of the CTE. Two copies of a non-repeatable CTE gave wrong rows (bug 19), so it runs once, without a guard.
+**Cause.** Each subquery would guard its own copy of the CTE. Two copies of a non-repeatable CTE gave wrong rows (bug 19), so it ran once, without a guard.
 
-**Not fixed.** One evaluation would need the union of all guards, and a later guard can depend on an earlier subquery's value. That was
-not built. The fix of bug 19 stays, because a wrong answer is worse than this error.
+**Fix.** `SharedInputGuards` gives the one evaluation the union of all subqueries' domains. A domain that depends on an earlier use is
+computed as if the CTE were empty. That is exact unless the earlier use is needed, and then the CTE runs anyway.
 
-**Test.** `UnneededCommonTableTest`, an expected failure.
+**Cost.** The plan after an error computes the domains once more. The CTE stays unguarded if a domain has over 100 operators (bug 72),
+or reads the CTE and can itself fail or is not repeatable.
+
+**Test.** `unneeded_ctes.sql`, which fails without the fix.

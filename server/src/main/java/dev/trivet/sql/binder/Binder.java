@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.sql.planner.SharedInputGuards;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
@@ -38,9 +39,9 @@ public final class Binder {
   public BoundQuery bindQuery(Query query) {
     Relation relation = new QueryBinder(context).bindQuery(query, Scope.EMPTY);
     PlanNode root = finishPlan(relation);
-    if (!relation.order().isEmpty()
-        && !(root instanceof PlanNode.Sort sort && sort.keys().equals(relation.order()))) {
-      root = new PlanNode.Sort(root, relation.order(), 0, PlanNode.Sort.NO_LIMIT);
+    if (!relation.resultOrder().isEmpty()
+        && !(root instanceof PlanNode.Sort sort && sort.keys().equals(relation.resultOrder()))) {
+      root = new PlanNode.Sort(root, relation.resultOrder(), 0, PlanNode.Sort.NO_LIMIT);
     }
     return createBoundQuery(root, relation, guarded -> guarded.bindQuery(query));
   }
@@ -123,7 +124,7 @@ public final class Binder {
   private PlanNode finishPlan(Relation relation) {
     PlanProperties.checkDepth(relation.plan());
     return context.getPlans().isGuarded()
-        ? ErrorDeferral.deferErrors(context.getPlans(), relation.plan())
+        ? ErrorDeferral.deferErrors(context.getPlans(), new SharedInputGuards(context.getPlans()).addGuards(relation.plan()))
         : relation.plan();
   }
 

@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import java.util.function.BinaryOperator;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.Casts;
@@ -26,7 +27,6 @@ import java.util.stream.Stream;
 /** Binds a FROM clause. */
 final class FromBinder {
   private final BindContext context;
-  private boolean hasCostlyOrder;
   private final Scope outer;
 
   FromBinder(BindContext context, Scope outer) {
@@ -36,17 +36,17 @@ final class FromBinder {
 
   Source bindAll(List<FromItem> items) {
     if (items.isEmpty()) {
-      return new Source(Plans.SINGLE_ROW, Namespace.EMPTY, List.of());
+      return new Source(Plans.SINGLE_ROW, Namespace.EMPTY, List.of(), List.of());
     }
     Source result = bindItem(items.getFirst(), Namespace.EMPTY);
     for (FromItem item : items.subList(1, items.size())) {
       Source right = createRightBinder(result).bindItem(item, result.namespace());
       PlanNode joined = join(JoinType.INNER, result.plan(), right.plan(), Constant.TRUE);
       result =
-          new Source(
+          createJoinedSource(
               joined,
               result.namespace().merge(right.namespace()),
-              getJoinOrder(JoinType.INNER, result, right));
+              JoinType.INNER, result, right);
     }
     return result;
   }
@@ -127,39 +127,29 @@ final class FromBinder {
         join.condition() == null
             ? Constant.TRUE
             : new ExpressionBinder(context, scope, "JOIN/ON").bindCondition(join.condition());
-    return new Source(
+    return createJoinedSource(
         join(join.type(), left.plan(), right.plan(), condition),
         namespace,
-        getJoinOrder(join.type(), left, right));
+        join.type(), left, right);
   }
 
   /**
-   * Returns the order of a nested loop, which is PostgreSQL's only plan for a LATERAL join and for
+   * The result has the order of a nested loop, which is PostgreSQL's only plan for a LATERAL join and for
    * one without an equality, and a possible plan for the others. Its outer input is the preserved
    * one.
    */
-  private List<SortKey> getJoinOrder(JoinType type, Source left, Source right) {
-    if (left.order().isEmpty() && right.order().isEmpty()) {
-      return List.of();
+  private static Source createJoinedSource(PlanNode plan, Namespace namespace, JoinType type, Source left, Source right) { if (left.order().isEmpty() && right.order().isEmpty()) { return new Source(plan, namespace, List.of(), List.of());
     }
     // The rows of one evaluation of the right input stay adjacent.
     List<SortKey> outerKeys =
         PlanProperties.findReadColumns(right.plan(), left.plan().outputs()).stream()
             .map(column -> new SortKey(column, false, false))
             .toList();
-    hasCostlyOrder |=
-        outerKeys.isEmpty()
-            && !PlanProperties.hasExactlyOneRow(left.plan())
-            && !PlanProperties.hasExactlyOneRow(right.plan());
-    return type == JoinType.RIGHT
-        ? Plans.refineOrder(right.order(), left.order())
-        : Plans.refineOrder(Plans.refineOrder(left.order(), outerKeys), right.order());
-  }
-
-  /** Returns whether the first rows in the bound source's order need all pairs of a join. */
-  boolean hasCostlyOrder() {
-    return hasCostlyOrder;
-  }
+boolean sortsResult = !outerKeys.isEmpty() || PlanProperties.hasAtMostOneRow(left.plan()) || PlanProperties.hasAtMostOneRow(right.plan());
+BinaryOperator<List<SortKey>> combineKeys = (leftKeys, rightKeys) -> type == JoinType.RIGHT ? Plans.refineOrder(rightKeys, leftKeys) : Plans.refineOrder(Plans.refineOrder(leftKeys, outerKeys), rightKeys);
+boolean hasResultOrder = Stream.of(left, right).anyMatch(input -> !input.resultOrder().isEmpty() && !PlanProperties.hasAtMostOneRow(input.plan()));
+return new Source(plan, namespace, combineKeys.apply(left.order(), right.order()), sortsResult && hasResultOrder ? combineKeys.apply(left.resultOrder(), right.resultOrder()) : List.of());
+}
 
   private PlanNode join(JoinType type, PlanNode left, PlanNode right, Expression condition) {
     if (context.getPlans().containsSubquery(condition)) {
@@ -224,7 +214,7 @@ final class FromBinder {
             .toList();
     Namespace namespace =
         left.namespace().merge(right.namespace(), Plans.concatenate(common.columns(), others));
-    return new Source(builder.getPlan(), namespace, getJoinOrder(join.type(), left, right));
+    return createJoinedSource(builder.getPlan(), namespace, join.type(), left, right);
   }
 
   private Expression mergeColumns(

@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.sql.planner.Plans;
 import dev.trivet.columnar.DataType;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -50,11 +51,11 @@ final class OrderedUnion {
             order.add(
                 new SortKey(
                     outputs.get(names.size() + order.size()), key.descending(), key.nullsFirst())));
-    return new Relation(
+    List<SortKey> resultKeys = operands.stream().flatMap(operand -> operand.resultOrder().stream()).map(key -> order.get(1 + keys.indexOf(key))).toList();
+return new Relation(
         new PlanNode.Union(inputs, outputs),
         outputs.subList(0, names.size()),
         names,
-        order,
-        Map.of());
+        order, resultKeys.isEmpty() ? List.of() : Plans.refineOrder(order.subList(0, 1), resultKeys), Map.of());
   }
 }

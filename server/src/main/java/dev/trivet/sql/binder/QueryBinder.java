@@ -64,14 +64,14 @@ final class QueryBinder {
       context.getPlans().countTable();
       Relation relation = bindQuery(table.query(), scope);
       Set<Column> columns = new LinkedHashSet<>(relation.columns());
-      relation.order().stream().map(SortKey::column).forEach(columns::add);
+      Plans.concatenate(relation.order(), relation.resultOrder()).stream().map(SortKey::column).forEach(columns::add);
       PlanNode shared =
           context.getPlans().share(Plans.select(relation.plan(), List.copyOf(columns)));
       List<String> columnNames =
           OutputNames.applyAliases(
               relation.names(), table.columnNames(), table.name(), table.position());
       Map<String, Relation> visible = new HashMap<>(scope.commonTables());
-      visible.put(table.name(), relation.withPlan(shared, relation.order()).withNames(columnNames));
+      visible.put(table.name(), relation.withPlan(shared).withNames(columnNames));
       scope = scope.withCommonTables(visible);
     }
     return scope;
@@ -95,9 +95,9 @@ final class QueryBinder {
       }
     }
     if (offset > 0 || limit != PlanNode.Sort.NO_LIMIT) {
-      plan = new PlanNode.Sort(plan, relation.order(), offset, limit);
+      plan = new PlanNode.Sort(plan, relation.resultOrder(), offset, limit);
     }
-    return relation.withPlan(plan, relation.order());
+    return relation.withPlan(plan);
   }
 
   private long bindRowCount(

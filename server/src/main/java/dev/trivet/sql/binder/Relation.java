@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.sql.planner.Plans;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.PlanNode;
@@ -12,8 +13,8 @@ import java.util.Map;
  * A bound query.
  *
  * @param columns distinct outputs of {@code plan}, which may have others
- * @param order the order of the rows, which {@code plan} does not establish. It is sorted only for
- *     a LIMIT or for the client.
+ * @param order the order of the rows, which {@code plan} does not establish. The calls that read all rows see it.
+ * @param resultOrder the keys of {@code order} by which a LIMIT and the client's result are sorted. It lacks those that would make a LIMIT compute all pairs of a join.
  * @param untypedValues for each column that is a quoted literal or NULL, that value. The column is
  *     TEXT, but a set operation or an INSERT gives the value another type.
  */
@@ -21,11 +22,10 @@ record Relation(
     PlanNode plan,
     List<Column> columns,
     List<String> names,
-    List<SortKey> order,
-    Map<Column, Expression> untypedValues) {
+    List<SortKey> order, List<SortKey> resultOrder, Map<Column, Expression> untypedValues) {
 
   static Relation of(PlanNode plan, List<Column> columns, List<String> names) {
-    return new Relation(plan, columns, names, List.of(), Map.of());
+    return new Relation(plan, columns, names, List.of(), List.of(), Map.of());
   }
 
   /** Returns all outputs of {@code plan} under their own names. */
@@ -38,31 +38,34 @@ record Relation(
     return untypedValues.getOrDefault(columns.get(index), columns.get(index));
   }
 
-  Relation withPlan(PlanNode newPlan, List<SortKey> newOrder) {
-    return new Relation(newPlan, columns, names, newOrder, untypedValues);
-  }
+  Relation withPlan(PlanNode newPlan) { return new Relation(newPlan, columns, names, order, resultOrder, untypedValues); }
+
+/** Returns the rows in the order of {@code keys}, whose ties keep the present order. */
+Relation sortByKeys(List<SortKey> keys) { return new Relation(plan, columns, names, Plans.refineOrder(keys, order), Plans.refineOrder(keys, resultOrder), untypedValues); }
 
   Relation selectFirstColumns(int count) {
     return of(plan, columns.subList(0, count), names.subList(0, count));
   }
 
   Relation withNames(List<String> newNames) {
-    return new Relation(plan, columns, newNames, order, untypedValues);
+    return new Relation(plan, columns, newNames, order, resultOrder, untypedValues);
   }
 
   /** Returns one use of this CTE, with columns that no other use has. */
   Relation instantiate(PlanContext context) {
     if (context.isFirstUse((PlanNode.Shared) plan)) {
-      return new Relation(plan, columns, names, order, Map.of());
+      return new Relation(plan, columns, names, order, resultOrder, Map.of());
     }
     PlanContext.Copy copy = context.copy(plan);
-    List<SortKey> keys =
-        order.stream()
+    return new Relation(copy.plan(), columns.stream().map(copy::getColumn).toList(), names, copyKeys(order, copy), copyKeys(resultOrder, copy), Map.of());
+}
+
+private static List<SortKey> copyKeys(List<SortKey> keys, PlanContext.Copy copy) {
+return keys.stream()
             .map(
                 key ->
                     new SortKey(copy.getColumn(key.column()), key.descending(), key.nullsFirst()))
             .toList();
-    return new Relation(
-        copy.plan(), columns.stream().map(copy::getColumn).toList(), names, keys, Map.of());
+    
   }
 }

@@ -33,11 +33,7 @@ final class SelectBinder {
   private final BindContext context;
   private final SelectBlock block;
   private final Source source;
-
-  /** If false, only the calls that read all rows anyway see the source's order. */
-  private final boolean keepsSourceOrder;
-
-  private final Scope scope;
+private final Scope scope;
   private final BlockCalls calls;
   private final PlanBuilder builder;
   private final @Nullable ParameterizedKeys parameterizedKeys;
@@ -45,9 +41,7 @@ final class SelectBinder {
   SelectBinder(BindContext context, SelectBlock block, Scope outer) {
     this.context = context;
     this.block = block;
-    FromBinder from = new FromBinder(context, outer);
-    this.source = from.bindAll(block.from());
-    this.keepsSourceOrder = !from.hasCostlyOrder();
+    this.source = new FromBinder(context, outer).bindAll(block.from());
     this.scope =
         outer.nest(source.namespace()).markUnreachableIf(context.isEmptyCatalogPlan(source.plan()));
     this.calls = BlockCalls.create(block.windows());
@@ -93,7 +87,11 @@ final class SelectBinder {
    * keys.
    */
   private List<SortKey> getInputOrder(PlanNode plan) {
-    return source.order().stream().takeWhile(key -> plan.outputs().contains(key.column())).toList();
+    return getAvailableKeys(source.order(), plan);
+}
+
+private static List<SortKey> getAvailableKeys(List<SortKey> order, PlanNode plan) {
+return order.stream().takeWhile(key -> plan.outputs().contains(key.column())).toList();
   }
 
   private ExpressionBinder createBinder(String clause) {
@@ -193,8 +191,7 @@ final class SelectBinder {
         plan,
         columns.subList(0, list.getValues().size()),
         list.getNames(),
-        keepsSourceOrder ? Plans.refineOrder(sortKeys, getInputOrder(plan)) : sortKeys,
-        untypedValues);
+        getInputOrder(plan), getAvailableKeys(source.resultOrder(), plan), untypedValues).sortByKeys(sortKeys);
   }
 
   private PlanNode keepFirstRows(PlanNode plan, List<Column> keys, List<SortKey> order) {

@@ -74,7 +74,7 @@ final class SelectList {
     PlanBuilder builder = new PlanBuilder(context.getPlans(), rows.plan());
     Function<Expression, Column> columns = builder.addColumns(OrderKey.getExpressions(keys));
     return rows.withPlan(
-        builder.getPlan(), Plans.refineOrder(OrderKey.toSortKeys(keys, columns), rows.order()));
+        builder.getPlan()).sortByKeys(OrderKey.toSortKeys(keys, columns));
   }
 
   List<OrderKey> bindOrder(List<Query.OrderItem> items, ExpressionBinder binder) {

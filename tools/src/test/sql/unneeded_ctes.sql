@@ -1,0 +1,62 @@
+-- A non-repeatable CTE runs once if any subquery needs it, and otherwise never.
+CREATE TABLE cte_items AS SELECT n AS id, n % 2 AS quantity, n::float8 AS weight FROM generate_series(1, 4) n;
+WITH total AS (SELECT sum(weight / quantity) AS ratio FROM cte_items)
+SELECT CASE WHEN id < 0 THEN (SELECT ratio FROM total) WHEN id > 9 THEN (SELECT -ratio FROM total) END FROM cte_items;
+--> NULL
+--> NULL
+--> NULL
+--> NULL
+WITH total AS (SELECT sum(weight / quantity) AS ratio FROM cte_items)
+SELECT CASE WHEN id < 0 THEN (SELECT ratio FROM total) WHEN id > 3 THEN (SELECT -ratio FROM total) END FROM cte_items;
+--> ERROR 22012: division by zero
+WITH total AS (SELECT sum(weight) / min(quantity) AS a, avg(weight) / min(quantity) AS b FROM cte_items)
+SELECT CASE WHEN weight < 0 THEN (SELECT a FROM total) END, coalesce(weight, (SELECT b FROM total)) FROM cte_items;
+--> NULL|1
+--> NULL|2
+--> NULL|3
+--> NULL|4
+WITH top AS (SELECT id FROM cte_items WHERE 1 / quantity > 0 LIMIT 3)
+SELECT CASE WHEN id < 0 THEN id IN (SELECT id FROM top) END, CASE WHEN id > 9 THEN (SELECT count(*) FROM top WHERE top.id < i.weight) END FROM cte_items i;
+--> NULL|NULL
+--> NULL|NULL
+--> NULL|NULL
+--> NULL|NULL
+-- One guard reads the value of another use.
+WITH total AS (SELECT sum(weight / quantity) AS ratio FROM cte_items)
+SELECT CASE WHEN id < 0 THEN CASE WHEN (SELECT ratio FROM total) > 0 THEN (SELECT -ratio FROM total) END END FROM cte_items;
+--> NULL
+--> NULL
+--> NULL
+--> NULL
+-- One such CTE reads another.
+WITH ranked AS (SELECT rank() OVER (ORDER BY 1 / quantity) AS n FROM cte_items), top AS (SELECT a.n FROM ranked a, ranked b LIMIT 1)
+SELECT CASE WHEN id < 0 THEN (SELECT n FROM top) WHEN id > 9 THEN (SELECT -n FROM top) WHEN id > 8 THEN (SELECT max(n) FROM ranked) END FROM cte_items;
+--> NULL
+--> NULL
+--> NULL
+--> NULL
+-- The branches are inside a correlated subquery.
+WITH total AS (SELECT sum(weight / quantity) AS ratio FROM cte_items)
+SELECT (SELECT count(CASE WHEN j.id < 0 THEN (SELECT ratio FROM total) WHEN j.id > i.id + 9 THEN (SELECT -ratio FROM total) END) FROM cte_items j WHERE j.id <= i.id) FROM cte_items i;
+--> 0
+--> 0
+--> 0
+--> 0
+-- After the error of another subquery, the needed uses see one evaluation.
+WITH sample AS (SELECT sum(random() / id) AS v FROM cte_items)
+SELECT count(v), count(DISTINCT v) FROM (
+  SELECT CASE WHEN id < 0 THEN (SELECT max(1 / quantity) FROM cte_items) WHEN id > 9 THEN (SELECT -v FROM sample) WHEN id < 3 THEN (SELECT v FROM sample) ELSE (SELECT v + 0 FROM sample) END AS v FROM cte_items) t;
+--> 4|1
+WITH top AS (SELECT 12 / id AS v FROM cte_items ORDER BY id LIMIT 2)
+SELECT id, CASE WHEN id < 0 THEN (SELECT max(1 / quantity) FROM cte_items) WHEN id > 2 THEN CASE WHEN 2 / (SELECT count(*) FROM top) = 1 THEN (SELECT sum(v) FROM top) END END FROM cte_items;
+--> 1|NULL
+--> 2|NULL
+--> 3|18
+--> 4|18
+WITH top AS (SELECT 12 / id AS v FROM cte_items ORDER BY id LIMIT 1)
+SELECT id, CASE WHEN id < 0 THEN (SELECT max(1 / quantity) FROM cte_items) WHEN id > 2 THEN CASE WHEN (SELECT v FROM top) = 12 THEN (SELECT sum(v) FROM top) END END FROM cte_items;
+--> 1|NULL
+--> 2|NULL
+--> 3|12
+--> 4|12
+DROP TABLE cte_items;
