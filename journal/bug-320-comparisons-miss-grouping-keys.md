@@ -12,5 +12,6 @@ as `NOT`, where PostgreSQL uses the opposite operators.
 
 **Not a bug.** `NOT q > 1` under `ROLLUP (q > 1)` is NULL in Trivet's total row, with or without a parameter. PostgreSQL 15 returns
 true there, although it returns NULL for `q > 1` in the same row. The negation of NULL is NULL, so Trivet keeps its answer.
+PostgreSQL also matches `q >= $2` to the key `q >= $1` if their values happen to be equal, which Trivet does not.
 
 **Test.** The last part of `grouping_matches.sql`, which fails without the fix.

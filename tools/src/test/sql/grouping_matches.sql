@@ -94,14 +94,14 @@ EXECUTE both_bounds (0);
 --> t
 PREPARE one_bound (int, int) AS SELECT q BETWEEN $1 AND 2, q BETWEEN $2 AND 2, q BETWEEN $2 AND $1, q BETWEEN SYMMETRIC 2 AND $1, q NOT BETWEEN $1 AND 2
 FROM matched_items GROUP BY q, ROLLUP (q >= $1);
-EXECUTE one_bound (0, 0);
---> NULL|NULL|NULL|NULL|f
+EXECUTE one_bound (0, -1);
+--> NULL|t|t|NULL|f
 --> t|t|t|t|f
 PREPARE equal_fields (int, int) AS SELECT (q, f) = ($1, 0.5), (q, q) = ($2, $2), (q, q) = ($2, $1), q IN ($1), q IN ($1, q + 1), q IN ($2, q + 1), q IN ($1, $2), (q, f) IN (($2, 1), ($1, 0.5))
 FROM matched_items GROUP BY q, f, ROLLUP (q = $1);
-EXECUTE equal_fields (0, 0);
---> NULL|NULL|NULL|NULL|NULL|NULL|t|NULL
---> t|t|t|t|t|t|t|t
+EXECUTE equal_fields (0, 1);
+--> NULL|f|f|NULL|NULL|f|t|NULL
+--> t|f|f|t|t|f|t|t
 SELECT q IN (0), q IN (0, q + 1), q IN (0, 1), q IN (0, 1, q + 1), (q, f) IN ((0, 1), (0, 0.5)) FROM matched_items GROUP BY q, f, ROLLUP (q = 0);
 --> NULL|NULL|t|t|NULL
 --> t|t|t|t|t
@@ -110,7 +110,7 @@ SELECT q NOT BETWEEN 1 AND 2, q NOT IN (1), q NOT IN (1, q + 1) FROM matched_ite
 --> t|t|t
 PREPARE negated_tests AS SELECT q NOT BETWEEN $1 AND 2, q NOT BETWEEN SYMMETRIC $1 AND 2, q NOT IN ($1), q NOT IN ($1, $2), q NOT IN ($2), (q, q) NOT IN (($1, 0)), q NOT IN (3, 4, q + 1)
 FROM matched_items GROUP BY q, ROLLUP ((q < $1, q <> $1, q NOT IN (3, 4, q + 1)));
-EXECUTE negated_tests (1, 1);
---> NULL|NULL|NULL|t|NULL|NULL|NULL
+EXECUTE negated_tests (1, 2);
+--> NULL|NULL|NULL|t|t|NULL|NULL
 --> t|t|t|t|t|t|t
 DEALLOCATE ALL;

@@ -1,6 +1,5 @@
 package dev.trivet.sql.binder;
 
-import dev.trivet.sql.planner.SharedInputGuards;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
@@ -19,6 +18,7 @@ import dev.trivet.sql.planner.ErrorDeferral;
 import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.PlanContext;
 import dev.trivet.sql.planner.PlanProperties;
+import dev.trivet.sql.planner.SharedInputGuards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -124,7 +124,9 @@ public final class Binder {
   private PlanNode finishPlan(Relation relation) {
     PlanProperties.checkDepth(relation.plan());
     return context.getPlans().isGuarded()
-        ? ErrorDeferral.deferErrors(context.getPlans(), new SharedInputGuards(context.getPlans()).addGuards(relation.plan()))
+        ? ErrorDeferral.deferErrors(
+            context.getPlans(),
+            new SharedInputGuards(context.getPlans()).addGuards(relation.plan()))
         : relation.plan();
   }
 

@@ -3,7 +3,6 @@ package dev.trivet.sql.binder;
 import static dev.trivet.sql.planner.Conditions.combineDisjuncts;
 import static dev.trivet.sql.planner.Conditions.negate;
 
-import java.util.function.Predicate;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.ConstantFolder;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -64,8 +64,12 @@ final class ComparisonBinder {
       return negate(expressions.bindBoolean(first, "NOT"));
     }
     if (operator.equals(SqlExpression.Operation.INFIX_NOT)) {
-if (expressions.hasSeveralGroupingSets() && first instanceof SqlExpression.Between between) { return bindBetween(between, true); }
-if (expressions.hasSeveralGroupingSets() && first instanceof SqlExpression.InValues in) { return bindExpandedIn(in, true); }
+      if (expressions.hasSeveralGroupingSets() && first instanceof SqlExpression.Between between) {
+        return bindBetween(between, true);
+      }
+      if (expressions.hasSeveralGroupingSets() && first instanceof SqlExpression.InValues in) {
+        return bindExpandedIn(in, true);
+      }
       Expression test = expressions.bindBoolean(first, "NOT");
       context.getWrittenForms().recordGenerated(test);
       if (test instanceof Expression.And || test instanceof Expression.Or) {
@@ -109,48 +113,68 @@ if (expressions.hasSeveralGroupingSets() && first instanceof SqlExpression.InVal
 
   /** As in PostgreSQL, each comparison evaluates a volatile operand again. */
   Expression bindBetween(SqlExpression.Between between, boolean negated) {
-String lowerOperator = negated ? "<" : ">=";
-String upperOperator = negated ? ">" : "<=";
+    String lowerOperator = negated ? "<" : ">=";
+    String upperOperator = negated ? ">" : "<=";
     Function<SqlExpression, Expression> bindField =
         field -> Expressions.checkSize(expressions.bind(field));
     List<Expression> operand = bindRow(between.operand(), bindField);
     List<Expression> low = bindRow(between.low(), bindField);
     // This comparison may give a parameter its type, which the upper bound then sees.
-Expression lowerTest = compareBound(lowerOperator, operand, low);
-List<Expression> high = bindRow(between.high(), bindField);
-Expression ascending = combineTests(!negated, List.of(lowerTest, compareBound(upperOperator, operand, high)));
-if (!between.symmetric()) { return ascending; }
-Expression descending = combineTests(!negated, List.of(compareBound(lowerOperator, operand, high), compareBound(upperOperator, operand, low)));
-return combineTests(negated, List.of(ascending, descending));
-}
+    Expression lowerTest = compareBound(lowerOperator, operand, low);
+    List<Expression> high = bindRow(between.high(), bindField);
+    Expression ascending =
+        combineTests(!negated, List.of(lowerTest, compareBound(upperOperator, operand, high)));
+    if (!between.symmetric()) {
+      return ascending;
+    }
+    Expression descending =
+        combineTests(
+            !negated,
+            List.of(
+                compareBound(lowerOperator, operand, high),
+                compareBound(upperOperator, operand, low)));
+    return combineTests(negated, List.of(ascending, descending));
+  }
 
-private static Expression combineTests(boolean isConjunction, List<Expression> tests) {
-return isConjunction && tests.size() > 1 ? new Expression.And(List.copyOf(tests)) : combineDisjuncts(tests);
-}
+  private static Expression combineTests(boolean isConjunction, List<Expression> tests) {
+    return isConjunction && tests.size() > 1
+        ? new Expression.And(List.copyOf(tests))
+        : combineDisjuncts(tests);
+  }
 
-/** Binds IN or NOT IN to PostgreSQL's tree, in which grouping keys are matched: two or more constants form a list, and each other value has its own comparison. */
-private Expression bindExpandedIn(SqlExpression.InValues in, boolean negated) {
-String operator = negated ? "<>" : "=";
-List<Expression> operand = bindRow(in.operand());
-if (in.operand() instanceof SqlExpression.Row) {
-return combineTests(negated, in.values().stream().map(value -> compareRows(operator, operand, bindRow(value))).toList());
-}
-List<Expression> values = new ArrayList<>(expressions.bindAll(in.values()));
-Predicate<Expression> isConstant = value -> Expressions.findColumns(Parameters.replaceWithNulls(value)).isEmpty();
-List<Expression> constants = values.stream().filter(isConstant).toList();
-List<Expression> tests = new ArrayList<>();
-if (constants.size() > 1) {
-Expression listTest = resolveIn(operand.getFirst(), constants);
-tests.add(negated ? negate(listTest) : listTest);
-values.removeIf(isConstant);
-}
-values.forEach(value -> tests.add(compareBound(operator, operand, List.of(value))));
-return combineTests(negated, tests);
-}
+  /**
+   * Binds IN or NOT IN to PostgreSQL's tree, in which grouping keys are matched: two or more
+   * constants form a list, and each other value has its own comparison.
+   */
+  private Expression bindExpandedIn(SqlExpression.InValues in, boolean negated) {
+    String operator = negated ? "<>" : "=";
+    List<Expression> operand = bindRow(in.operand());
+    if (in.operand() instanceof SqlExpression.Row) {
+      return combineTests(
+          negated,
+          in.values().stream()
+              .map(value -> compareRows(operator, operand, bindRow(value)))
+              .toList());
+    }
+    List<Expression> values = new ArrayList<>(expressions.bindAll(in.values()));
+    Predicate<Expression> isConstant =
+        value -> Expressions.findColumns(Parameters.replaceWithNulls(value)).isEmpty();
+    List<Expression> constants = values.stream().filter(isConstant).toList();
+    List<Expression> tests = new ArrayList<>();
+    if (constants.size() > 1) {
+      Expression listTest = resolveIn(operand.getFirst(), constants);
+      tests.add(negated ? negate(listTest) : listTest);
+      values.removeIf(isConstant);
+    }
+    values.forEach(value -> tests.add(compareBound(operator, operand, List.of(value))));
+    return combineTests(negated, tests);
+  }
 
-Expression bindIn(SqlExpression.InValues in) {
-return in.operand() instanceof SqlExpression.Row || expressions.hasSeveralGroupingSets() ? bindExpandedIn(in, false) : resolveIn(expressions.bindRepeated(in.operand()), expressions.bindAll(in.values()));
-}
+  Expression bindIn(SqlExpression.InValues in) {
+    return in.operand() instanceof SqlExpression.Row || expressions.hasSeveralGroupingSets()
+        ? bindExpandedIn(in, false)
+        : resolveIn(expressions.bindRepeated(in.operand()), expressions.bindAll(in.values()));
+  }
 
   /** As in PostgreSQL, two or more constants give a parameter its type before any column does. */
   private Expression resolveIn(Expression operand, List<Expression> values) {
@@ -235,8 +259,11 @@ return in.operand() instanceof SqlExpression.Row || expressions.hasSeveralGroupi
   private Expression compareBound(
       String operator, List<Expression> operand, List<Expression> bound) {
     UnaryOperator<Expression> typer = context.getParameters()::applyInferredType;
-if (operand.size() == 1 && bound.size() == 1) { return expressions.resolveComparison(operator, typer.apply(operand.getFirst()), typer.apply(bound.getFirst())); }
-return compareRows(
+    if (operand.size() == 1 && bound.size() == 1) {
+      return expressions.resolveComparison(
+          operator, typer.apply(operand.getFirst()), typer.apply(bound.getFirst()));
+    }
+    return compareRows(
         operator, operand.stream().map(typer).toList(), bound.stream().map(typer).toList());
   }
 
@@ -279,11 +306,15 @@ return compareRows(
   }
 
   /** Like {@link #compareFields}, but each comparison can be a grouping key. */
-private List<Expression> matchFields(String operator, List<Expression> left, List<Expression> right) {
-return IntStream.range(0, left.size()).mapToObj(index -> expressions.resolveComparison(operator, left.get(index), right.get(index))).toList();
-}
+  private List<Expression> matchFields(
+      String operator, List<Expression> left, List<Expression> right) {
+    return IntStream.range(0, left.size())
+        .mapToObj(
+            index -> expressions.resolveComparison(operator, left.get(index), right.get(index)))
+        .toList();
+  }
 
-private interface RowComparator {
+  private interface RowComparator {
     Expression compare(List<Expression> left, List<Expression> right);
   }
 }

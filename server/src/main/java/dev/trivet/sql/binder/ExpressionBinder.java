@@ -129,15 +129,22 @@ final class ExpressionBinder {
     return ExpressionProperties.isVolatile(value) ? context.getPlans().isolateValue(value) : value;
   }
 
-  boolean hasSeveralGroupingSets() { return parameterizedKeys != null; }
+  boolean hasSeveralGroupingSets() {
+    return parameterizedKeys != null;
+  }
 
-/** Resolves one of the comparisons that BETWEEN, IN and the equality of rows consist of. Each can be a grouping key. */
-Expression resolveComparison(String operator, Expression left, Expression right) {
-Expression comparison = typing.resolveCall(operator, left, right);
-return parameterizedKeys == null ? comparison : parameterizedKeys.matchComparison(comparison, left, right);
-}
+  /**
+   * Resolves one of the comparisons that BETWEEN, IN and the equality of rows consist of. Each can
+   * be a grouping key.
+   */
+  Expression resolveComparison(String operator, Expression left, Expression right) {
+    Expression comparison = typing.resolveCall(operator, left, right);
+    return parameterizedKeys == null
+        ? comparison
+        : parameterizedKeys.matchComparison(comparison, left, right);
+  }
 
-Expression resolveUntyped(Expression expression) {
+  Expression resolveUntyped(Expression expression) {
     return typing.resolveUntyped(expression);
   }
 

@@ -1,6 +1,5 @@
 package dev.trivet.sql.binder;
 
-import java.util.function.BinaryOperator;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.Casts;
@@ -22,6 +21,7 @@ import dev.trivet.sql.planner.PlanProperties;
 import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /** Binds a FROM clause. */
@@ -44,9 +44,7 @@ final class FromBinder {
       PlanNode joined = join(JoinType.INNER, result.plan(), right.plan(), Constant.TRUE);
       result =
           createJoinedSource(
-              joined,
-              result.namespace().merge(right.namespace()),
-              JoinType.INNER, result, right);
+              joined, result.namespace().merge(right.namespace()), JoinType.INNER, result, right);
     }
     return result;
   }
@@ -130,26 +128,49 @@ final class FromBinder {
     return createJoinedSource(
         join(join.type(), left.plan(), right.plan(), condition),
         namespace,
-        join.type(), left, right);
+        join.type(),
+        left,
+        right);
   }
 
   /**
-   * The result has the order of a nested loop, which is PostgreSQL's only plan for a LATERAL join and for
-   * one without an equality, and a possible plan for the others. Its outer input is the preserved
-   * one.
+   * The result has the order of a nested loop, which is PostgreSQL's only plan for a LATERAL join
+   * and for one without an equality, and a possible plan for the others. Its outer input is the
+   * preserved one.
    */
-  private static Source createJoinedSource(PlanNode plan, Namespace namespace, JoinType type, Source left, Source right) { if (left.order().isEmpty() && right.order().isEmpty()) { return new Source(plan, namespace, List.of(), List.of());
+  private static Source createJoinedSource(
+      PlanNode plan, Namespace namespace, JoinType type, Source left, Source right) {
+    if (left.order().isEmpty() && right.order().isEmpty()) {
+      return new Source(plan, namespace, List.of(), List.of());
     }
     // The rows of one evaluation of the right input stay adjacent.
     List<SortKey> outerKeys =
         PlanProperties.findReadColumns(right.plan(), left.plan().outputs()).stream()
             .map(column -> new SortKey(column, false, false))
             .toList();
-boolean sortsResult = !outerKeys.isEmpty() || PlanProperties.hasAtMostOneRow(left.plan()) || PlanProperties.hasAtMostOneRow(right.plan());
-BinaryOperator<List<SortKey>> combineKeys = (leftKeys, rightKeys) -> type == JoinType.RIGHT ? Plans.refineOrder(rightKeys, leftKeys) : Plans.refineOrder(Plans.refineOrder(leftKeys, outerKeys), rightKeys);
-boolean hasResultOrder = Stream.of(left, right).anyMatch(input -> !input.resultOrder().isEmpty() && !PlanProperties.hasAtMostOneRow(input.plan()));
-return new Source(plan, namespace, combineKeys.apply(left.order(), right.order()), sortsResult && hasResultOrder ? combineKeys.apply(left.resultOrder(), right.resultOrder()) : List.of());
-}
+    boolean sortsResult =
+        !outerKeys.isEmpty()
+            || PlanProperties.hasAtMostOneRow(left.plan())
+            || PlanProperties.hasAtMostOneRow(right.plan());
+    BinaryOperator<List<SortKey>> combineKeys =
+        (leftKeys, rightKeys) ->
+            type == JoinType.RIGHT
+                ? Plans.refineOrder(rightKeys, leftKeys)
+                : Plans.refineOrder(Plans.refineOrder(leftKeys, outerKeys), rightKeys);
+    boolean hasResultOrder =
+        Stream.of(left, right)
+            .anyMatch(
+                input ->
+                    !input.resultOrder().isEmpty()
+                        && !PlanProperties.hasAtMostOneRow(input.plan()));
+    return new Source(
+        plan,
+        namespace,
+        combineKeys.apply(left.order(), right.order()),
+        sortsResult && hasResultOrder
+            ? combineKeys.apply(left.resultOrder(), right.resultOrder())
+            : List.of());
+  }
 
   private PlanNode join(JoinType type, PlanNode left, PlanNode right, Expression condition) {
     if (context.getPlans().containsSubquery(condition)) {

@@ -1,6 +1,5 @@
 package dev.trivet.sql.binder;
 
-import dev.trivet.sql.planner.Plans;
 import dev.trivet.columnar.DataType;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -8,6 +7,7 @@ import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.SortKey;
 import dev.trivet.sql.planner.PlanContext;
+import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,11 +51,17 @@ final class OrderedUnion {
             order.add(
                 new SortKey(
                     outputs.get(names.size() + order.size()), key.descending(), key.nullsFirst())));
-    List<SortKey> resultKeys = operands.stream().flatMap(operand -> operand.resultOrder().stream()).map(key -> order.get(1 + keys.indexOf(key))).toList();
-return new Relation(
+    List<SortKey> resultKeys =
+        operands.stream()
+            .flatMap(operand -> operand.resultOrder().stream())
+            .map(key -> order.get(1 + keys.indexOf(key)))
+            .toList();
+    return new Relation(
         new PlanNode.Union(inputs, outputs),
         outputs.subList(0, names.size()),
         names,
-        order, resultKeys.isEmpty() ? List.of() : Plans.refineOrder(order.subList(0, 1), resultKeys), Map.of());
+        order,
+        resultKeys.isEmpty() ? List.of() : Plans.refineOrder(order.subList(0, 1), resultKeys),
+        Map.of());
   }
 }

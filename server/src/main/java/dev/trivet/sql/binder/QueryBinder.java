@@ -64,7 +64,9 @@ final class QueryBinder {
       context.getPlans().countTable();
       Relation relation = bindQuery(table.query(), scope);
       Set<Column> columns = new LinkedHashSet<>(relation.columns());
-      Plans.concatenate(relation.order(), relation.resultOrder()).stream().map(SortKey::column).forEach(columns::add);
+      Plans.concatenate(relation.order(), relation.resultOrder()).stream()
+          .map(SortKey::column)
+          .forEach(columns::add);
       PlanNode shared =
           context.getPlans().share(Plans.select(relation.plan(), List.copyOf(columns)));
       List<String> columnNames =

@@ -1,11 +1,11 @@
 package dev.trivet.sql.binder;
 
-import dev.trivet.sql.planner.Plans;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.SortKey;
 import dev.trivet.sql.planner.PlanContext;
+import dev.trivet.sql.planner.Plans;
 import java.util.List;
 import java.util.Map;
 
@@ -13,8 +13,10 @@ import java.util.Map;
  * A bound query.
  *
  * @param columns distinct outputs of {@code plan}, which may have others
- * @param order the order of the rows, which {@code plan} does not establish. The calls that read all rows see it.
- * @param resultOrder the keys of {@code order} by which a LIMIT and the client's result are sorted. It lacks those that would make a LIMIT compute all pairs of a join.
+ * @param order the order of the rows, which {@code plan} does not establish. The calls that read
+ *     all rows see it.
+ * @param resultOrder the keys of {@code order} by which a LIMIT and the client's result are sorted.
+ *     It lacks those that would make a LIMIT compute all pairs of a join.
  * @param untypedValues for each column that is a quoted literal or NULL, that value. The column is
  *     TEXT, but a set operation or an INSERT gives the value another type.
  */
@@ -22,7 +24,9 @@ record Relation(
     PlanNode plan,
     List<Column> columns,
     List<String> names,
-    List<SortKey> order, List<SortKey> resultOrder, Map<Column, Expression> untypedValues) {
+    List<SortKey> order,
+    List<SortKey> resultOrder,
+    Map<Column, Expression> untypedValues) {
 
   static Relation of(PlanNode plan, List<Column> columns, List<String> names) {
     return new Relation(plan, columns, names, List.of(), List.of(), Map.of());
@@ -38,10 +42,20 @@ record Relation(
     return untypedValues.getOrDefault(columns.get(index), columns.get(index));
   }
 
-  Relation withPlan(PlanNode newPlan) { return new Relation(newPlan, columns, names, order, resultOrder, untypedValues); }
+  Relation withPlan(PlanNode newPlan) {
+    return new Relation(newPlan, columns, names, order, resultOrder, untypedValues);
+  }
 
-/** Returns the rows in the order of {@code keys}, whose ties keep the present order. */
-Relation sortByKeys(List<SortKey> keys) { return new Relation(plan, columns, names, Plans.refineOrder(keys, order), Plans.refineOrder(keys, resultOrder), untypedValues); }
+  /** Returns the rows in the order of {@code keys}, whose ties keep the present order. */
+  Relation sortByKeys(List<SortKey> keys) {
+    return new Relation(
+        plan,
+        columns,
+        names,
+        Plans.refineOrder(keys, order),
+        Plans.refineOrder(keys, resultOrder),
+        untypedValues);
+  }
 
   Relation selectFirstColumns(int count) {
     return of(plan, columns.subList(0, count), names.subList(0, count));
@@ -57,15 +71,18 @@ Relation sortByKeys(List<SortKey> keys) { return new Relation(plan, columns, nam
       return new Relation(plan, columns, names, order, resultOrder, Map.of());
     }
     PlanContext.Copy copy = context.copy(plan);
-    return new Relation(copy.plan(), columns.stream().map(copy::getColumn).toList(), names, copyKeys(order, copy), copyKeys(resultOrder, copy), Map.of());
-}
+    return new Relation(
+        copy.plan(),
+        columns.stream().map(copy::getColumn).toList(),
+        names,
+        copyKeys(order, copy),
+        copyKeys(resultOrder, copy),
+        Map.of());
+  }
 
-private static List<SortKey> copyKeys(List<SortKey> keys, PlanContext.Copy copy) {
-return keys.stream()
-            .map(
-                key ->
-                    new SortKey(copy.getColumn(key.column()), key.descending(), key.nullsFirst()))
-            .toList();
-    
+  private static List<SortKey> copyKeys(List<SortKey> keys, PlanContext.Copy copy) {
+    return keys.stream()
+        .map(key -> new SortKey(copy.getColumn(key.column()), key.descending(), key.nullsFirst()))
+        .toList();
   }
 }

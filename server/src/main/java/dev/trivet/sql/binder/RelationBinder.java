@@ -156,7 +156,8 @@ final class RelationBinder {
         relation.plan(),
         relation.columns().subList(0, columnCount),
         names.subList(0, columnCount),
-        relation.order(), relation.resultOrder(),
+        relation.order(),
+        relation.resultOrder(),
         Map.of());
   }
 

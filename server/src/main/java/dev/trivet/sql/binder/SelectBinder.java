@@ -33,7 +33,7 @@ final class SelectBinder {
   private final BindContext context;
   private final SelectBlock block;
   private final Source source;
-private final Scope scope;
+  private final Scope scope;
   private final BlockCalls calls;
   private final PlanBuilder builder;
   private final @Nullable ParameterizedKeys parameterizedKeys;
@@ -88,10 +88,10 @@ private final Scope scope;
    */
   private List<SortKey> getInputOrder(PlanNode plan) {
     return getAvailableKeys(source.order(), plan);
-}
+  }
 
-private static List<SortKey> getAvailableKeys(List<SortKey> order, PlanNode plan) {
-return order.stream().takeWhile(key -> plan.outputs().contains(key.column())).toList();
+  private static List<SortKey> getAvailableKeys(List<SortKey> order, PlanNode plan) {
+    return order.stream().takeWhile(key -> plan.outputs().contains(key.column())).toList();
   }
 
   private ExpressionBinder createBinder(String clause) {
@@ -188,10 +188,13 @@ return order.stream().takeWhile(key -> plan.outputs().contains(key.column())).to
       }
     }
     return new Relation(
-        plan,
-        columns.subList(0, list.getValues().size()),
-        list.getNames(),
-        getInputOrder(plan), getAvailableKeys(source.resultOrder(), plan), untypedValues).sortByKeys(sortKeys);
+            plan,
+            columns.subList(0, list.getValues().size()),
+            list.getNames(),
+            getInputOrder(plan),
+            getAvailableKeys(source.resultOrder(), plan),
+            untypedValues)
+        .sortByKeys(sortKeys);
   }
 
   private PlanNode keepFirstRows(PlanNode plan, List<Column> keys, List<SortKey> order) {

@@ -73,8 +73,7 @@ final class SelectList {
             .bindOrder(items, new ExpressionBinder(context, scope, "ORDER BY"));
     PlanBuilder builder = new PlanBuilder(context.getPlans(), rows.plan());
     Function<Expression, Column> columns = builder.addColumns(OrderKey.getExpressions(keys));
-    return rows.withPlan(
-        builder.getPlan()).sortByKeys(OrderKey.toSortKeys(keys, columns));
+    return rows.withPlan(builder.getPlan()).sortByKeys(OrderKey.toSortKeys(keys, columns));
   }
 
   List<OrderKey> bindOrder(List<Query.OrderItem> items, ExpressionBinder binder) {

@@ -137,7 +137,13 @@ final class SetOperationBinder {
     }
     PlanBuilder builder = new PlanBuilder(context.getPlans(), operand.plan());
     List<Column> columns = builder.addDistinctColumns(values, operand.names());
-    return new Relation(builder.getPlan(), columns, operand.names(), operand.order(), operand.resultOrder(), Map.of());
+    return new Relation(
+        builder.getPlan(),
+        columns,
+        operand.names(),
+        operand.order(),
+        operand.resultOrder(),
+        Map.of());
   }
 
   /** With ALL, the n-th copy of a row on the left matches the n-th copy on the right. */

@@ -8,7 +8,10 @@ import java.util.List;
 record Source(PlanNode plan, Namespace namespace, List<SortKey> order, List<SortKey> resultOrder) {
   static Source of(Relation relation) {
     return new Source(
-        relation.plan(), Namespace.of(relation.names(), relation.columns()), relation.order(), relation.resultOrder());
+        relation.plan(),
+        Namespace.of(relation.names(), relation.columns()),
+        relation.order(),
+        relation.resultOrder());
   }
 
   Source withNamespace(Namespace newNamespace) {

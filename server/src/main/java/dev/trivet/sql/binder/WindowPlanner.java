@@ -45,15 +45,26 @@ final class WindowPlanner {
     List<Expression> operands =
         calls.keySet().stream().flatMap(call -> call.getOperands().stream()).map(rewriter).toList();
     Function<Expression, Column> columns = builder.addColumns(operands).compose(rewriter);
-    // The order-sensitive calls of one window need one node, in which they see the same order of ties.
-List<BlockCalls.WindowKeys> keysWithSortedPeers = calls.keySet().stream().filter(call -> FRAME_ORDER_FUNCTIONS.contains(call.call().function()) && chooseFrame(call, inputOrder).unit() != WindowCall.FrameUnit.ROWS).map(BoundWindowCall::keys).toList();
-Map<Ordering, List<WindowCall>> windows = new LinkedHashMap<>();
+    // The order-sensitive calls of one window need one node, in which they see the same order of
+    // ties.
+    List<BlockCalls.WindowKeys> keysWithSortedPeers =
+        calls.keySet().stream()
+            .filter(
+                call ->
+                    FRAME_ORDER_FUNCTIONS.contains(call.call().function())
+                        && chooseFrame(call, inputOrder).unit() != WindowCall.FrameUnit.ROWS)
+            .map(BoundWindowCall::keys)
+            .toList();
+    Map<Ordering, List<WindowCall>> windows = new LinkedHashMap<>();
     calls.forEach(
         (call, output) -> {
           WindowCall.Frame frame = chooseFrame(call, inputOrder);
           String function = call.call().function();
           List<SortKey> order = OrderKey.toSortKeys(call.keys().order(), columns);
-          if (dependsOnPosition(function, frame) && !keysWithSortedPeers.contains(call.keys())) { order = Plans.refineOrder(order, inputOrder); } else if (dependsOnPosition(function, frame) || FRAME_ORDER_FUNCTIONS.contains(function)) {
+          if (dependsOnPosition(function, frame) && !keysWithSortedPeers.contains(call.keys())) {
+            order = Plans.refineOrder(order, inputOrder);
+          } else if (dependsOnPosition(function, frame)
+              || FRAME_ORDER_FUNCTIONS.contains(function)) {
             int peerKeyCount = order.size();
             order = Plans.refineOrder(order, inputOrder);
             frame =
@@ -76,10 +87,10 @@ Map<Ordering, List<WindowCall>> windows = new LinkedHashMap<>();
   }
 
   private static WindowCall.Frame chooseFrame(BoundWindowCall call, List<SortKey> inputOrder) {
-return !inputOrder.isEmpty() && canUseWholePartition(call) ? WHOLE_PARTITION : call.frame();
-}
+    return !inputOrder.isEmpty() && canUseWholePartition(call) ? WHOLE_PARTITION : call.frame();
+  }
 
-/**
+  /**
    * Returns whether an order-sensitive call has the same result with a frame that ignores peers.
    */
   private static boolean canUseWholePartition(BoundWindowCall call) {

@@ -32,22 +32,24 @@ public final class PlanProperties {
   }
 
   public static boolean hasAtMostOneRow(PlanNode node) {
-return switch (node) {
-case PlanNode.Values values -> values.rows().size() <= 1;
-case PlanNode.Aggregate aggregate when aggregate.keys().isEmpty() -> true;
-case PlanNode.Sort sort when sort.limit() == 0 || sort.limit() == 1 -> true;
-case PlanNode.Join join -> switch (join.type()) {
-case INNER, LEFT, RIGHT -> hasAtMostOneRow(join.left()) && hasAtMostOneRow(join.right());
-case SEMI, ANTI, MARK, SINGLE -> hasAtMostOneRow(join.left());
-default -> false;
-};
-case PlanNode.Expand _ -> false;
-case PlanNode.Unary unary -> hasAtMostOneRow(unary.input());
-default -> false;
-};
-}
+    return switch (node) {
+      case PlanNode.Values values -> values.rows().size() <= 1;
+      case PlanNode.Aggregate aggregate when aggregate.keys().isEmpty() -> true;
+      case PlanNode.Sort sort when sort.limit() == 0 || sort.limit() == 1 -> true;
+      case PlanNode.Join join ->
+          switch (join.type()) {
+            case INNER, LEFT, RIGHT ->
+                hasAtMostOneRow(join.left()) && hasAtMostOneRow(join.right());
+            case SEMI, ANTI, MARK, SINGLE -> hasAtMostOneRow(join.left());
+            default -> false;
+          };
+      case PlanNode.Expand _ -> false;
+      case PlanNode.Unary unary -> hasAtMostOneRow(unary.input());
+      default -> false;
+    };
+  }
 
-/** Returns those of {@code candidates} that an expression anywhere in {@code plan} reads. */
+  /** Returns those of {@code candidates} that an expression anywhere in {@code plan} reads. */
   public static Set<Column> findReadColumns(PlanNode plan, Collection<Column> candidates) {
     Set<Column> columns = new LinkedHashSet<>();
     streamExpressions(plan)

@@ -27,7 +27,9 @@ public record SharedInputGuards(PlanContext context) {
         Plans.listNodes(root).stream()
             .filter(PlanNode.Shared.class::isInstance)
             .map(PlanNode.Shared.class::cast)
-            .filter(shared -> !PlanProperties.isRepeatable(shared.input()) && PlanProperties.canFail(shared))
+            .filter(
+                shared ->
+                    !PlanProperties.isRepeatable(shared.input()) && PlanProperties.canFail(shared))
             .map(PlanNode.Shared::id)
             .distinct()
             .sorted(Comparator.reverseOrder())
@@ -44,17 +46,23 @@ public record SharedInputGuards(PlanContext context) {
     if (!collectDomains(root, sharedId, domains)) {
       return root;
     }
-    return PlanNodes.transformBottomUp(root, node -> {
-      if (!isUse(node, sharedId)) {
-        return node;
-      }
-      PlanNode guarded = new DomainPushDown(context, List.of(), () -> createGuard(domains), true)
-          .decorrelate(node.children().getFirst(), List.of()).plan();
-      return new PlanNode.Shared(sharedId, Plans.select(guarded, node.outputs()));
-    });
+    return PlanNodes.transformBottomUp(
+        root,
+        node -> {
+          if (!isUse(node, sharedId)) {
+            return node;
+          }
+          PlanNode guarded =
+              new DomainPushDown(context, List.of(), () -> createGuard(domains), true)
+                  .decorrelate(node.children().getFirst(), List.of())
+                  .plan();
+          return new PlanNode.Shared(sharedId, Plans.select(guarded, node.outputs()));
+        });
   }
 
-  /** Adds the domain of each use in {@code plan}. Returns false if one has none that may be copied. */
+  /**
+   * Adds the domain of each use in {@code plan}. Returns false if one has none that may be copied.
+   */
   private boolean collectDomains(PlanNode plan, int sharedId, List<PlanNode> domains) {
     if (!isJoinWithDomain(plan, sharedId)) {
       return !isUse(plan, sharedId)
@@ -87,18 +95,28 @@ public record SharedInputGuards(PlanContext context) {
     return Plans.distinct(new PlanNode.Union(branches, outputs), outputs);
   }
 
-  /** Returns {@code plan} for an empty input. A shared input around a use then has other rows, so it is inlined. */
+  /**
+   * Returns {@code plan} for an empty input. A shared input around a use then has other rows, so it
+   * is inlined.
+   */
   private static PlanNode removeUses(PlanNode plan, int sharedId) {
-    List<Integer> enclosingIds = Plans.listNodes(plan).stream()
-        .filter(node -> node instanceof PlanNode.Shared && containsUse(node, sharedId))
-        .map(node -> ((PlanNode.Shared) node).id()).toList();
-    return PlanNodes.transformBottomUp(plan, node -> switch (node) {
-      case PlanNode.Shared shared when shared.id() == sharedId -> new PlanNode.Values(shared.outputs(), List.of());
-      case PlanNode.Shared shared when enclosingIds.contains(shared.id()) -> shared.input();
-      case PlanNode.Join join when join.type() == JoinType.SINGLE && PlanProperties.isEmpty(join.right()) ->
-          Plans.join(JoinType.LEFT, join.left(), join.right(), join.residual());
-      default -> node;
-    });
+    List<Integer> enclosingIds =
+        Plans.listNodes(plan).stream()
+            .filter(node -> node instanceof PlanNode.Shared && containsUse(node, sharedId))
+            .map(node -> ((PlanNode.Shared) node).id())
+            .toList();
+    return PlanNodes.transformBottomUp(
+        plan,
+        node ->
+            switch (node) {
+              case PlanNode.Shared shared when shared.id() == sharedId ->
+                  new PlanNode.Values(shared.outputs(), List.of());
+              case PlanNode.Shared shared when enclosingIds.contains(shared.id()) -> shared.input();
+              case PlanNode.Join join
+                  when join.type() == JoinType.SINGLE && PlanProperties.isEmpty(join.right()) ->
+                  Plans.join(JoinType.LEFT, join.left(), join.right(), join.residual());
+              default -> node;
+            });
   }
 
   private static boolean isJoinWithDomain(PlanNode plan, int sharedId) {
@@ -108,7 +126,9 @@ public record SharedInputGuards(PlanContext context) {
         && (isUse(join.left(), sharedId) || isJoinWithDomain(join.left(), sharedId));
   }
 
-  /** A written DISTINCT has the same form, and an inner join with it restricts a use just as well. */
+  /**
+   * A written DISTINCT has the same form, and an inner join with it restricts a use just as well.
+   */
   private static boolean isDomain(PlanNode plan) {
     return plan instanceof PlanNode.Shared shared
         ? isDomain(shared.input())
