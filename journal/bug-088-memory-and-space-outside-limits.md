@@ -17,4 +17,4 @@ queries that hold 1/8 of the pool in all. `MemoryPreemptionTest` shows the first
 
 **Still open.** Oversized rows and
 exchange reserves lie outside the pool. a3b67e70 charged those to the pool, together with speed work on the same
-classes. That change has not been separated and taken over yet.
+classes. That change has not been separated and taken over yet. `OversizedRowMemoryTest` is an expected failure.

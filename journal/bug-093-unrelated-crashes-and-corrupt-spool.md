@@ -26,7 +26,8 @@ evidence, and counts.
 
 **Test.** `FailureAttributionTest.onlyCrashesOfTwoWorkersEndAQuery` tells a shutdown, a kill and a crash apart. `QueryRestartTest` requires
 the error after exactly two crashes, with the workers' names, and none after twelve kills or three shutdowns. `CrashMarkerTest` ends real
-JVMs. The kernel's counter is tested with a file; a real kill by the kernel was not tried.
+JVMs. The kernel's counter is tested with a file; a real kill by the kernel was not tried. On real processes, a query outlasted four
+SIGKILLs and got 58000 after two SIGSEGVs.
 
 **A crash that was not counted.** The tests' exact counts failed once, and were relaxed for a while on the guess that a peer had reported
 the crash first. Logging showed another cause, in 2 of 280 checks: the coordinator had lost its connection, and then had a new one to the

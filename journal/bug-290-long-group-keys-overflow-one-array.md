@@ -13,4 +13,4 @@ has too few groups to be partitioned, and a partial one flushes. The ties of `To
 
 **Cost.** Between 896 MiB and 2 GiB of keys over 7 KB now spill although memory is free.
 
-**Test.** `AggregationOperatorTest.keysBeyondTheLargestArrayMatchModel`, with a lower limit.
+**Test.** `AggregationOperatorTest.keysBeyondTheLargestArrayMatchModel`, with a lower limit. The tester's script passes.

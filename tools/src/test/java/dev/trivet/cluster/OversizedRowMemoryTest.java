@@ -1,0 +1,45 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.knownbugs.ExpectedFailure;
+import dev.trivet.pgwire.SqlClient;
+import dev.trivet.plan.FragmentStatistics;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.Comparator;
+import org.junit.jupiter.api.Test;
+
+class OversizedRowMemoryTest extends ClusterFixture {
+  private static final int ROW_BYTES = 3_200_000;
+
+  @Test
+  void receivedRowsOfMegabytesCountInTheQuerysMemory() throws SQLException {
+    cluster = InProcessCluster.start(directory, InProcessOptions.ofWorkers(2));
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute(
+          """
+          CREATE TABLE documents AS SELECT id, repeat(md5(id::text), %d) AS body FROM generate_series(1, 8) id;
+          CREATE TABLE tags AS SELECT id FROM generate_series(1, 8) id;
+          SET trivet.join_distribution = repartition;
+          SET trivet.exchange_compression = off;
+          SET trivet.node_shares = uniform
+          """
+              .formatted(ROW_BYTES / 32));
+      client.assertRows(
+          "SELECT count(*) FROM documents d LEFT JOIN tags t ON d.id + 1 = t.id + 1 WHERE md5(concat(body, t.id)) <> ''",
+          "8");
+      FragmentStatistics receiver =
+          Collections.max(
+              CheckpointRecoveryTest.getLastRun(cluster).workers().values(),
+              Comparator.comparingLong(FragmentStatistics::networkReceivedBytes));
+      assertThat(receiver.networkReceivedBytes()).isGreaterThan(ROW_BYTES);
+
+      ExpectedFailure.assertBugShows(
+          88,
+          "peak_memory_bytes",
+          () ->
+              assertThat(receiver.peakMemoryBytes()).as("peak_memory_bytes").isGreaterThan(ROW_BYTES));
+    }
+  }
+}
