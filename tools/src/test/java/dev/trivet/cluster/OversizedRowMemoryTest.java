@@ -39,7 +39,9 @@ class OversizedRowMemoryTest extends ClusterFixture {
           88,
           "peak_memory_bytes",
           () ->
-              assertThat(receiver.peakMemoryBytes()).as("peak_memory_bytes").isGreaterThan(ROW_BYTES));
+              assertThat(receiver.peakMemoryBytes())
+                  .as("peak_memory_bytes")
+                  .isGreaterThan(ROW_BYTES));
     }
   }
 }

@@ -25,6 +25,9 @@ final class PingTracker {
   private static final int PING_INTERVAL_TICKS = 2;
   private static final int TIMEOUT_PER_DELAY = 2;
 
+  /** Keeps the timeout after one worker's long pause at two thirds of the failure timeout. */
+  private static final int MAX_OUTLIER_DELAY_TICKS = 8;
+
   private final Map<String, Long> startTicks = new HashMap<>();
   private final Set<String> stalledIds = new HashSet<>();
   private double commonDelayTicks;
@@ -36,8 +39,7 @@ final class PingTracker {
   /** Advances time, and returns the worker that stalls with this tick. */
   synchronized Optional<String> advanceTick() {
     tick++;
-    commonDelayTicks *= Math.pow(0.5, 1.0 / COMMON_HALF_LIFE_TICKS);
-    outlierDelayTicks *= Math.pow(0.5, 1.0 / OUTLIER_HALF_LIFE_TICKS);
+    decayDelays();
     List<Map.Entry<String, Long>> oldest =
         startTicks.entrySet().stream().sorted(Map.Entry.comparingByValue()).limit(2).toList();
     if (oldest.size() == 2) {
@@ -55,6 +57,12 @@ final class PingTracker {
     return Optional.of(oldest.getFirst().getKey());
   }
 
+  /** Ages the recorded delays by one tick. */
+  synchronized void decayDelays() {
+    commonDelayTicks *= Math.pow(0.5, 1.0 / COMMON_HALF_LIFE_TICKS);
+    outlierDelayTicks *= Math.pow(0.5, 1.0 / OUTLIER_HALF_LIFE_TICKS);
+  }
+
   synchronized boolean arePingsDue() {
     return tick % PING_INTERVAL_TICKS == 0;
   }
@@ -70,7 +78,9 @@ final class PingTracker {
     if (isAnswered
         && startTick != null
         && tick - startTick >= TIMEOUT_PER_DELAY * commonDelayTicks) {
-      outlierDelayTicks = Math.max(outlierDelayTicks, (double) (tick - startTick));
+      outlierDelayTicks =
+          Math.max(
+              outlierDelayTicks, Math.min(MAX_OUTLIER_DELAY_TICKS, (double) (tick - startTick)));
     }
   }
 

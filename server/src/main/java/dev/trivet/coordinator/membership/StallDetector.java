@@ -57,6 +57,7 @@ public final class StallDetector implements AutoCloseable {
 
   private void advanceTick() {
     if (listeners.isEmpty()) {
+      pings.decayDelays();
       return;
     }
     // A tick passes only while this coordinator could have received replies.

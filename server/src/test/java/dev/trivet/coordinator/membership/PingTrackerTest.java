@@ -43,6 +43,23 @@ class PingTrackerTest {
   }
 
   @Test
+  void longPauseRaisesTheTimeoutOnlyToItsMaximum() {
+    pings.tryStartPing("a");
+    advanceTicks(22);
+    pings.endPing("a", true);
+    pings.tryStartPing("b");
+    assertThat(advanceTicks(15)).isEmpty();
+    assertThat(advanceTicks(1)).containsExactly("b");
+  }
+
+  @Test
+  void outliersDecayWhileNoQueryRuns() {
+    IntStream.range(0, OUTLIER_HALF_LIFE_TICKS).forEach(_ -> pings.decayDelays());
+    pings.tryStartPing("a");
+    assertThat(advanceTicks(MIN_TIMEOUT_TICKS)).containsExactly("a");
+  }
+
+  @Test
   void timeoutStartsAboveItsMinimum() {
     pings.tryStartPing("a");
     assertThat(advanceTicks(PingTracker.INITIAL_TIMEOUT_TICKS - 1)).isEmpty();
