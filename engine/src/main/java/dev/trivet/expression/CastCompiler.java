@@ -140,7 +140,7 @@ final class CastCompiler {
     }
     BigDecimal value = row.getDecimal(0);
     double result = target.kind() == Kind.REAL ? value.floatValue() : value.doubleValue();
-    if (Double.isInfinite(result)) {
+    if (Double.isInfinite(result) || (result == 0 && value.signum() != 0)) {
       throw Errors.createOutOfRange(target);
     }
     return result;
