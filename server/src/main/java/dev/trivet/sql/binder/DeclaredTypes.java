@@ -109,7 +109,7 @@ final class DeclaredTypes {
           markInterval(type);
       case Expression.Cast _ -> type;
       case Expression.Case choice -> deriveCommonType(type, findBranches(choice));
-      case Expression.Coalesce coalesce -> deriveCommonType(type, coalesce.arguments());
+      case Expression.Coalesce coalesce -> deriveCommonType(type, findArguments(coalesce));
       case Expression.Call call when Set.of("greatest", "least").contains(call.function()) ->
           deriveCommonType(type, call.arguments());
       default -> type.withoutModifiers();
@@ -137,7 +137,17 @@ final class DeclaredTypes {
     return branches;
   }
 
-  private @Nullable Constant findFoldedValue(Expression expression) {
+  /** Returns the arguments that remain after folding: no NULL, and none after another constant. */
+private List<Expression> findArguments(Expression.Coalesce coalesce) {
+List<Expression> arguments = new ArrayList<>();
+for (Expression argument : coalesce.arguments()) {
+Constant value = findFoldedValue(argument);
+if (value == null || !value.isNull()) { arguments.add(argument); if (value != null) { break; } }
+}
+return arguments;
+}
+
+private @Nullable Constant findFoldedValue(Expression expression) {
     return foldsConditionals && ConstantFolder.fold(expression) instanceof Constant value
         ? value
         : null;

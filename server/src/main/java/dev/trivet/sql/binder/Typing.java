@@ -7,6 +7,7 @@ import dev.trivet.expression.Functions;
 import dev.trivet.expression.IntervalQualifier;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
 import java.time.ZoneId;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -65,8 +66,11 @@ final class Typing {
           .filter(argument -> !DeclaredTypes.isNull(argument))
           .findFirst()
           .ifPresent(argument -> recordBranches(List.of(folded), List.of(argument)));
-      return folded;
-    }
+      return folded; }
+if (name.equals("coalesce")) {
+List<Expression> converted = Expressions.getChildren(call);
+recordBranches(converted, arguments.stream().filter(argument -> converted.size() == arguments.size() || !DeclaredTypes.isNull(argument)).limit(converted.size()).toList());
+}
     return call;
   }
 
@@ -93,7 +97,7 @@ final class Typing {
 
   private void recordBranches(List<Expression> converted, List<Expression> written) {
     for (int index = 0; index < written.size(); index++) {
-      if (written.get(index).type().withoutModifiers().equals(converted.get(index).type())) {
+      if (written.get(index).type().withoutModifiers().equals(converted.get(index).type().withoutModifiers())) {
         writtenBranches.put(converted.get(index), getWrittenBranch(written.get(index)));
       }
     }
