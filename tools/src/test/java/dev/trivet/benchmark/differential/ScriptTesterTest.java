@@ -86,8 +86,7 @@ class ScriptTesterTest {
 
       Kind kind = new FailureClassifier(runner, failing, missingError).classify(false);
 
-      ExpectedFailure.assertBugShows(
-          96, "EVALUATION_ORDER", () -> assertThat(kind).isEqualTo(Kind.MISSING_ERROR));
+      assertThat(kind).isEqualTo(Kind.MISSING_ERROR);
     }
   }
 
