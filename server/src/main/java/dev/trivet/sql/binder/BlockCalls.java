@@ -18,16 +18,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * The aggregate, window and GROUPING calls of one query block, each with the column that stands for
  * it in bound expressions. Equal calls share a column.
+ *
+ * @param deferredWindows bind windows again after the other clauses, to infer their parameters'
+ *     types. The key is the position in PostgreSQL's order.
  */
 record BlockCalls(
     Map<String, WindowDefinition> namedWindows,
     Map<BoundCall, Column> aggregates,
     Map<BoundWindowCall, Column> windows,
-    Map<List<Expression>, Column> groupings) {
+    Map<List<Expression>, Column> groupings,
+    List<Map.Entry<Integer, Runnable>> deferredWindows) {
 
   static BlockCalls create(Map<String, WindowDefinition> namedWindows) {
     return new BlockCalls(
-        namedWindows, new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>());
+        namedWindows,
+        new LinkedHashMap<>(),
+        new LinkedHashMap<>(),
+        new LinkedHashMap<>(),
+        new ArrayList<>());
   }
 
   boolean isAggregate(Column column) {

@@ -198,8 +198,10 @@ final class CallBinder {
           call);
     }
     List<Expression> arguments = expressions.bindAll(call.arguments());
+    // In PostgreSQL's order, which decides a shared parameter's type.
+    List<OrderKey> withinGroup = call.withinGroup() ? bindOrder(call.order()) : null;
     Expression filter = bindFilter(call);
-    List<OrderKey> order = bindOrder(call.order());
+    List<OrderKey> order = withinGroup == null ? bindOrder(call.order()) : withinGroup;
     if (name.equals("percentile_cont")
         && order.size() == 1
         && order.getFirst().expression().type().isString()
@@ -250,21 +252,27 @@ final class CallBinder {
     List<Expression> arguments = expressions.bindAll(call.arguments());
     Expression filter = bindFilter(call);
     Signature signature = WindowFunctions.resolve(name, getTypes(arguments));
+    WindowBinder windows = new WindowBinder(context, expressions, calls);
+    BoundCall function = createCall(call, signature, arguments, filter, List.of());
     BoundWindowCall bound =
-        new WindowBinder(context, expressions, calls)
-            .bind(createCall(call, signature, arguments, filter, List.of()), window);
+        context.getParameters().bindWithoutInference(() -> windows.bind(function, window));
     if (context.getReferencesFrom(firstReferenceIndex).stream()
         .anyMatch(calls.windows()::containsValue)) {
       throw new SqlException(
           SqlState.WINDOWING_ERROR, "window function calls cannot be nested", call.position());
     }
     BoundCall isolated = bound.call().mapOperands(expressions::isolateIfVolatile);
-    return registerCall(
-        calls.windows(),
-        new BoundWindowCall(guardOperands(bound.call()), bound.keys(), bound.frame()),
-        new BoundWindowCall(guardOperands(isolated), bound.keys(), bound.frame()),
-        name,
-        signature.resultType());
+    Column output =
+        registerCall(
+            calls.windows(),
+            new BoundWindowCall(guardOperands(bound.call()), bound.keys(), bound.frame()),
+            new BoundWindowCall(guardOperands(isolated), bound.keys(), bound.frame()),
+            name,
+            signature.resultType());
+    if (context.getParameters().hasUnknownType()) {
+      windows.deferInference(output, guardOperands(isolated), window);
+    }
+    return output;
   }
 
   /** PostgreSQL reports an error in FILTER before it resolves the function. */

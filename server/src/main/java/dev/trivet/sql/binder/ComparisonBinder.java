@@ -84,7 +84,7 @@ final class ComparisonBinder {
         ? compareWithSubquery(
             Subquery.Kind.SCALAR,
             subquery,
-            bindRow(first),
+            first,
             (left, right) -> compareRows(operator, left, right))
         : compareRows(operator, bindRow(first), bindRow(last));
   }
@@ -198,12 +198,15 @@ final class ComparisonBinder {
           Expression result = typing.castToBoolean(compareRows(operator, left, right), "ANY/ALL");
           return quantified.all() && opposite == null ? negate(result) : result;
         };
+    if (quantified.source() instanceof SqlExpression.Subquery subquery) {
+      Expression test =
+          compareWithSubquery(Subquery.Kind.ANY, subquery, quantified.operand(), comparator);
+      return quantified.all() ? negate(test) : test;
+    }
     List<Expression> operand = bindRow(quantified.operand());
     ArrayBinder arrays = new ArrayBinder(context, expressions);
     Expression any;
-    if (quantified.source() instanceof SqlExpression.Subquery subquery) {
-      any = compareWithSubquery(Subquery.Kind.ANY, subquery, operand, comparator);
-    } else if (operator.equals("=") && arrays.isCatalogColumn(quantified.source())) {
+    if (operator.equals("=") && arrays.isCatalogColumn(quantified.source())) {
       any =
           new CatalogArrays(context, "ANY", quantified.position())
               .bindCall(
@@ -229,9 +232,11 @@ final class ComparisonBinder {
   private Expression compareWithSubquery(
       Subquery.Kind kind,
       SqlExpression.Subquery subquery,
-      List<Expression> operand,
+      SqlExpression operandSyntax,
       RowComparator comparator) {
+    // As in PostgreSQL, the subquery decides a shared parameter's type.
     Relation rows = expressions.bindSubquery(subquery.query());
+    List<Expression> operand = bindRow(operandSyntax);
     if (rows.columns().size() != operand.size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR,

@@ -138,16 +138,21 @@ final class DeclaredTypes {
   }
 
   /** Returns the arguments that remain after folding: no NULL, and none after another constant. */
-private List<Expression> findArguments(Expression.Coalesce coalesce) {
-List<Expression> arguments = new ArrayList<>();
-for (Expression argument : coalesce.arguments()) {
-Constant value = findFoldedValue(argument);
-if (value == null || !value.isNull()) { arguments.add(argument); if (value != null) { break; } }
-}
-return arguments;
-}
+  private List<Expression> findArguments(Expression.Coalesce coalesce) {
+    List<Expression> arguments = new ArrayList<>();
+    for (Expression argument : coalesce.arguments()) {
+      Constant value = findFoldedValue(argument);
+      if (value == null || !value.isNull()) {
+        arguments.add(argument);
+        if (value != null) {
+          break;
+        }
+      }
+    }
+    return arguments;
+  }
 
-private @Nullable Constant findFoldedValue(Expression expression) {
+  private @Nullable Constant findFoldedValue(Expression expression) {
     return foldsConditionals && ConstantFolder.fold(expression) instanceof Constant value
         ? value
         : null;

@@ -9,10 +9,12 @@ import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.sql.SqlException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code $n} parameters of one binding: their values, or only their types. */
@@ -86,6 +88,26 @@ public final class Parameters {
       return expression;
     }
     return replaceCasts(expression);
+  }
+
+  /** Returns whether a later use can still decide the type of a parameter that has been seen. */
+  boolean hasUnknownType() {
+    return values == null && types.contains(DataType.UNKNOWN);
+  }
+
+  /**
+   * Binds a clause earlier than PostgreSQL does, so discards the types that {@code binder} infers.
+   */
+  <T> T bindWithoutInference(Supplier<T> binder) {
+    if (values != null) {
+      return binder.get();
+    }
+    List<DataType> previousTypes = new ArrayList<>(types);
+    T result = binder.get();
+    previousTypes.addAll(
+        Collections.nCopies(types.size() - previousTypes.size(), DataType.UNKNOWN));
+    Collections.copy(types, previousTypes);
+    return result;
   }
 
   private Expression replaceCasts(Expression expression) {

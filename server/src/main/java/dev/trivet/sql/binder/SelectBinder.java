@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -63,12 +64,23 @@ final class SelectBinder {
             ? Constant.TRUE
             : createBinder("HAVING").bindCondition(block.having());
     checkCalls(having, "HAVING", true);
+    // ORDER BY decides parameter types before GROUP BY, but several sets change the items that it
+    // names.
+    Supplier<List<OrderKey>> bindOrder = () -> list.bindOrder(orderItems, createBinder("ORDER BY"));
+    List<OrderKey> firstOrder =
+        parameterizedKeys == null || context.getParameters().hasUnknownType()
+            ? bindOrder.get()
+            : List.of();
     List<List<Expression>> groupingSets = bindGroupingSets(list);
-    List<OrderKey> order = list.bindOrder(orderItems, createBinder("ORDER BY"));
+    List<OrderKey> order = parameterizedKeys == null ? firstOrder : bindOrder.get();
     List<Expression> distinctKeys =
         block.distinctOn().stream()
             .map(key -> list.bindKey(key, createBinder("DISTINCT ON")))
             .toList();
+
+    calls.deferredWindows().stream()
+        .sorted(Map.Entry.comparingByKey())
+        .forEach(window -> window.getValue().run());
 
     boolean isGrouped =
         !block.groupingSets().isEmpty()
@@ -106,7 +118,10 @@ final class SelectBinder {
         .flatMap(key -> SelectList.findKeySyntax(key, block.items(), scope).stream())
         .filter(key -> !(key instanceof SqlExpression.ColumnName))
         .sorted(Comparator.comparingInt(key -> key.toString().length()))
-        .forEach(key -> keys.addKey(() -> binder.bind(key)));
+        .forEach(
+            key ->
+                keys.addKey(
+                    () -> context.getParameters().bindWithoutInference(() -> binder.bind(key))));
   }
 
   private List<List<Expression>> bindGroupingSets(SelectList list) {

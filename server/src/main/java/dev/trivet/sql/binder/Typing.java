@@ -66,11 +66,19 @@ final class Typing {
           .filter(argument -> !DeclaredTypes.isNull(argument))
           .findFirst()
           .ifPresent(argument -> recordBranches(List.of(folded), List.of(argument)));
-      return folded; }
-if (name.equals("coalesce")) {
-List<Expression> converted = Expressions.getChildren(call);
-recordBranches(converted, arguments.stream().filter(argument -> converted.size() == arguments.size() || !DeclaredTypes.isNull(argument)).limit(converted.size()).toList());
-}
+      return folded;
+    }
+    if (name.equals("coalesce")) {
+      List<Expression> converted = Expressions.getChildren(call);
+      recordBranches(
+          converted,
+          arguments.stream()
+              .filter(
+                  argument ->
+                      converted.size() == arguments.size() || !DeclaredTypes.isNull(argument))
+              .limit(converted.size())
+              .toList());
+    }
     return call;
   }
 
@@ -97,7 +105,11 @@ recordBranches(converted, arguments.stream().filter(argument -> converted.size()
 
   private void recordBranches(List<Expression> converted, List<Expression> written) {
     for (int index = 0; index < written.size(); index++) {
-      if (written.get(index).type().withoutModifiers().equals(converted.get(index).type().withoutModifiers())) {
+      if (written
+          .get(index)
+          .type()
+          .withoutModifiers()
+          .equals(converted.get(index).type().withoutModifiers())) {
         writtenBranches.put(converted.get(index), getWrittenBranch(written.get(index)));
       }
     }

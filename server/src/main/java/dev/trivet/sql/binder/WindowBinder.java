@@ -7,6 +7,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.ConstantFolder;
 import dev.trivet.expression.Constants;
+import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.WindowCall.Bound;
@@ -25,6 +26,7 @@ import dev.trivet.sql.binder.BlockCalls.WindowKeys;
 import dev.trivet.sql.planner.Plans;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 
 /** Binds an OVER clause. */
 final class WindowBinder {
@@ -40,16 +42,33 @@ final class WindowBinder {
 
   BoundWindowCall bind(BoundCall call, WindowDefinition written) {
     WindowDefinition window = inheritClauses(written, Integer.MAX_VALUE);
+    List<OrderKey> order = new CallBinder(context, expressions).bindOrder(window.order());
     List<Expression> partitionKeys =
         expressions.bindAll(window.partitionKeys()).stream()
             .map(expressions::resolveUntyped)
             .toList();
-    List<OrderKey> order = new CallBinder(context, expressions).bindOrder(window.order());
     Frame frame =
         window.frame() == null
             ? Plans.DEFAULT_FRAME
             : bindFrame(window.frame(), order, window.position());
     return new BoundWindowCall(call, new WindowKeys(partitionKeys, order), frame);
+  }
+
+  /**
+   * PostgreSQL infers parameter types from windows last, and from the named ones before the others.
+   */
+  void deferInference(Column output, BoundCall call, WindowDefinition written) {
+    WindowDefinition named =
+        written.baseName() == null ? null : calls.namedWindows().get(written.baseName());
+    calls
+        .deferredWindows()
+        .add(
+            Map.entry(
+                named == null ? Integer.MAX_VALUE : named.position(),
+                () -> {
+                  calls.windows().values().remove(output);
+                  calls.windows().put(bind(call, written), output);
+                }));
   }
 
   /** A named window can extend only one that is defined before {@code endPosition}. */

@@ -12,11 +12,15 @@ record FailureClassifier(ScriptRunner runner, Script script, Comparison comparis
   private static final Pattern CONDITIONAL = Pattern.compile("CASE|coalesce");
   private static final Pattern ELEMENT_TYPE =
       Pattern.compile("(?<=::)[a-z ]+(\\([0-9,]+\\))?(?=\\[])|real|double precision");
-  
-/** The constructs whose result may not need an operand, or one of its rows. */
-private static final Pattern LAZY_CONSTRUCT = Pattern.compile("(?i)\\b(CASE|coalesce|AND|OR|IN|ANY|SOME|ALL|BETWEEN|EXISTS|ROW|count|pg_typeof" + "|FILTER|OVER|HAVING|JOIN|LIMIT|FETCH|VIEW|WITH|WHERE(?! id = \\d+;))\\b" + "|\\( ?SELECT\\b|,.*\\) ?([<=>]|IS\\b)");
 
-private static final String DATA_ERROR_CLASS = "22";
+  /** The constructs whose result may not need an operand, or one of its rows. */
+  private static final Pattern LAZY_CONSTRUCT =
+      Pattern.compile(
+          "(?i)\\b(CASE|coalesce|AND|OR|IN|ANY|SOME|ALL|BETWEEN|EXISTS|ROW|count|pg_typeof"
+              + "|FILTER|OVER|HAVING|JOIN|LIMIT|FETCH|VIEW|WITH|WHERE(?! id = \\d+;))\\b"
+              + "|\\( ?SELECT\\b|,.*\\) ?([<=>]|IS\\b)");
+
+  private static final String DATA_ERROR_CLASS = "22";
 
   Kind classify(boolean isConstantCall) throws SQLException {
     return isEvaluationOrder(isConstantCall) ? Kind.EVALUATION_ORDER : comparison.kind();
@@ -31,7 +35,9 @@ private static final String DATA_ERROR_CLASS = "22";
     String actual = comparison.actual().sqlState();
     return switch (comparison.kind()) {
       case MISSING_ERROR ->
-          expected.startsWith(DATA_ERROR_CLASS) && mayOmitOperand() && isOperandError(expected, listOperands());
+          expected.startsWith(DATA_ERROR_CLASS)
+              && mayOmitOperand()
+              && isOperandError(expected, listOperands());
       case UNEXPECTED_ERROR ->
           actual.startsWith(DATA_ERROR_CLASS) && isOperandError(actual, listUnguardedOperands());
       case WRONG_SQLSTATE ->
@@ -49,16 +55,20 @@ private static final String DATA_ERROR_CLASS = "22";
   }
 
   /** Without a lazy construct, only a NULL operand lets a call omit the others. */
-private boolean mayOmitOperand() throws SQLException {
-if (LAZY_CONSTRUCT.matcher(script.toString()).find()) { return true; }
-for (Sql operand : script.listExpressions()) {
-Script probe = script.createProbe(Sql.of("((%s) IS NULL)::text", operand));
-if (runner.run(probe).getLast().expected().rows().contains(List.of("true"))) { return true; }
-}
-return false;
-}
+  private boolean mayOmitOperand() throws SQLException {
+    if (LAZY_CONSTRUCT.matcher(script.toString()).find()) {
+      return true;
+    }
+    for (Sql operand : script.listExpressions()) {
+      Script probe = script.createProbe(Sql.of("((%s) IS NULL)::text", operand));
+      if (runner.run(probe).getLast().expected().rows().contains(List.of("true"))) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-private List<Sql> listUnguardedOperands() {
+  private List<Sql> listUnguardedOperands() {
     return CONDITIONAL.matcher(script.toString()).find()
         ? Script.findOperands(script.body()).toList()
         : listOperands();

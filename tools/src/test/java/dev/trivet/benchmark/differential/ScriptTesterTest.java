@@ -11,7 +11,6 @@ import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.execution.aggregation.AggregateFunctions;
 import dev.trivet.execution.window.WindowFunctions;
 import dev.trivet.expression.FunctionRegistry;
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.loader.SqlUrl;
 import java.io.IOException;
 import java.nio.file.Path;
