@@ -10,3 +10,8 @@ rows that the statement defines.
 manual (4.2.14) leaves open whether an unneeded subexpression is evaluated. The documents of 259d100 promise that an
 untaken `CASE` branch raises no error, so the change would break working programs, and their users would gain nothing.
 It was also incomplete: it guessed from types which functions PostgreSQL folds.
+
+**Fixed: where only Trivet failed.** 30,000 generated expressions had four such statements, all of one kind: `NULL - to_date('x', 'DD')`.
+PostgreSQL does not fold a stable function, and drops it beside a NULL. `ConstantFolder` now does the same.
+
+**Test.** `null_operands.sql` has those four. `OpenBugsTest` has the missing error as an expected failure.

@@ -12,4 +12,4 @@ so later inserts were rounded differently. The statement's own rows are right.
 **Open.** If the chosen branch is a subquery, the column is a plain `numeric`: joining the subquery rebuilds the branch, whose implicit cast
 then looks like a written one. And Trivet folds conditions that depend on the time zone, which PostgreSQL does not.
 
-**Test.** `folded_types.sql` fails without the fix. `OpenBugsTest` has the subquery as an expected failure.
+**Test.** `folded_types.sql` fails without the fix. `ConstantBranchScaleTest` has the subquery as an expected failure.
