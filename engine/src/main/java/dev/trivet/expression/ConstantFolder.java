@@ -1,7 +1,7 @@
 package dev.trivet.expression;
 
-import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.io.Futures;
@@ -27,9 +27,10 @@ import java.util.stream.Stream;
 /** Evaluates the parts of an expression that read no column. */
 public final class ConstantFolder {
   /** Functions that can fail, and that PostgreSQL does not fold because they depend on settings. */
-private static final Set<String> STABLE_FUNCTIONS = Set.of("format", "parse_text", "to_char", "to_date", "to_number", "to_timestamp");
+  private static final Set<String> STABLE_FUNCTIONS =
+      Set.of("format", "parse_text", "to_char", "to_date", "to_number", "to_timestamp");
 
-private ConstantFolder() {}
+  private ConstantFolder() {}
 
   /**
    * Simplifies {@code expression} and keeps its type. It throws only if canceled: a part that fails
@@ -145,15 +146,24 @@ private ConstantFolder() {}
     };
   }
 
-  /** A folded expression of constants that is no constant itself has failed to evaluate. A stable call does not count: PostgreSQL drops it beside a NULL without evaluating it. */
+  /**
+   * A folded expression of constants that is no constant itself has failed to evaluate. A stable
+   * call does not count: PostgreSQL drops it beside a NULL without evaluating it.
+   */
   private static boolean isDeferredError(Expression folded) {
     List<Expression> children = Expressions.getChildren(folded);
-    return children.stream().allMatch(Constant.class::isInstance) ? !children.isEmpty() && !isStable(folded) : children.stream().allMatch(child -> child instanceof Constant || isDeferredError(child));
-}
+    return children.stream().allMatch(Constant.class::isInstance)
+        ? !children.isEmpty() && !isStable(folded)
+        : children.stream().allMatch(child -> child instanceof Constant || isDeferredError(child));
+  }
 
-private static boolean isStable(Expression expression) {
-return expression instanceof Call call && ((STABLE_FUNCTIONS.contains(call.function()) && !(call.function().equals("to_timestamp") && call.arguments().size() == 1)) || call.arguments().stream().anyMatch(argument -> argument.type().equals(DataType.TIMESTAMPTZ)));
-}
+  private static boolean isStable(Expression expression) {
+    return expression instanceof Call call
+        && ((STABLE_FUNCTIONS.contains(call.function())
+                && !(call.function().equals("to_timestamp") && call.arguments().size() == 1))
+            || call.arguments().stream()
+                .anyMatch(argument -> argument.type().equals(DataType.TIMESTAMPTZ)));
+  }
 
   private static boolean isNull(Expression expression) {
     return expression instanceof Constant constant && constant.isNull();

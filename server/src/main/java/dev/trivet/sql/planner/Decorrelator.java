@@ -1,5 +1,6 @@
 package dev.trivet.sql.planner;
 
+import dev.trivet.execution.aggregation.AggregateFunctions;
 import dev.trivet.expression.Functions;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -43,6 +44,35 @@ final class Decorrelator {
   /** The result has at most one row for each outer row, and none may stand for an empty input. */
   Decorrelated decorrelateKeylessAggregate(PlanNode.Aggregate aggregate) {
     return decorrelate(aggregate, pullUp -> pullUp.pullThroughAggregate(aggregate));
+  }
+
+  /**
+   * Adds the outputs of the keyless {@code aggregate} to a large outer plan without copying that:
+   * each outer row is joined to its input rows, and is one group. Returns false if a domain is
+   * cheap or necessary.
+   */
+  boolean tryAggregateByOuterRow(PlanNode.Aggregate aggregate) {
+    if (Plans.listNodes(outer.getPlan()).size() <= MAX_EXACT_DOMAIN_NODE_COUNT) {
+      return false;
+    }
+    Set<Column> correlated = PlanProperties.findReadColumns(aggregate, outer.getPlan().outputs());
+    PredicatePullUp pullUp = new PredicatePullUp(context, correlated);
+    if (correlated.isEmpty()
+        || Plans.listNodes(findDomainSource(outer.getPlan(), addGuardColumns(correlated))).size()
+            <= MAX_EXACT_DOMAIN_NODE_COUNT
+        || PlanProperties.isVolatile(aggregate, correlated)
+        || aggregate.calls().stream()
+            .anyMatch(call -> AggregateFunctions.isOrderedSet(call.function()))
+        || (PlanProperties.canFail(aggregate) && context.requestGuard())
+        || pullUp.pullThroughAggregate(aggregate).isPresent()) {
+      return false;
+    }
+    Optional<Decorrelated> input = pullUp.pull(aggregate.input());
+    input.ifPresent(
+        rows ->
+            OuterRowAggregation.addAggregates(
+                outer, List.copyOf(correlated), rows, aggregate.calls()));
+    return input.isPresent();
   }
 
   private Decorrelated decorrelate(

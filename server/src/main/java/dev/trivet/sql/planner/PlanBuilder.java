@@ -27,6 +27,9 @@ public final class PlanBuilder {
   /** A guard that reads a subquery's value copies its join, so each one can double the plan. */
   private static final int MAX_GUARDING_SUBQUERY_COUNT = 2;
 
+  /** A subquery that cannot fail has no domain, so it only doubles the terms of later guards. */
+  private static final int MAX_GUARDING_INFALLIBLE_COUNT = 6;
+
   private final PlanContext context;
   private PlanNode plan;
 
@@ -203,6 +206,7 @@ public final class PlanBuilder {
     List<Expression> arguments = new ArrayList<>();
     List<Expression> decisions = new ArrayList<>();
     int subqueryCount = 0;
+    int initialRequestCount = context.getGuardRequestCount();
     while (!operands.isEmpty()) {
       boolean guardsLaterOperands =
           expression instanceof Expression.Coalesce
@@ -210,7 +214,9 @@ public final class PlanBuilder {
               || subqueryCount++ < MAX_GUARDING_SUBQUERY_COUNT;
       Expression reached = createGuard(guard, decisions, Constant.TRUE);
       arguments.add(evaluateOnce(replaceInNext(operands, reached, values), reached));
-      if (guardsLaterOperands) {
+      if (guardsLaterOperands
+          || (subqueryCount <= MAX_GUARDING_INFALLIBLE_COUNT
+              && context.getGuardRequestCount() == initialRequestCount)) {
         decisions.add(decides.apply(arguments.getLast()));
       }
     }

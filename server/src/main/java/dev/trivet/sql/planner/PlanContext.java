@@ -31,7 +31,7 @@ public final class PlanContext {
   private final boolean guardsSubqueries;
   private boolean guardsSharedInputs = true;
   private boolean guardsOperands = true;
-  private boolean hasUnguardedSubquery;
+  private int guardRequestCount;
   private int sharedCount;
   private int tableCount;
   private int copiedNodeCount;
@@ -46,13 +46,17 @@ public final class PlanContext {
    * That takes another copy of the outer plan, so a statement runs without guards first.
    */
   boolean requestGuard() {
-    hasUnguardedSubquery = !guardsSubqueries;
+    guardRequestCount++;
     return guardsSubqueries;
+  }
+
+  int getGuardRequestCount() {
+    return guardRequestCount;
   }
 
   /** Returns whether the plan can raise an error on a row that the statement does not need. */
   public boolean hasUnguardedSubquery() {
-    return hasUnguardedSubquery;
+    return !guardsSubqueries && guardRequestCount > 0;
   }
 
   /** Returns whether this is the plan that runs after the first one has raised an error. */

@@ -51,6 +51,9 @@ final class SubqueryJoiner {
       outer.addFilter(condition);
       return;
     }
+    if (condition.equals(Constant.TRUE) && tryAggregateByOuterRow(plan)) {
+      return;
+    }
     Decorrelated inner = decorrelator.decorrelate(plan);
     List<Column> deferred =
         plan.outputs().stream().filter(inner.definitions()::containsKey).toList();
@@ -63,6 +66,19 @@ final class SubqueryJoiner {
     outer.setPlan(Plans.extend(outer.getPlan(), deferred, values));
   }
 
+  private boolean tryAggregateByOuterRow(PlanNode plan) {
+    if (!(plan instanceof PlanNode.Project project)) {
+      return isKeylessAggregate(plan)
+          && decorrelator.tryAggregateByOuterRow((PlanNode.Aggregate) plan);
+    }
+    if (!tryAggregateByOuterRow(project.input())) {
+      return false;
+    }
+    Decorrelated rows = PredicatePullUp.addDefinitions(Decorrelated.of(outer.getPlan()), project);
+    outer.setPlan(ErrorDeferral.computeColumns(rows, project.outputs()).plan());
+    return true;
+  }
+
   private static boolean isKeylessAggregate(PlanNode plan) {
     return plan instanceof PlanNode.Project project
         ? isKeylessAggregate(project.input())
@@ -70,6 +86,9 @@ final class SubqueryJoiner {
   }
 
   private Map<Column, Expression> joinKeylessAggregate(PlanNode.Aggregate aggregate) {
+    if (decorrelator.tryAggregateByOuterRow(aggregate)) {
+      return Map.of();
+    }
     Decorrelated inner = decorrelator.decorrelateKeylessAggregate(aggregate);
     if (inner.predicates().isEmpty()
         && inner.plan() instanceof PlanNode.Aggregate result
