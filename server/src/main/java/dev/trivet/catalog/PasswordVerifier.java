@@ -3,10 +3,12 @@ package dev.trivet.catalog;
 import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.ongres.saslprep.SASLprep;
 import com.ongres.scram.common.ScramFunctions;
-import com.ongres.scram.common.StringPreparation;
+import com.ongres.stringprep.Tables;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -14,6 +16,8 @@ import java.util.Base64;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 
 /** What the server keeps of a password: enough to check a SCRAM-SHA-256 proof, not to make one. */
 public record PasswordVerifier(
@@ -23,6 +27,8 @@ public record PasswordVerifier(
 
   private static final int ITERATION_COUNT = 4096;
   private static final int SALT_BYTES = 16;
+  private static final int KEY_BITS = 256;
+  private static final char ZERO_WIDTH_SPACE = 0x200B;
   private static final Pattern STORED_FORM =
       Pattern.compile(
           "SCRAM-SHA-256\\$([1-9]\\d{0,4}):(%1$s{22}==)\\$(%1$s{43}=):(%1$s{43}=)"
@@ -84,18 +90,36 @@ public record PasswordVerifier(
   }
 
   private static PasswordVerifier derive(String password, byte[] salt, int iterationCount) {
-    byte[] saltedPassword =
-        ScramFunctions.saltedPassword(
-            SCRAM_SHA_256,
-            StringPreparation.POSTGRESQL_PREPARATION,
-            password.toCharArray(),
-            salt,
-            iterationCount);
+    byte[] saltedPassword;
+    try {
+      saltedPassword =
+          SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+              .generateSecret(
+                  new PBEKeySpec(
+                      normalizePassword(password).toCharArray(), salt, iterationCount, KEY_BITS))
+              .getEncoded();
+    } catch (GeneralSecurityException error) {
+      throw new IllegalStateException("the JDK lacks PBKDF2WithHmacSHA256", error);
+    }
     byte[] clientKey = ScramFunctions.clientKey(SCRAM_SHA_256, saltedPassword);
     return new PasswordVerifier(
         iterationCount,
         salt,
         ScramFunctions.storedKey(SCRAM_SHA_256, clientKey),
         ScramFunctions.serverKey(SCRAM_SHA_256, saltedPassword));
+  }
+
+  /** Applies libpq's variant of SASLprep, which keeps a password that the profile refuses. */
+  private static String normalizePassword(String password) {
+    String spaced = password.replace(ZERO_WIDTH_SPACE, ' ');
+    if (spaced.codePoints().anyMatch(Tables::unassignedCodePoints)
+        || spaced.codePoints().allMatch(Tables::mapToNothing)) {
+      return password;
+    }
+    try {
+      return new SASLprep().prepareStored(spaced);
+    } catch (IllegalArgumentException _) {
+      return password;
+    }
   }
 }
