@@ -27,6 +27,13 @@ public record LabeledRows(
         checksum == null ? null : checksum.withSourceHash(checksum.hashSum()));
   }
 
+  /** Returns whether later statements can make these rows a repetition, whatever their values. */
+  public boolean hasCommittedSource(CatalogState state) {
+    LabelCommit owner = state.labels().get(label);
+    RowChecksum committed = owner == null ? null : owner.checksums().get(tableId);
+    return committed != null && committed.sourceHash() != committed.hashSum();
+  }
+
   /**
    * Throws if {@code state} has committed the label with other rows in the table, so that skipping
    * these would lose them. Unless {@code isComplete}, the transaction may still add rows.

@@ -59,6 +59,7 @@ record LoadCommands(StatementContext context, QueryRecord record) {
     // Uncommitted rows have no version that would distinguish those of two transactions.
     boolean hasSource =
         !context.getSession().settings().getLoadLabel().isEmpty()
+            && !context.hasUnversionedRead()
             && transaction.readsOnlyCommittedRows(
                 bound.query().relationNames(), context.getSnapshot());
     UnaryOperator<RowChecksum> addSource =

@@ -68,7 +68,9 @@ final class LoadLabelGuard {
     } catch (TrivetException _) {
       // Under a stale label, the same statement with other values is more likely a new load.
       checkNotStale(rows.label());
-      rows.checkRepetition(catalog.getLocalState(), isComplete);
+      if (isComplete || !rows.hasCommittedSource(catalog.getLocalState())) {
+        rows.checkRepetition(catalog.getLocalState(), isComplete);
+      }
     }
   }
 

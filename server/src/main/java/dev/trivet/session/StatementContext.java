@@ -29,6 +29,7 @@ final class StatementContext implements SessionContext, AutoCloseable {
   private final MemoryReservation workingMemory;
   private @Nullable CatalogSnapshot snapshot;
   private @Nullable User user;
+  private boolean hasUnversionedRead;
   private boolean needsWorkers;
 
   StatementContext(SessionState session, Parameters parameters) {
@@ -162,7 +163,17 @@ final class StatementContext implements SessionContext, AutoCloseable {
 
   @Override
   public Optional<String> findSetting(String name) {
+    markUnversionedRead();
     return SettingDefinitions.findSetting(name).map(session.settings()::getValue);
+  }
+
+  @Override
+  public void markUnversionedRead() {
+    hasUnversionedRead = true;
+  }
+
+  boolean hasUnversionedRead() {
+    return hasUnversionedRead;
   }
 
   @Override

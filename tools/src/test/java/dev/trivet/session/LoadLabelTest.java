@@ -76,6 +76,28 @@ class LoadLabelTest extends SqlClientTestBase {
     client.assertRows("SELECT id FROM " + table, "1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "length(current_setting('application_name'))",
+        "length(setting) FROM pg_settings WHERE name = 'application_name'"
+      })
+  void refusesOtherRowsFromAnInputWithoutAVersion(String selection) throws SQLException {
+    String insert = "INSERT INTO @ (id) SELECT " + selection + "; COMMIT";
+    executeSql(client, BEGIN + insert);
+    executeSql(client, BEGIN + insert);
+    assertError(client, BEGIN + "SET LOCAL application_name = 'x'; " + insert, "42710");
+  }
+
+  @Test
+  void skipsVolatileStatementsOfWhichTheLastIsEmpty() throws SQLException {
+    String insert = "INSERT INTO @ (id, rate) SELECT 1, random() WHERE %s; ";
+    String transaction = BEGIN + insert.formatted(true) + insert.formatted(false) + "COMMIT";
+    executeSql(client, transaction);
+    executeSql(client, transaction);
+    client.assertRows("SELECT id FROM " + table, "1");
+  }
+
   @Test
   void distinguishesEqualBitsOfDifferentTypes() throws SQLException {
     executeSql(

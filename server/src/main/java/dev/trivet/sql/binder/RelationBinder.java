@@ -178,6 +178,7 @@ final class RelationBinder {
     }
     List<List<Expression>> rows = new ArrayList<>();
     if (context.needsVirtualRows()) {
+      context.getSession().markUnversionedRead();
       long rowBytes = VIRTUAL_ROW_BYTES + columns.size() * VIRTUAL_VALUE_BYTES;
       table
           .rows()

@@ -42,6 +42,9 @@ public interface SessionContext {
 
   VirtualTables getVirtualTables();
 
+  /** Records that the statement reads a system table or a setting, which has no version. */
+  default void markUnversionedRead() {}
+
   /** Reserves memory for what the statement's text does not show, until its end, or throws. */
   default void reserveWorkingBytes(long bytes) {}
 }
