@@ -45,13 +45,9 @@ final class StringFunctions {
         .define("ascii", INTEGER, TEXT)
         .computeLong(row -> row.getString(0).codePoints().findFirst().orElse(0));
     registry
-        .define("strpos", INTEGER, TEXT, TEXT)
+        .define("strpos position", INTEGER, TEXT, TEXT)
         .withTraits(INFALLIBLE)
         .computeLong(row -> findPosition(row.getString(0), row.getString(1)));
-    registry
-        .define("position", INTEGER, TEXT, TEXT)
-        .withTraits(INFALLIBLE)
-        .computeLong(row -> findPosition(row.getString(1), row.getString(0)));
     registry
         .define("starts_with ^@", BOOLEAN, TEXT, TEXT)
         .withTraits(INFALLIBLE)

@@ -262,10 +262,14 @@ primary
 specialCall
   : 'extract' '(' (label | string) 'from' expression ')'                          #extract
   | 'position' '(' value 'in' value ')'                                           #position
-  | 'substring' '(' expressions ('from' from=expression)? ('for' length=expression)? ')'  #substring
-  | 'overlay' '(' expression 'placing' expression 'from' expression ('for' expression)? ')'  #overlay
+  | 'substring' '(' value 'similar' value 'escape' value ')'                      #similarSubstring
+  | 'substring' '(' expressions
+    ( ('from' from=expression)? ('for' length=expression)?
+    | 'for' length=expression 'from' from=expression ) ')'                        #substring
+  | 'overlay' '(' expression
+    ('placing' expression 'from' expression ('for' expression)? | (',' expression)*) ')'  #overlay
   | 'trim' '(' side=('both' | 'leading' | 'trailing')?
-    (first=expressions ('from' source=expression)? | 'from' source=expression) ')'  #trim
+    (first=expressions ('from' source=expression)? | 'from' first=expressions) ')'  #trim
   | 'grouping' '(' expressions ')'                                                #grouping
   | ( 'current_date' | 'current_timestamp' | 'localtimestamp' | 'current_time' | 'localtime'
     | 'current_user' | 'current_role' | 'session_user' | 'user' | 'current_catalog'

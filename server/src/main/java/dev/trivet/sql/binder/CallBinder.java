@@ -113,11 +113,7 @@ final class CallBinder {
       return expressions.bind(
           new SqlExpression.TypeCast(call.arguments().getFirst(), type, call.position()));
     }
-    // PostgreSQL binds b first in position(a IN b), which decides a shared parameter's type.
-    List<Expression> arguments =
-        name.equals("position")
-            ? expressions.bindAll(call.arguments().reversed()).reversed()
-            : expressions.bindAll(call.arguments());
+    List<Expression> arguments = expressions.bindAll(call.arguments());
     if (name.startsWith("array_")) {
       return new CatalogArrays(context, "function " + name, call.position())
           .bindCall(name, arguments);

@@ -18,6 +18,7 @@ import dev.trivet.sql.parser.PostgresParser.IdentifierContext;
 import dev.trivet.sql.parser.PostgresParser.OverlayContext;
 import dev.trivet.sql.parser.PostgresParser.PositionContext;
 import dev.trivet.sql.parser.PostgresParser.SessionValueContext;
+import dev.trivet.sql.parser.PostgresParser.SimilarSubstringContext;
 import dev.trivet.sql.parser.PostgresParser.SpecialCallContext;
 import dev.trivet.sql.parser.PostgresParser.SubstringContext;
 import dev.trivet.sql.parser.PostgresParser.TrimContext;
@@ -78,8 +79,9 @@ final class CallBuilder {
         switch (context) {
           case ExtractContext extract ->
               List.of(buildField(extract), expressions.build(extract.expression()));
-          case PositionContext position -> expressions.buildAll(position.value());
+          case PositionContext position -> expressions.buildAll(position.value().reversed());
           case SubstringContext substring -> buildSubstringArguments(substring);
+          case SimilarSubstringContext substring -> expressions.buildAll(substring.value());
           case OverlayContext overlay -> expressions.buildAll(overlay.expression());
           case TrimContext trim -> {
             name = getTrimFunction(trim);
