@@ -57,8 +57,11 @@ final class ColumnConverter {
     if (truncatedRow >= 0 && !parsers.options().allowRounding()) {
       throw new TrivetException(
           SqlState.INVALID_PARAMETER_VALUE,
-          "%s, column \"%s\": the timestamp has nanoseconds; --allow-rounding truncates them"
-              .formatted(getLocation(firstRow + truncatedRow), column.name()));
+          "%s, column \"%s\": the %s has nanoseconds; --allow-rounding truncates them"
+              .formatted(
+                  getLocation(firstRow + truncatedRow),
+                  column.name(),
+                  decoder.getType().equals(DataType.INTERVAL) ? "duration" : "timestamp"));
     }
     Vector vector;
     try {

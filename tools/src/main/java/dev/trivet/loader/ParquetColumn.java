@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +25,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param annotated whether the footer gives a logical type, even one that Hardwood ignores
  * @param julianCalendar whether the writer counted old dates in the Julian calendar
+ * @param durationUnit the unit of the integers, if they are Arrow durations
+ * @param isPeriod whether the integers are pandas periods
  */
 record ParquetColumn(
     ColumnSchema schema,
     @Nullable LogicalType logicalType,
     boolean annotated,
-    boolean julianCalendar) {
+    boolean julianCalendar,
+    @Nullable TimeUnit durationUnit,
+    boolean isPeriod)
+    implements ParquetFile.Field {
   /** The Thrift field identifiers of FileMetaData.schema and of a SchemaElement's annotations. */
   private static final int SCHEMA_FIELD_ID = 2;
 
@@ -43,17 +50,26 @@ record ParquetColumn(
   static List<ParquetColumn> readAll(Path path, ParquetFileReader reader) throws IOException {
     BitSet annotatedElements = findAnnotatedElements(readFooter(path));
     List<SchemaElement> elements = reader.getFileMetaData().schema();
+    Map<String, String> metadata = reader.getFileMetaData().keyValueMetadata();
+    Map<String, TimeUnit> durationUnits = DataFrameMetadata.findDurationUnits(metadata);
+    Set<String> periodColumns = DataFrameMetadata.findPeriodColumns(metadata);
     List<ParquetColumn> columns = new ArrayList<>();
     for (int index = 1; index < elements.size(); index++) {
       if (elements.get(index).isPrimitive()) {
         ColumnSchema schema = reader.getFileSchema().getColumn(columns.size());
 
+        String name = schema.fieldPath().toString();
+        boolean isInteger =
+            schema.type() == PhysicalType.INT64
+                && !(schema.logicalType() instanceof LogicalType.TimestampType);
         columns.add(
             new ParquetColumn(
                 schema,
                 schema.logicalType(),
                 annotatedElements.get(index),
-                usesJulianCalendar(reader.getFileMetaData().keyValueMetadata(), schema.type())));
+                usesJulianCalendar(metadata, schema.type()),
+                isInteger ? durationUnits.get(name) : null,
+                isInteger && periodColumns.contains(name)));
       }
     }
     return columns;

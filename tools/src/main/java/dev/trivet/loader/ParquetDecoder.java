@@ -34,6 +34,7 @@ final class ParquetDecoder {
 
   private final ColumnSchema schema;
   private final @Nullable LogicalType logicalType;
+  private final @Nullable TimeUnit durationUnit;
   private final DataType type;
   private final boolean isBinary;
   private final VectorBuilder builder;
@@ -46,6 +47,7 @@ final class ParquetDecoder {
     schema = column.schema();
     isBinary = column.isBinary();
     logicalType = column.logicalType();
+    durationUnit = column.durationUnit();
     type = ParquetTypes.getType(column);
     builder = VectorBuilder.create(type);
   }
@@ -82,6 +84,10 @@ final class ParquetDecoder {
       return decodeBinary(reader.getBinaryValues(), nulls, start, rowCount);
     }
     copyPrimitives(reader, start, rowCount);
+    TimeUnit unit = durationUnit;
+    if (unit != null) {
+      return buildVector(rowCount, nulls, row -> decodeDuration(unit, row));
+    }
     if (logicalType instanceof LogicalType.TimestampType timestamp) {
       convertToMicroseconds(timestamp.unit(), nulls, rowCount);
     }
@@ -141,6 +147,19 @@ final class ParquetDecoder {
                 : truncateNanoseconds(values[row], row);
       }
     }
+  }
+
+  private Constant decodeDuration(TimeUnit unit, int row) {
+    long microseconds =
+        unit == TimeUnit.NANOSECONDS
+            ? truncateNanoseconds(values[row], row)
+            : unit.toMicros(values[row]);
+    // The conversion saturates.
+    if (microseconds == Long.MIN_VALUE || microseconds == Long.MAX_VALUE) {
+      throw createCorruption(
+          "a duration of %d %s, which is out of range".formatted(values[row], unit));
+    }
+    return Constants.ofInterval(new Interval(0, 0, microseconds));
   }
 
   private long truncateNanoseconds(long nanoseconds, int row) {

@@ -11,6 +11,7 @@ import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnProjection;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
@@ -26,17 +27,20 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file, read with Hardwood. A split is a run of consecutive row groups. */
 record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, HardwoodContext context)
     implements DataFile {
+  /** The source of a column's values. */
+  sealed interface Field permits ParquetColumn, RangeIndex {}
 
   @Override
   public List<String> readColumnNames() throws IOException {
     try (ParquetFileReader reader = openReader()) {
-      return ParquetColumn.readAll(path, reader).stream().map(ParquetColumn::getName).toList();
+      return listFieldNames(ParquetColumn.readAll(path, reader), reader);
     }
   }
 
@@ -44,14 +48,16 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
   public Map<String, TypeInference> inferTypes(List<ColumnLayout> columns) throws IOException {
     try (ParquetFileReader reader = openReader()) {
       List<ParquetColumn> fields = ParquetColumn.readAll(path, reader);
-      int[] fieldIndexes = matchFields(fields, columns);
+      int[] fieldIndexes = matchFields(listFieldNames(fields, reader), columns);
       Map<String, TypeInference> inferences = new HashMap<>();
       for (int column = 0; column < fieldIndexes.length; column++) {
         int field = fieldIndexes[column];
-        if (field != RecordConverter.ABSENT
-            && !(fields.get(field).logicalType() instanceof LogicalType.NullType)) {
+        boolean isIndex = field == fields.size();
+        if (isIndex
+            || (field != RecordConverter.ABSENT
+                && !(fields.get(field).logicalType() instanceof LogicalType.NullType))) {
           TypeInference inference = new TypeInference(parsers);
-          inference.addType(ParquetTypes.getType(fields.get(field)));
+          inference.addType(isIndex ? DataType.BIGINT : ParquetTypes.getType(fields.get(field)));
           inferences.put(columns.get(column).name(), inference);
         }
       }
@@ -64,10 +70,12 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
     try (ParquetInput input = new ParquetInput(path);
         ParquetFileReader reader = ParquetFileReader.open(input, context)) {
       List<ParquetColumn> fields = ParquetColumn.readAll(path, reader);
-      int[] fieldIndexes = matchFields(fields, columns);
-      List<@Nullable ParquetColumn> sources = new ArrayList<>();
+      int[] fieldIndexes = matchFields(listFieldNames(fields, reader), columns);
+      List<@Nullable Field> sources = new ArrayList<>();
+      List<Field> fieldsWithIndex = new ArrayList<>(fields);
+      findNamedIndex(reader).ifPresent(fieldsWithIndex::add);
       for (int field : fieldIndexes) {
-        sources.add(field == RecordConverter.ABSENT ? null : fields.get(field));
+        sources.add(field == RecordConverter.ABSENT ? null : fieldsWithIndex.get(field));
       }
       List<Split> splits = new ArrayList<>();
       for (ParquetRange groups : ParquetRange.splitFile(reader)) {
@@ -94,11 +102,24 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
     return ParquetFileReader.open(new ParquetInput(path), context);
   }
 
-  private int[] matchFields(List<ParquetColumn> fields, List<ColumnLayout> columns) {
+  private static Optional<RangeIndex> findNamedIndex(ParquetFileReader reader) {
+    return DataFrameMetadata.findNamedIndex(
+        reader.getFileMetaData().keyValueMetadata(), reader.getFileMetaData().numRows());
+  }
+
+  /** Returns the names of {@code fields}, and then that of an index that is not among them. */
+  private static List<String> listFieldNames(List<ParquetColumn> fields, ParquetFileReader reader) {
+    List<String> names = new ArrayList<>(fields.stream().map(ParquetColumn::getName).toList());
+    findNamedIndex(reader)
+        .map(RangeIndex::name)
+        .filter(name -> !names.contains(name))
+        .ifPresent(names::add);
+    return names;
+  }
+
+  private int[] matchFields(List<String> fieldNames, List<ColumnLayout> columns) {
     return new ColumnMatcher(columns)
-        .matchFields(
-            fields.stream().map(ParquetColumn::getName).toList(),
-            parsers.options().skipUnknownColumns());
+        .matchFields(fieldNames, parsers.options().skipUnknownColumns());
   }
 
   private static Vector createNulls(ColumnLayout column, int rowCount) {
@@ -132,25 +153,26 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
     private int recordCount;
 
     RangeReader(
-        Range range,
-        int batchRowCount,
-        List<ColumnLayout> columns,
-        List<@Nullable ParquetColumn> sources)
+        Range range, int batchRowCount, List<ColumnLayout> columns, List<@Nullable Field> sources)
         throws IOException {
       this.range = range;
       this.batchRowCount = batchRowCount;
       rowIndex = range.startRow();
 
       for (int i = 0; i < columns.size(); i++) {
-        ParquetColumn source = sources.get(i);
-        if (source == null) {
-          Vector nulls = createNulls(columns.get(i), batchRowCount);
-          columnSources.add(_ -> nulls);
-        } else {
-
-          columnSources.add(createSource(source, columns.get(i)));
-          if (source.isBinary()) {
-            binaryColumns.add(source.schema().columnIndex());
+        ColumnLayout column = columns.get(i);
+        switch (sources.get(i)) {
+          case null -> {
+            Vector nulls = createNulls(column, batchRowCount);
+            columnSources.add(_ -> nulls);
+          }
+          case RangeIndex index ->
+              columnSources.add(rowCount -> index.convertRows(column, parsers, rowIndex, rowCount));
+          case ParquetColumn source -> {
+            columnSources.add(createSource(source, column));
+            if (source.isBinary()) {
+              binaryColumns.add(source.schema().columnIndex());
+            }
           }
         }
       }

@@ -18,6 +18,12 @@ final class ParquetTypes {
     if (column.maxRepetitionLevel() > 0 || column.fieldPath().elements().size() > 1) {
       throw createUnsupported(column, "a nested type");
     }
+    if (source.isPeriod()) {
+      throw createUnsupported(column, "pandas periods");
+    }
+    if (source.durationUnit() != null) {
+      return DataType.INTERVAL;
+    }
     LogicalType logicalType = source.logicalType();
     if (logicalType == null) {
       if (source.annotated()) {

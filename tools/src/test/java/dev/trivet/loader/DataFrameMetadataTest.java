@@ -1,0 +1,76 @@
+package dev.trivet.loader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+class DataFrameMetadataTest extends LoadTestBase {
+  /** The schemas that pyarrow writes for one column "value" of duration[s] and of duration[ns]. */
+  private static final String SECONDS_SCHEMA =
+      "/////3gAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAUAAAAEAAUAAgABgAHAAwAAAAQABAAAAAAAAESEAAAABwAAAAEAAAAAAAAAAUAAAB2YWx1ZQAGAAgABgAGAAAAAAAAAAAAAAA=";
+
+  private static final String NANOSECONDS_SCHEMA =
+      "/////3gAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAUAAAAEAAUAAgABgAHAAwAAAAQABAAAAAAAAESEAAAABwAAAAEAAAAAAAAAAUAAAB2YWx1ZQAGAAgABgAGAAAAAAADAAAAAAA=";
+
+  @Test
+  void loadsANamedRangeIndexAsAColumn() throws SQLException {
+    Path file = writeIndexedFile("\"Order ID\"", -29_899);
+    loadFiles("--create", "indexed", file);
+    client.assertRows("SELECT count(*) FROM indexed WHERE order_id = 100 - 3 * value", "10000");
+    client.execute("CREATE TABLE narrow_index (order_id numeric(3), value int)");
+    assertThat(failLoad("narrow_index", file)).contains("row 368", "order_id", "-1001");
+    client.execute("CREATE TABLE unindexed (value int)");
+    assertThat(failLoad("unindexed", file)).contains("Order ID", "--skip-unknown-columns");
+  }
+
+  @Test
+  void ignoresAnUnnamedIndexAndOneOfAnotherLength() throws SQLException {
+    client.execute("CREATE TABLE default_index (value int)");
+    loadFiles("default_index", writeIndexedFile("null", -29_899));
+    loadFiles("default_index", writeIndexedFile("\"id\"", -50_000));
+    client.assertRows("SELECT count(*) FROM default_index", "20000");
+  }
+
+  @Test
+  void loadsDurationsOfAnyUnitAsIntervals() throws SQLException {
+    Path seconds = writeDuration("s", SECONDS_SCHEMA, -90);
+    loadFiles("--create", "durations", seconds, writeDuration("ns", NANOSECONDS_SCHEMA, 1_500_000));
+    client.assertRows(
+        "SELECT value::text FROM durations ORDER BY durations.value", "-00:01:30", "00:00:00.0015");
+    assertThat(failLoad("durations", writeDuration("ns", NANOSECONDS_SCHEMA, 1)))
+        .contains("nanoseconds");
+    assertThat(failLoad("durations", writeDuration("s", SECONDS_SCHEMA, 1L << 60)))
+        .contains("out of range");
+  }
+
+  @Test
+  void refusesPeriods() throws SQLException {
+    String metadata = "{\"columns\": [{\"field_name\": \"value\", \"numpy_type\": \"period[M]\"}]}";
+    Path file = writeAnnotatedFile("period", "SELECT 648::bigint AS value", "pandas", metadata);
+    assertThat(failLoad("--create", "periods", file)).contains("\"value\" has pandas periods");
+  }
+
+  private Path writeIndexedFile(String name, long stop) throws SQLException {
+    return writeAnnotatedFile(
+        "indexed",
+        "SELECT range AS value FROM range(10000)",
+        "pandas",
+        """
+        {"index_columns": [{"kind": "range", "name": %s, "start": 100, "stop": %d, "step": -3}],
+         "attributes": {"mean": NaN}}
+        """
+            .formatted(name, stop));
+  }
+
+  private Path writeDuration(String name, String schema, long value) throws SQLException {
+    return writeAnnotatedFile(
+        name, "SELECT (%d)::bigint AS value".formatted(value), "ARROW:schema", schema);
+  }
+
+  private Path writeAnnotatedFile(String name, String query, String key, String value)
+      throws SQLException {
+    return writeParquet(name, query, "KV_METADATA {'%s': '%s'}".formatted(key, value));
+  }
+}
