@@ -6,13 +6,27 @@ import java.nio.charset.StandardCharsets;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Applies PostgreSQL's limit on the length of an identifier. */
+/** Applies PostgreSQL's rules on the case and length of an identifier. */
 public final class Identifiers {
   private static final int MAX_BYTES = 63;
 
   private static final ScopedValue<Boolean> KEEPS_LONG_NAMES = ScopedValue.newInstance();
 
   private Identifiers() {}
+
+  /** Returns {@code text} without its quotes, or with its ASCII letters in lower case. */
+  public static String parseName(String text) {
+    if (text.length() > 1 && text.startsWith("\"") && text.endsWith("\"")) {
+      return text.substring(1, text.length() - 1).replace("\"\"", "\"");
+    }
+    char[] characters = text.toCharArray();
+    for (int index = 0; index < characters.length; index++) {
+      if (characters[index] >= 'A' && characters[index] <= 'Z') {
+        characters[index] = Character.toLowerCase(characters[index]);
+      }
+    }
+    return new String(characters);
+  }
 
   /** Runs {@code step} on text that, if {@code keepsLongNames}, was stored without the limit. */
   public static <T> T readText(boolean keepsLongNames, Supplier<T> step) {

@@ -30,6 +30,11 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
 
   private static final Pattern WEEKDAY =
       Pattern.compile("(?i)(mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?[ ,]+(.*)");
+
+  /** The SQL parser takes {@code GMT+1} for a POSIX zone, which is an hour behind UTC. */
+  private static final Pattern NAME_BEFORE_OFFSET =
+      Pattern.compile("(?i)(?<=[\\d ])[a-z]{3,}(?=[+-][\\d:]+$)");
+
   private static final Pattern ISO_DATE = Pattern.compile("\\d+-\\d\\d-\\d\\d");
   private static final int YEAR_DIGITS = 4;
   private static final int MAX_MONTH = 12;
@@ -40,7 +45,7 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
 
   /** Returns whether the text is in ISO order, and has no part that the type would discard. */
   boolean isPlain(byte[] data, int start, int end) {
-    if (!startsWithYear(data, start, end)) {
+    if (!startsWithYear(data, start, end) || hasLetterBeforeOffset(data, start, end)) {
       return false;
     }
     if (end - start <= DATE_LENGTH || allowRounding) {
@@ -64,7 +69,7 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
 
   String normalize(String text) {
     Matcher weekday = WEEKDAY.matcher(text);
-    String reordered = reorderFields(weekday.matches() ? weekday.group(2) : text);
+    String reordered = removeUtcName(reorderFields(weekday.matches() ? weekday.group(2) : text));
     if (weekday.hasMatch()) {
       checkWeekday(weekday.group(1), reordered);
     }
@@ -72,6 +77,27 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
       throw new InexactValueException(type);
     }
     return reordered;
+  }
+
+  private static boolean hasLetterBeforeOffset(byte[] data, int start, int end) {
+    int index = end - 1;
+    while (index > start + DATE_LENGTH && data[index] >= '0' && data[index] <= ':') {
+      index--;
+    }
+    return (data[index] == '+' || data[index] == '-') && Character.isLetter(data[index - 1]);
+  }
+
+  private static String removeUtcName(String text) {
+    Matcher name = NAME_BEFORE_OFFSET.matcher(text);
+    if (!name.find(Math.min(DATE_LENGTH, text.length()))) {
+      return text;
+    }
+    if (!name.group().matches("(?i)gmt|utc")) {
+      throw new AmbiguousValueException(
+          "the sign of the offset is ambiguous after %s: write only the zone's name or its offset"
+              .formatted(name.group()));
+    }
+    return text.substring(0, name.start()) + text.substring(name.end());
   }
 
   private static void checkWeekday(String weekday, String text) {

@@ -5,6 +5,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Serialization;
 import dev.trivet.session.LoadTicket;
+import dev.trivet.sql.Identifiers;
 import dev.trivet.storage.TableLayout;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import dev.trivet.storage.WriteSummary;
@@ -17,7 +18,6 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
@@ -34,11 +34,7 @@ final class LoadSession implements AutoCloseable {
 
   LoadSession(LoadRequest request) throws SQLException {
     this.request = request;
-    String table = request.table().replaceFirst("(?i)^public\\.", "");
-    tableName =
-        table.matches("\".+\"")
-            ? table.substring(1, table.length() - 1).replace("\"\"", "\"")
-            : table.toLowerCase(Locale.ROOT);
+    tableName = Identifiers.parseName(request.table().replaceFirst("(?i)^public\\.", ""));
     connection = SqlUrl.parse(request.url()).connect();
     try {
       // The session is idle while the files are read, for their types and for their rows.
@@ -51,8 +47,9 @@ final class LoadSession implements AutoCloseable {
   }
 
   boolean hasTable() throws SQLException {
-    return selectString("SELECT tablename FROM pg_catalog.pg_tables WHERE tablename = ?", tableName)
-        .isPresent();
+    String sql = "SELECT tablename FROM pg_catalog.pg_tables WHERE tablename = ?";
+    return selectString(sql, tableName).isPresent()
+        || selectString(sql, Identifiers.truncateName(tableName)).isPresent();
   }
 
   /** Creates the table, and returns the statement that did it. */

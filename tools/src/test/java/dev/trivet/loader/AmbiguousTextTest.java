@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each case has a table's columns, an option and a file, in which {@code ~} is a line break. */
 class AmbiguousTextTest extends LoadTestBase {
@@ -28,6 +31,7 @@ class AmbiguousTextTest extends LoadTestBase {
           a date            => --threads=1      => a~Thu 01.02.2024            => --date-order
           a date            => --date-order=mdy => a~Thu 01/02/2024            => the weekday does not match
           a interval        => --threads=1      => a~0 days 00:00:00.123456789 => would change
+          a timestamptz     => --threads=1      => a~2024-01-31 10:00 CET+1    => the sign of the offset is ambiguous
           a interval        => --threads=1      => a~1.1 years                 => would change
           a interval        => --threads=1      => a~"1,5 hours"               => ambiguous
                             => --create         => a,b~x,1.234~y,950           => 1.234 is ambiguous beside 950
@@ -77,6 +81,24 @@ class AmbiguousTextTest extends LoadTestBase {
       throws IOException, SQLException {
     loadFiles(option, TABLE, prepareLoad(columns, rows));
     client.assertRows("SELECT * FROM " + TABLE + " ORDER BY 1", expected.split("~"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--threads=1", "--allow-rounding"})
+  void offsetFromUtcCountsEastward(String option) throws IOException, SQLException {
+    String rows =
+        "a~2024/01/31 10:00:00 AM GMT+1~2024-01-31 10:00:00 UTC+01:00~31.01.2024 04:00 gmt-0500~2024-01-31T14:30GMT+5:30~2024-01-31 08:00 Etc/GMT+1";
+    loadFiles(option, TABLE, prepareLoad("a timestamptz", rows));
+    client.assertRows("SELECT count(*) FROM " + TABLE + " WHERE a = '2024-01-31 09:00Z'", "5");
+  }
+
+  @Test
+  void tableNameIsReadAsInSql() throws IOException, SQLException {
+    for (String name : List.of("Ärzte", "t".repeat(70))) {
+      client.execute("CREATE TABLE " + name + " AS SELECT 1 a");
+      loadFiles("--create", "--replace", name, writeFile("rows.csv", "a\n2\n"));
+      client.assertRows("TABLE " + name, "2");
+    }
   }
 
   private Path prepareLoad(String columns, String rows) throws IOException, SQLException {

@@ -54,19 +54,8 @@ final class Tokens {
         .collect(Collectors.joining(" "));
   }
 
-  /** Returns an identifier without its quotes, or with its ASCII letters in lower case. */
   static String getName(ParserRuleContext identifier) {
-    String text = identifier.getStart().getText();
-    if (identifier.getStart().getType() == PostgresLexer.QUOTED_IDENTIFIER) {
-      return text.substring(1, text.length() - 1).replace("\"\"", "\"");
-    }
-    char[] characters = text.toCharArray();
-    for (int index = 0; index < characters.length; index++) {
-      if (characters[index] >= 'A' && characters[index] <= 'Z') {
-        characters[index] = Character.toLowerCase(characters[index]);
-      }
-    }
-    return new String(characters);
+    return Identifiers.parseName(identifier.getStart().getText());
   }
 
   /** For a name that the catalog does not store. The binder truncates the others. */
