@@ -39,6 +39,14 @@ public final class TrivetCommand {
   boolean helpRequested;
 
   public static void main(String[] arguments) {
+    for (int index = 0; index < arguments.length; index++) {
+      if (arguments[index].contains("\uFFFD")) {
+        System.err.printf(
+            "error: argument %d is not valid %s text; set LC_ALL to a locale with its encoding%n",
+            index + 1, System.getProperty("native.encoding"));
+        System.exit(CommandLine.ExitCode.USAGE);
+      }
+    }
     System.exit(createCommandLine().execute(arguments));
   }
 

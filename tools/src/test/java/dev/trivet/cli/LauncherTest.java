@@ -24,4 +24,20 @@ class LauncherTest {
     command.environment().put("JAVA_HOME", javaHome.toString());
     assertThat(Programs.runProgram(command).contains(javaHome.toString())).isEqualTo(isExpected);
   }
+
+  @ParameterizedTest
+  @CsvSource({"M\\xc3\\xa4rz, März", "M\\xe4rz, argument 1 is not valid UTF-8"})
+  void readsArgumentsAsUtf8WithoutALocale(String argument, String expected, @TempDir Path home)
+      throws Exception {
+    String script =
+        "cp -r ../bin \"$0\"; mkdir \"$0/lib\"; ! \"$0/bin/trivet\" \"$(printf \"$1\")\" 2>&1";
+    ProcessBuilder command = new ProcessBuilder("bash", "-c", script, home.toString(), argument);
+    Path options =
+        Files.writeString(
+            home.resolve("options"), "-cp \"%s\"".formatted(System.getProperty("java.class.path")));
+    command.environment().put("TRIVET_JAVA_OPTIONS", "@" + options);
+    command.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    command.environment().put("LC_ALL", "C");
+    assertThat(Programs.runProgram(command)).contains(expected);
+  }
 }
