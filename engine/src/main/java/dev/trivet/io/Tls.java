@@ -3,6 +3,9 @@ package dev.trivet.io;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -30,14 +33,40 @@ public final class Tls {
   /** Loads a PEM certificate chain and its unencrypted PKCS #8 key. */
   public static Tls load(Path certificateFile, Path keyFile) {
     try {
-      return new Tls(
-          SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()).build());
+      SslContext context =
+          SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile()).build();
+      checkHandshake(context);
+      return new Tls(context);
     } catch (SSLException | IllegalArgumentException e) {
       throw new TrivetException(
           SqlState.CONFIG_FILE_ERROR,
-          "cannot load the TLS certificate %s with the key %s (expected PEM, and an unencrypted PKCS #8 key): %s"
+          "cannot load the TLS certificate %s with the key %s (expected PEM, and an unencrypted PKCS #8 key for RSA or EC): %s"
               .formatted(certificateFile, keyFile, e.getMessage()),
           e);
+    }
+  }
+
+  /** A context accepts any key, so only a handshake, here in memory, shows a wrong one. */
+  private static void checkHandshake(SslContext context) throws SSLException {
+    SslHandler handler = createDialerHandler(UnpooledByteBufAllocator.DEFAULT);
+    SslHandler serverHandler = context.newHandler(UnpooledByteBufAllocator.DEFAULT);
+    handler.setHandshakeTimeoutMillis(0);
+    serverHandler.setHandshakeTimeoutMillis(0);
+    EmbeddedChannel client = new EmbeddedChannel(handler);
+    EmbeddedChannel server = new EmbeddedChannel(serverHandler);
+    try {
+      while (!client.outboundMessages().isEmpty()) {
+        server.writeInbound(client.<Object>readOutbound());
+        while (!server.outboundMessages().isEmpty()) {
+          client.writeInbound(server.<Object>readOutbound());
+        }
+      }
+    } catch (DecoderException e) {
+      throw new SSLException(
+          "a handshake fails, as when the key is not the certificate's: " + e.getMessage(), e);
+    } finally {
+      client.finishAndReleaseAll();
+      server.finishAndReleaseAll();
     }
   }
 

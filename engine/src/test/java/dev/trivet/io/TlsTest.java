@@ -15,6 +15,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPairGenerator;
 import java.security.KeyStore;
 import java.util.Base64;
 import java.util.List;
@@ -23,12 +24,15 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class TlsTest {
   private static final String ROWS = "confidential rows ".repeat(10_000);
 
   @TempDir private static Path directory;
+  private static Path certificateFile;
   private static Tls tls;
 
   @AutoClose private final TestNetwork network = new TestNetwork();
@@ -54,10 +58,10 @@ class TlsTest {
     assertThat(command.start().waitFor()).isZero();
     char[] password = "password".toCharArray();
     KeyStore store = KeyStore.getInstance(storeFile.toFile(), password);
+    certificateFile = writePem("CERTIFICATE", store.getCertificate("node").getEncoded());
     tls =
         Tls.load(
-            writePem("CERTIFICATE", store.getCertificate("node").getEncoded()),
-            writePem("PRIVATE KEY", store.getKey("node", password).getEncoded()));
+            certificateFile, writePem("PRIVATE KEY", store.getKey("node", password).getEncoded()));
   }
 
   @Test
@@ -87,6 +91,17 @@ class TlsTest {
     Path absent = directory.resolve("absent.pem");
     assertFailsWith(SqlState.CONFIG_FILE_ERROR, () -> Tls.load(absent, absent))
         .withMessageContaining("absent.pem");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EC", "RSA"})
+  void refusesAnotherCertificatesKey(String algorithm) throws Exception {
+    Path keyFile =
+        writePem(
+            "PRIVATE KEY",
+            KeyPairGenerator.getInstance(algorithm).generateKeyPair().getPrivate().getEncoded());
+    assertFailsWith(SqlState.CONFIG_FILE_ERROR, () -> Tls.load(certificateFile, keyFile))
+        .withMessageContaining("the key is not the certificate's");
   }
 
   private Transport addNode(String nodeId, Tls nodeTls) {
