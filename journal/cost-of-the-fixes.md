@@ -8,5 +8,12 @@ idle machine with 32 AMD EPYC cores. The two commits alternated, each on a new c
 | The 12 queries, geometric mean | 0.296, 0.283, 0.280 | 0.286, 0.277, 0.278 |
 | Load of 144M rows from Parquet | 21.7, 18.8, 17.9 | 17.9, 18.3, 17.9 |
 
-No cost shows. These runs do not cover 240 workers, spills on large workers, `COPY`, small commits or later fixes.
+The same with `--profile siltmark-240 --scale-factor 30 --runs 1 --warmups 1`, on a cluster that each commit loaded once:
+
+| Seconds | 259d100 | ec874277 |
+|---|---|---|
+| The 12 queries, geometric mean | 3.06, 2.92, 2.93 | 3.11, 2.93, 2.95 |
+| Load of 432M rows, one run | 114 | 83 |
+
+No cost shows. These runs do not cover spills on large workers, `COPY`, small commits or later fixes.
 Each bug's file says what it should cost.
