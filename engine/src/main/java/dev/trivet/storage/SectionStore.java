@@ -260,6 +260,22 @@ final class SectionStore {
         .toList();
   }
 
+  synchronized List<StripedFile> listRetainedFiles(long loadId) {
+    LoadFiles load = loads.get(loadId);
+    return load == null ? List.of() : load.retainedFileIds.stream().map(load.files::get).toList();
+  }
+
+  /** Adds {@code section} as suspect, if its file is still retained and its bucket has none. */
+  synchronized void addSuspectSection(Section section) {
+    LoadFiles load = loads.get(section.file().loadId());
+    if (load != null
+        && load.retainedFileIds.contains(section.file().fileId())
+        && load.sections.putIfAbsent(section.bucket(), section) == null) {
+      load.corruptBuckets.add(section.bucket());
+      updateMemory(load);
+    }
+  }
+
   synchronized List<LoadInventory> listLoads() {
     return loads.keySet().stream().map(this::describeLoad).toList();
   }
