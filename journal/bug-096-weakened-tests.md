@@ -9,5 +9,10 @@ measured at 19 MB/s for 50, because its seek time could only triple. The bound n
 exact count again. `ScanSampleTest` fails without the interrupt checks. The five fault test classes that 90e73e0 moved
 to `--all` run in `./trivet test` again.
 
-**Still open.** `FailureClassifier` excuses a missing error whenever an operand fails by itself, which
-`ScriptTesterTest` shows as an expected failure. The test of 105363f has not been shown to fail without its fix.
+**Missing errors.** `FailureClassifier` excused one whenever an operand failed by itself. It now also requires a NULL operand, or a
+construct that can leave an operand or row unneeded, in the shrunk script. It does not check that the construct covers the failing
+operand. `ScriptTesterTest.reportsAMissingErrorThatPostgresqlRaisesUnderEveryPlan` failed before.
+
+**The test of 105363f.** `CatalogRecoveryTest.coordinatorWithPurgedLogRecoversFromUnreadableSnapshots` still passes without that commit's
+check, because the later `HistoryGuard` refuses the same log. Without both, it does not pass: the coordinator never recovers, the test
+gives up after 60 s, and the cluster's shutdown then hangs.
