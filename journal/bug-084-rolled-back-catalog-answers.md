@@ -12,20 +12,30 @@ the next round.
 a quorum of processes is known to have complete copies. Otherwise it asks the workers, and refuses while two are newer
 or cannot be asked. `CommitRecorder` records a commit without loads on two workers. The unreleased work trusted any one
 coordinator that had kept running, which misses `declare-gone`, and let a frozen worker delay DDL (bug 117). The
-recorder asks three workers and waits for two, for at most 2 s.
+recorder asks three workers and waits for two ([bug 301](bug-301-unrecorded-definition.md)).
 
 **Cost.** DDL waits for one synced file on two workers; it was not timed. After a restart of all coordinators, scans and
 commits fail while two workers are down that had no substitutes before, until one returns or is retired. The leader
 names no substitute in that state: the unreleased work did, and so answered from an old catalog after 60 s.
 
-**Directories of 7026cb3.** No fix is possible for these three claims, because that release did not store what a fix
-needs. They were settled by reading.
+That availability cannot be restored. Loads succeed with only two usable workers, so the two that are down may be the
+only nodes that know of a commit. All running nodes then have the same files as after a plain restart, and any rule
+that answers in one case answers wrongly in the other. Recording each commit on more workers would only move the
+refusal, from a restart of all coordinators to every commit during an outage of workers.
 
-| Claim | Why |
+**Directories of 7026cb3.** They name no cluster, and their load ids repeat in every cluster. A worker on another
+cluster's directory served its rows, and its other files were collected as dropped loads. Such a worker now serves
+nothing, also to peers, until `LegacyLoadComparison` has compared its section indexes with the catalog (buckets, row
+counts, sizes, column ranges) and with the checksums of their replicas. Files that nothing can be compared with are
+kept, and hidden from collection. A majority vote between replicas was rejected, because two directories can be foreign.
+The first start after the upgrade takes up to 5 s longer, and waits while absent workers hold a part of every load.
+
+| What remains | Why |
 |---|---|
-| A file of another history is read | Neither the file nor its directory names a history, and the catalog has no checksum of a load's rows. Two loads with one id and the same sizes cannot be told apart. |
-| A late retry of a label with several tables gives 42710 | Its snapshot has only the label's first table, and the last 1,000 loads, which are consulted. Accepting any table would silently skip a load of new rows. |
+| Foreign files with equal ids, buckets, row counts and sizes, and values within the catalog's ranges, are admitted if no true replica runs | The catalog has no checksum of a load. Its sample of rows could reveal some of them; that was not tried. |
+| A late retry of a label with several tables gives 42710 | Its snapshot has only the label's first table, and the last 1,000 loads, which are consulted. A stored load that began before the label's commit may be another session's, and the rewrite of format 1 removes its id. Accepting the table would silently skip new rows. The message advised another label, which would load the rows twice; it now says that a retry's first attempt is stored. |
 | A view keeps the meaning that a replacement gave it | Only the current text of each view is stored. |
 
-**Test.** `CoordinatorRollbackTest`. `ForeignDirectoryTest.workerOfAnotherClusterOfAnEarlierReleaseKeepsItsFiles` is an
-expected failure.
+**Test.** `CoordinatorRollbackTest`, `LegacyLoadComparisonTest`, and
+`ForeignDirectoryTest.workerOfAnotherClusterOfAnEarlierReleaseKeepsItsFiles` and
+`unusedFilesOfAnEarlierReleaseAreKeptAcrossRestarts`. `EarlierReleaseLabelTest` is an expected failure.

@@ -9,8 +9,8 @@ again.
 
 **Fix.** After a restart of all coordinators, a process has two workers store its start entry, and then commits a
 confirmation. Workers that later lack a confirmed start, while fewer than two have it, were restored. Those that store
-loads which the catalog has dropped then have foreign files. The first version caused [bugs 171 and
-172](bug-171-false-restore-alarm.md).
+loads which the catalog has dropped then have foreign files. The first version caused bugs
+[171](bug-171-upgrade-reports-foreign-files.md) and [172](bug-172-restart-reports-foreign-files.md).
 
 **What remains.** The restored coordinators still copy the newer log, because to them this is the same as two old disks.
 The operator must restore all three from the backup again.

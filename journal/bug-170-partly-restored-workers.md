@@ -14,4 +14,4 @@ earlier load is on no running worker. The flag ends by itself when that section 
 **What remains.** If two or more workers were not restored and no row is missing, the restored ones look like old disks
 and catch up. A table that the newer history has dropped then stays dropped.
 
-**Test.** `ForeignDirectoryTest.partlyRestoredWorkersKeepTheSourcesOfMissingRows`.
+**Test.** `ForeignDirectoryTest.partlyRestoredWorkersKeepTheSourcesOfMissingRows` fails without the fix.

@@ -9,4 +9,4 @@
 **Fix.** So do the lookup of a relation's name and every system table, except `system.nodes`, `system.worker_usage`,
 `system.queries` and `pg_settings`. On a verified catalog the check is a set lookup.
 
-**Test.** `CoordinatorRollbackTest.oldCatalogNeverAnswersWhileItsWorkersReturn`.
+**Test.** `CoordinatorRollbackTest.oldCatalogNeverAnswersWhileItsWorkersReturn` fails without the fix.

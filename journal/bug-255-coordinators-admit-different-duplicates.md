@@ -7,4 +7,10 @@ do. Joins then fail with 08006. No answer was wrong.
 
 **Cause.** `DuplicateNodeGuard` takes the process that connects first for the older one, separately on each node.
 
-**State.** Open: `DuplicateNodeKnownBugTest` is expected to fail. No fix has been tried yet.
+**Fix.** An incarnation starts with the time of the process's start. Once a displaced process returns, every node keeps
+the lower incarnation. Clocks that differ can favor the newer process, but all nodes still agree. A worker also closes
+its connection to a process that a coordinator has replaced by one at another address.
+
+**Cost.** A restarted coordinator can use the duplicate until the original's next heartbeat.
+
+**Test.** `DuplicateNodeOrderTest`, which was the expected failure.

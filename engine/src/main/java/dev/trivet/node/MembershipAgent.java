@@ -47,6 +47,7 @@ public final class MembershipAgent implements AutoCloseable {
   private final HistoryFile historyFile;
   private final Map<String, HeartbeatReply> lastReplies = new ConcurrentHashMap<>();
   private final Set<String> unreachableIds = ConcurrentHashMap.newKeySet();
+  private final Map<Long, NodeAddress> addressesByIncarnation = new ConcurrentHashMap<>();
   private final PeriodicTask heartbeats;
   private final CarrierWatchdog watchdog;
   private final List<DiskWatchdog> diskWatchdogs;
@@ -129,7 +130,7 @@ public final class MembershipAgent implements AutoCloseable {
       }
     }
     sequence++;
-    long clusterId = historyFile.getHistory().clusterId();
+    long clusterId = historyFile.getReportedClusterId();
     int quietCount = countQuietIntervals();
     boolean idle = quietCount >= QUIET_INTERVALS_UNTIL_IDLE;
     boolean isDue = !idle || quietCount % Heartbeat.IDLE_INTERVAL_COUNT == 0;
@@ -189,12 +190,18 @@ public final class MembershipAgent implements AutoCloseable {
 
   private void setAddresses(SetAddresses request) {
     historyFile.confirmCluster();
-    for (NodeAddress address : request.addresses()) {
+    for (WorkerDescription worker : request.workers()) {
+      NodeAddress address = worker.address();
       if (!address.nodeId().equals(transport.getNodeId())) {
+        addressesByIncarnation.put(worker.incarnation(), address);
         transport.setAddress(address.nodeId(), address.toSocketAddress());
+        long connectedIncarnation = transport.getPeerIncarnation(address.nodeId());
+        if (!addressesByIncarnation.getOrDefault(connectedIncarnation, address).equals(address)) {
+          transport.disconnect(address.nodeId(), "another process has its node_id");
+        }
       }
     }
-    workerIds = request.addresses().stream().map(NodeAddress::nodeId).toList();
+    workerIds = request.workers().stream().map(worker -> worker.address().nodeId()).toList();
   }
 
   private void setCaughtUp(SetCaughtUp request) {

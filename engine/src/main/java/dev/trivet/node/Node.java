@@ -26,6 +26,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,8 +73,25 @@ public final class Node implements AutoCloseable {
 
   /** Returns the contents of a file that holds a secret, without surrounding white space. */
   public static String readSecret(Path file) {
+    return readTrimmedFile(file, String::strip);
+  }
+
+  /**
+   * Returns the text of {@code file} without its final line terminators. Spaces are significant.
+   */
+  public static String readPassword(Path file) {
+    return readTrimmedFile(file, text -> text.isBlank() ? "" : text.replaceFirst("[\r\n]+\\z", ""));
+  }
+
+  /** Starts with the time, so that the older of two processes has the lower incarnation. */
+  private static long createIncarnation() {
+    return Clock.getSystemClock().getEpochMillis() * 1_000_000
+        + ThreadLocalRandom.current().nextInt(1_000_000);
+  }
+
+  private static String readTrimmedFile(Path file, UnaryOperator<String> trimmer) {
     try {
-      String secret = Files.readString(file).strip();
+      String secret = trimmer.apply(Files.readString(file));
       if (secret.isEmpty()) {
         throw new TrivetException(SqlState.CONFIG_FILE_ERROR, file + " is empty");
       }
@@ -224,7 +242,7 @@ public final class Node implements AutoCloseable {
         new Transport(
             new TransportConfig(
                 config.getNodeId(),
-                ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
+                createIncarnation(),
                 new InetSocketAddress(config.listenHost(), config.address().port()),
                 Credential.ofClusterSecret(readSecret(config.secretFile())),
                 Math.ceilDiv(config.laneCount(), LANES_PER_EVENT_LOOP),

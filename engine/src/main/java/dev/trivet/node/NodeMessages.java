@@ -26,7 +26,8 @@ public final class NodeMessages {
   /**
    * From a worker to each coordinator. The first one registers the worker.
    *
-   * @param clusterId that of the worker's data directories, or 0 if they have none yet
+   * @param clusterId that of the worker's data directories, 0 if they have none yet, or -1 if they
+   *     have none but store loads
    * @param sequence increases, because calls may overtake each other
    * @param rates null until the worker has been calibrated
    * @param caughtUp the last value of {@link SetCaughtUp}
@@ -60,7 +61,7 @@ public final class NodeMessages {
    *
    * @param minWindowBudgetBytes the smallest of their budgets for exchange messages
    */
-  public record SetAddresses(List<NodeAddress> addresses, long minWindowBudgetBytes)
+  public record SetAddresses(List<WorkerDescription> workers, long minWindowBudgetBytes)
       implements Request<Void> {}
 
   /** Has a worker measure its rates: only once, unless {@code repeat} is set. */

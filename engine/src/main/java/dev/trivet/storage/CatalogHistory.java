@@ -24,6 +24,9 @@ public record CatalogHistory(long clusterId, Map<Long, Long> lastVersions) {
   /** Also the id offset of the entries that catalog formats 1 and 2 store. */
   public static final long NO_ID = 0;
 
+  /** The cluster id that a worker reports if it has data files, but no record of their cluster. */
+  public static final long UNKNOWN_CLUSTER_ID = -1;
+
   public static final CatalogHistory EMPTY = new CatalogHistory(NO_ID, Map.of());
 
   /** Exceeds every version and every derived offset. */
@@ -54,24 +57,18 @@ public record CatalogHistory(long clusterId, Map<Long, Long> lastVersions) {
     return lastVersions.values().stream().reduce(0L, Math::max);
   }
 
-  /** Returns the start offsets of the processes that were confirmed before {@code version}. */
-  public List<Long> listConfirmedStarts(long version) {
+  /** Returns the start offsets of the processes that were confirmed. */
+  public List<Long> listConfirmedStarts() {
     return lastVersions.keySet().stream()
         .filter(offset -> offset < CONFIRMATION_BIT)
-        .filter(offset -> lastVersions.getOrDefault(offset | CONFIRMATION_BIT, version) < version)
+        .filter(offset -> lastVersions.containsKey(offset | CONFIRMATION_BIT))
         .toList();
   }
 
   public boolean containsEntry(long entryId) {
-    return containsEntry(entryId, Long.MAX_VALUE);
-  }
 
-  public boolean containsEntry(long entryId, long maxVersion) {
     return lastVersions.entrySet().stream()
-        .anyMatch(
-            last ->
-                entryId > last.getKey()
-                    && entryId - last.getKey() <= Math.min(last.getValue(), maxVersion));
+        .anyMatch(last -> entryId > last.getKey() && entryId - last.getKey() <= last.getValue());
   }
 
   public boolean containsAll(CatalogHistory other) {

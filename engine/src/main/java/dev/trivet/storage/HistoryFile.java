@@ -60,6 +60,18 @@ public final class HistoryFile {
     var _ = writeCopies();
   }
 
+  /** Returns the cluster id by which coordinators admit this node. */
+  public long getReportedClusterId() {
+    long clusterId = getHistory().clusterId();
+    return clusterId == CatalogHistory.NO_ID && !isClusterConfirmed
+        ? CatalogHistory.UNKNOWN_CLUSTER_ID
+        : clusterId;
+  }
+
+  void requireConfirmation() {
+    isClusterConfirmed = false;
+  }
+
   /** Records that a coordinator has accepted the cluster id. */
   public void confirmCluster() {
     isClusterConfirmed = true;

@@ -20,7 +20,9 @@ import dev.trivet.storage.StorageMessages.DeleteSections;
 import dev.trivet.storage.StorageMessages.DiscardStagedRows;
 import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StorageMessages.ListInventory;
+import dev.trivet.storage.StorageMessages.ListLegacyLoads;
 import dev.trivet.storage.StorageMessages.LoadInventory;
+import dev.trivet.storage.StorageMessages.PreserveLegacyLoads;
 import dev.trivet.storage.StorageMessages.RecordHistory;
 import dev.trivet.storage.StorageMessages.ReleaseForeignFiles;
 import dev.trivet.storage.StorageMessages.SealLoad;
@@ -40,6 +42,7 @@ public final class Storage implements AutoCloseable {
       new Semaphore(SectionVerifier.MAX_CONFIRMATION_BYTES, true);
   private final DiskSet diskSet;
   private final SectionStore store;
+  private final LegacyLoads legacyLoads;
   private final StagingArea staging;
   private final LoadSealer sealer;
   private final AppendPermits appendPermits;
@@ -51,6 +54,8 @@ public final class Storage implements AutoCloseable {
    *
    * @param resizeReservation sets storage's share of the pool, or returns false if it has no room
    * @param awaitMemory waits until it has reserved an encoder's bytes, and returns their release
+   * @param needsAdmission whether peers may read {@link LegacyLoads} only after a coordinator's
+   *     check
    */
   public Storage(
       Transport transport,
@@ -59,13 +64,18 @@ public final class Storage implements AutoCloseable {
       LongPredicate resizeReservation,
       LongFunction<Runnable> awaitMemory,
       BufferCache cache,
-      CpuScheduler cpu) {
+      CpuScheduler cpu,
+      boolean needsAdmission) {
     diskSet = new DiskSet(disks, sizing);
     StorageMemory memory = new StorageMemory(sizing, resizeReservation);
     IoAccount loadAccount = BackgroundAccounts.createForLoads();
     IoAccount maintenanceAccount = BackgroundAccounts.createForMaintenance();
     historyFile = new HistoryFile(disks);
     store = new SectionStore(diskSet, memory);
+    legacyLoads = new LegacyLoads(store, disks);
+    if (needsAdmission && !legacyLoads.listLoadIds().isEmpty()) {
+      historyFile.requireConfirmation();
+    }
     staging = new StagingArea(diskSet, memory, loadAccount);
     ReplicaReader replicas = new ReplicaReader(transport, store, historyFile, sizing);
     scanResources =
@@ -94,6 +104,8 @@ public final class Storage implements AutoCloseable {
         DiscardStagedRows.class, request -> request.loadIds().forEach(staging::closeLoad));
     transport.registerAction(DeleteSections.class, rewriter::deleteSections);
     transport.register(ListInventory.class, _ -> listInventory());
+    transport.register(ListLegacyLoads.class, _ -> legacyLoads.createInventory());
+    transport.registerAction(PreserveLegacyLoads.class, _ -> legacyLoads.preserveLoads());
     transport.register(BeginRound.class, this::beginRound);
     transport.register(ConfirmLoad.class, this::confirmLoad);
     transport.registerAction(
@@ -184,7 +196,10 @@ public final class Storage implements AutoCloseable {
 
   private Inventory listInventory() {
     return new Inventory(
-        store.listLoads(), staging.listLoadIds(), historyFile.getHistory(), diskSet.getFreeBytes());
+        legacyLoads.listVisibleLoads(),
+        staging.listLoadIds(),
+        historyFile.getHistory(),
+        diskSet.getFreeBytes());
   }
 
   private Inventory beginRound(BeginRound request) {

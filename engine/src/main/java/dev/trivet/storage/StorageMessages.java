@@ -1,7 +1,9 @@
 package dev.trivet.storage;
 
+import dev.trivet.columnar.Domain;
 import dev.trivet.io.Request;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The requests by which coordinators manage a worker's sections, and their replies. */
@@ -88,6 +90,20 @@ public final class StorageMessages {
    */
   public record ReleaseForeignFiles(List<Long> loadIds, CatalogHistory history)
       implements Request<Void> {}
+
+  /** Describes the loads whose ids predate {@link CatalogHistory}, without disk I/O. */
+  public record ListLegacyLoads() implements Request<LegacyInventory> {}
+
+  /** By load id. */
+  public record LegacyInventory(Map<Long, LegacyLoad> loads) {}
+
+  /** The sections of a load, and the range of each stored column whose page bounds show one. */
+  public record LegacyLoad(List<SectionSummary> sections, Map<Integer, Domain> ranges) {}
+
+  /**
+   * Durably hides all loads of {@link ListLegacyLoads} from inventories, so that none is deleted.
+   */
+  public record PreserveLegacyLoads() implements Request<Void> {}
 
   /** Lists what the worker stores, without disk I/O. */
   public record ListInventory() implements Request<Inventory> {}

@@ -51,7 +51,8 @@ public final class Worker implements AutoCloseable {
                 memoryPool.createReservation()::tryResize,
                 bytes -> memoryPool.awaitReservation(bytes, this::reportMemoryWait)::close,
                 cache,
-                cpu));
+                cpu,
+                /* needsAdmission= */ true));
     ExchangeService exchanges = new ExchangeService(transport, config.getSizing());
     fragments =
         node.addService(

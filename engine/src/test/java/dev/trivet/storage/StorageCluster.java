@@ -143,7 +143,8 @@ final class StorageCluster implements AutoCloseable {
               },
               _ -> () -> {},
               new BufferCache(bytes -> bytes <= MEMORY_BYTES),
-              new CpuScheduler(1));
+              new CpuScheduler(1),
+              /* needsAdmission= */ false);
       nodes.put(nodeId, new Node(transport, disks, storage, reservedBytes));
     } catch (RuntimeException e) {
       transport.close();

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.trivet.catalog.CatalogState.LabelCommit;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.Deletions;
 import java.util.List;
 import java.util.Map;
@@ -159,6 +160,12 @@ public sealed interface Precondition {
       LabelCommit owner = state.labels().get(label);
       if (owner != null && !owner.tableIds().contains(tableId) && !isInLoadHistory(state)) {
         String firstName = owner.load().tableName();
+        if (mayHaveLoadedTable(state, owner)) {
+          throw new TrivetException(
+              SqlState.DUPLICATE_OBJECT,
+              "load label \"%s\" was committed by a release that recorded only its first table, \"%s\": if this is a retry, the first attempt is stored; for new data, choose another label for table \"%s\""
+                  .formatted(label, firstName, tableName));
+        }
         throw new TrivetException(
             SqlState.DUPLICATE_OBJECT,
             "load label \"%s\" was first used by load %d into %s \"%s\": choose another label for table \"%s\""
@@ -169,6 +176,12 @@ public sealed interface Precondition {
                     firstName,
                     tableName));
       }
+    }
+
+    private boolean mayHaveLoadedTable(CatalogState state, LabelCommit owner) {
+      return owner.load().loadId() < CatalogHistory.MIN_ID_OFFSET
+          && tableId < owner.version()
+          && !state.loadHistory().contains(owner.load());
     }
 
     /** A label from a snapshot of format 1 or 2 names only the first of its tables. */

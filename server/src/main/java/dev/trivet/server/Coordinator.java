@@ -8,6 +8,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.admission.AdmissionService;
 import dev.trivet.coordinator.maintenance.LeaderIsolationMonitor;
+import dev.trivet.coordinator.maintenance.LegacyDirectoryVerifier;
 import dev.trivet.coordinator.maintenance.Maintenance;
 import dev.trivet.coordinator.maintenance.RollbackGuard;
 import dev.trivet.coordinator.membership.FailureDiagnoser;
@@ -50,7 +51,7 @@ public final class Coordinator implements AutoCloseable {
     this.node = node;
     NodeConfig config = node.getConfig();
     Transport transport = node.getTransport();
-    String adminPassword = Node.readSecret(options.adminPasswordFile());
+    String adminPassword = Node.readPassword(options.adminPasswordFile());
     membership =
         node.addService(new MembershipService(transport, config.timing(), options.workerCount()))
             .getMembership();
@@ -66,6 +67,7 @@ public final class Coordinator implements AutoCloseable {
                 config.timing().failureTimeout()));
     rollbackGuard = node.addService(new RollbackGuard(node, catalog, membership));
     node.addService(new LeaderIsolationMonitor(node, catalog, membership));
+    node.addService(new LegacyDirectoryVerifier(node, catalog, membership));
     FailureDiagnoser diagnoser = new FailureDiagnoser(node, membership);
     transactions = new Transactions(catalog, membership, diagnoser, transport, node.getClock());
     node.addService(
@@ -160,7 +162,9 @@ public final class Coordinator implements AutoCloseable {
   /** Returns this coordinator's own view. It needs no quorum. */
   public ClusterStatus getStatus() {
     NodeState state =
-        catalog.isReady() && rollbackGuard.hasChecked() ? NodeState.READY : NodeState.CATCHING_UP;
+        catalog.isReady() && !catalog.isDiskStalled() && rollbackGuard.hasChecked()
+            ? NodeState.READY
+            : NodeState.CATCHING_UP;
     return new ClusterStatus(
         sessions.isDraining() ? NodeState.DRAINING : state,
         catalog.isLeader(),

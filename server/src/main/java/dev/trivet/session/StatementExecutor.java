@@ -167,6 +167,9 @@ final class StatementExecutor {
       if (!changesOnlyCatalog(parsed.statement())) {
         context.requireWorkers();
       }
+      if (mayEndWithoutCommit(parsed.statement())) {
+        context.getSnapshot().checkNotBehind();
+      }
       return dispatch(parsed, context, record);
     }
   }
@@ -208,6 +211,15 @@ final class StatementExecutor {
           Statement.Truncate _ ->
           true;
       default -> isDefinition(statement);
+    };
+  }
+
+  /** These changes can answer from the catalog alone, without the check of a scan or a commit. */
+  private static boolean mayEndWithoutCommit(Statement statement) {
+    return switch (statement) {
+      case Statement.CreateTableAs _ -> true;
+      case Statement.Call call -> RowChangeCommands.isWithdrawal(call);
+      default -> changesOnlyCatalog(statement);
     };
   }
 

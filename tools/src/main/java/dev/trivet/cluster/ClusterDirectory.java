@@ -115,7 +115,7 @@ record ClusterDirectory(Path root) {
   }
 
   String readPassword() {
-    return Node.readSecret(getPasswordFile());
+    return Node.readPassword(getPasswordFile());
   }
 
   Path getNodeDirectory(String nodeId) {

@@ -248,7 +248,8 @@ final class ClusterStarter {
     try (Connection connection =
             DriverManager.getConnection(url, ClusterLayout.ADMIN_USER, password);
         Statement statement = connection.createStatement()) {
-      statement.execute("SELECT 1");
+      // Unlike a query without tables, this one fails on a catalog that may be old.
+      statement.execute("SELECT 1 FROM system.loads LIMIT 1");
       return null;
     } catch (SQLException e) {
       if (LOGIN_REFUSAL_CODES.contains(String.valueOf(e.getSQLState()))) {
@@ -259,7 +260,13 @@ final class ClusterStarter {
             cluster.getDirectory().getPasswordFile());
         return null;
       }
-      return "SELECT 1 fails: " + e.getMessage();
+      if (SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.getCode().equals(e.getSQLState())
+          && String.valueOf(e.getMessage()).contains("release_foreign_files")) {
+        // The release needs running nodes, and a failed start would stop them.
+        LOG.warn("The nodes run, but reads and commits fail. {}", e.getMessage());
+        return null;
+      }
+      return "a test query fails: " + e.getMessage();
     }
   }
 }

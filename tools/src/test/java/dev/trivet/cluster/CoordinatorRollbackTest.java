@@ -50,6 +50,10 @@ class CoordinatorRollbackTest extends LoadFixture {
               "TABLE system.loads",
               "TABLE information_schema.tables",
               "DROP TABLE t",
+              "DROP USER IF EXISTS newer",
+              "CREATE TABLE IF NOT EXISTS t (i int)",
+              "CREATE TABLE IF NOT EXISTS t AS SELECT 1",
+              "CALL trivet.withdraw_load('newer')",
               lostStatement)) {
         assertThatThrownBy(() -> executeSql(sql), sql).hasMessageContaining("worker-1");
       }

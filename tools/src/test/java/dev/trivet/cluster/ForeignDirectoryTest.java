@@ -8,7 +8,6 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.Change;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Transaction;
-import dev.trivet.knownbugs.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -159,6 +158,25 @@ class ForeignDirectoryTest extends LoadFixture {
     assertLoads(0);
   }
 
+  @Test
+  void coordinatorThatRunsDuringARestoreDeletesNoRestoredFile() throws Exception {
+    dropTableAfterBackup(2);
+    List<Path> files = restoreWorkers(cluster.getWorkerIds());
+
+    startWorkersAndAssertKept(files);
+  }
+
+  @Test
+  void restoredWorkerKeepsItsFilesBesideOneMissedAndOneLateWorker() throws Exception {
+    dropTableAfterBackup(3);
+    List<Path> files = restoreWorkers(List.of("worker-1", "worker-2"));
+
+    restartNode("worker-1");
+
+    assertThat(queryStrings(FOREIGN_NODES)).containsExactly("worker-1");
+    assertThat(files).isNotEmpty().allMatch(Files::exists);
+  }
+
   /** Two of four workers know the newer history, so only the missing rows reveal the restore. */
   @Test
   void partlyRestoredWorkersKeepTheSourcesOfMissingRows() throws Exception {
@@ -253,11 +271,41 @@ class ForeignDirectoryTest extends LoadFixture {
     copyDirectory(
         STORED_CLUSTER.resolveSibling("format-2/worker-1"), directory.resolve("worker-1"));
     List<Path> files = listFiles("worker-1", DATA_FILES);
-    restartNode("worker-1");
-    waitForExactlyTwoCopies();
+    cluster.startNode("worker-1");
 
-    ExpectedFailure.assertBugShows(
-        84, "these elements did not", () -> assertThat(files).allMatch(Files::exists));
+    InProcessCluster.waitUntil(
+        "worker-1 is compared",
+        () -> hasState("worker-1", "foreign") || hasState("worker-1", "ready"));
+    assertThat(hasState("worker-1", "foreign")).isTrue();
+    assertThat(queryStrings("SELECT sum(i) FROM scattered")).containsExactly("55");
+    assertThat(files).allMatch(Files::exists);
+  }
+
+  @Test
+  void unusedFilesOfAnEarlierReleaseAreKeptAcrossRestarts() throws Exception {
+    copyDirectory(STORED_CLUSTER, directory);
+    startCluster(InProcessOptions.ofWorkers(2).withDiskCounts(2, 1));
+    cluster.killNode("worker-1");
+    for (String name :
+        cluster.getCoordinator(COORDINATOR).getCatalog().getLocalState().tables().keySet()) {
+      executeSql("DROP TABLE " + name + " CASCADE");
+    }
+    eraseDisks("worker-1");
+    copyDirectory(STORED_CLUSTER.resolve("worker-1"), directory.resolve("worker-1"));
+    List<Path> files = listFiles("worker-1", DATA_FILES);
+
+    restartNode("worker-1");
+    executeSql("CREATE TABLE later AS SELECT 1 AS i");
+    cluster.killNode("worker-1");
+    restartNode("worker-1");
+    List<Path> laterFiles = new ArrayList<>(listFiles("worker-1", DATA_FILES));
+    laterFiles.removeAll(files);
+    executeSql("DROP TABLE later");
+    InProcessCluster.waitUntil(
+        "the dropped table is collected", () -> laterFiles.stream().noneMatch(Files::exists));
+
+    assertThat(laterFiles).isNotEmpty();
+    assertThat(files).allMatch(Files::exists);
   }
 
   /** The foreign log is the longer one, so that Raft would prefer it. */
@@ -291,6 +339,24 @@ class ForeignDirectoryTest extends LoadFixture {
           nodeId + " has saved its history",
           () -> target.getNode(nodeId).getDisks().getFirst().exists("history"));
     }
+  }
+
+  private void dropTableAfterBackup(int workerCount) throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(workerCount));
+    commitLoad(0);
+    backUpNodes(cluster.getNodeIds());
+    executeSql("DROP TABLE t");
+  }
+
+  /** Stops and restores the workers, and returns their data files. */
+  private List<Path> restoreWorkers(List<String> nodeIds) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (String nodeId : nodeIds) {
+      cluster.killNode(nodeId);
+      restoreDisks(nodeId);
+      files.addAll(listFiles(nodeId, DATA_FILES));
+    }
+    return files;
   }
 
   private void startWorkersAndAssertKept(List<Path> files) {

@@ -42,7 +42,7 @@ class EarlierReleaseLabelTest {
 
     ExpectedFailure.assertBugShows(
         84,
-        "choose another label",
+        "if this is a retry, the first attempt is stored",
         () -> new Precondition.LabelOfTable("daily", 2, "items").checkState(state));
   }
 }

@@ -133,6 +133,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     return hasCaughtUp && findLeaderId().isPresent();
   }
 
+  /** Returns whether a disk operation of this member has outlasted the failure timeout. */
+  public boolean isDiskStalled() {
+    return supervisor.findMember().filter(RaftMember::isDiskStalled).isPresent();
+  }
+
   public SnapshotLeases getLeases() {
     return leases;
   }

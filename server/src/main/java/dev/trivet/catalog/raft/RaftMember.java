@@ -6,6 +6,7 @@ import dev.trivet.catalog.raft.RestartGuard.LogPosition;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
+import dev.trivet.io.DiskWatchdog;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Request;
 import dev.trivet.io.Serialization;
@@ -77,11 +78,13 @@ final class RaftMember implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final Elections elections;
+  private final DiskWatchdog diskWatchdog;
   private final PeriodicTask peerPolls;
   private final PeriodicTask historyWrites;
   private final ClientId clientId = ClientId.randomId();
   private volatile @Nullable String refusal;
   private volatile boolean isLogObsolete;
+  private volatile boolean isDiskStalled;
 
   // Used only by the thread of peerPolls.
   private long lastFlushIndex;
@@ -121,11 +124,10 @@ final class RaftMember implements AutoCloseable {
       throw e;
     }
     elections = new Elections(transport, division, peerIds, electionTimeout);
-    peerPolls =
-        new PeriodicTask(
-            "restart-guard",
-            electionTimeout.dividedBy(POLLS_PER_ELECTION_TIMEOUT),
-            this::pollPeers);
+    Duration pollInterval = electionTimeout.dividedBy(POLLS_PER_ELECTION_TIMEOUT);
+    diskWatchdog =
+        new DiskWatchdog(disk, pollInterval, pollInterval.multipliedBy(MAX_STALLED_POLL_COUNT));
+    peerPolls = new PeriodicTask("restart-guard", pollInterval, this::pollPeers);
     historyWrites =
         new PeriodicTask(
             "catalog-history",
@@ -162,6 +164,10 @@ final class RaftMember implements AutoCloseable {
   /** Returns whether a peer has a catalog, while this member's log has only elections. */
   boolean isLogObsolete() {
     return isLogObsolete;
+  }
+
+  boolean isDiskStalled() {
+    return isDiskStalled;
   }
 
   Optional<String> findHistoryConflict() {
@@ -223,6 +229,8 @@ final class RaftMember implements AutoCloseable {
   }
 
   private void pollPeers() {
+    // Ratis appends to its log without Disk, so diskWatchdog does not see those calls.
+    isDiskStalled = diskWatchdog.advanceTick() || rpc.pollAppend() > MAX_STALLED_POLL_COUNT;
     guard.pollPeers();
     followers.replaceDeadAppenders(this::confirmsTerm, this::verifyLog);
     resignIfStalled();

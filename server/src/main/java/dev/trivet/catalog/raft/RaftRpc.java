@@ -72,6 +72,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   private final HistoryGuard history;
   private final CatalogStateMachine stateMachine;
   private final Object appendLock = new Object();
+  private final AtomicInteger appendPollCount = new AtomicInteger();
   private final AtomicInteger writeCount = new AtomicInteger();
   private final AtomicInteger voteCount = new AtomicInteger();
   private final AdvanceVotes votes = new AdvanceVotes(this::sendVoteRequest);
@@ -307,7 +308,12 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
         history.checkAppend(request, server.getDivision(RaftMember.GROUP_ID).getRaftLog());
         // A repeat must not be acknowledged while the first copy is still being synced.
         synchronized (appendLock) {
-          yield server.appendEntries(request);
+          appendPollCount.set(1);
+          try {
+            yield server.appendEntries(request);
+          } finally {
+            appendPollCount.set(0);
+          }
         }
       }
       case INSTALL_SNAPSHOT -> {
@@ -323,6 +329,11 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
         }
       }
     };
+  }
+
+  /** Returns how often it has been called during the append that is running, if any. */
+  int pollAppend() {
+    return appendPollCount.getAndUpdate(count -> count == 0 ? 0 : count + 1);
   }
 
   private RequestVoteReplyProto storeVote(RaftServer server, RequestVoteRequestProto request)

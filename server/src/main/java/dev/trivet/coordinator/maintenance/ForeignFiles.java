@@ -4,6 +4,7 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
+import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -11,7 +12,6 @@ import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Transport;
-import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.StorageMessages.ReleaseForeignFiles;
 import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
@@ -47,7 +47,7 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
         ClusterInventory.fetch(transport, membership, membership.getUpWorkers());
     CatalogState state = readState();
     Map<String, ReleaseForeignFiles> requests = new TreeMap<>();
-    Set<String> nodeIds = findWorkers(inventory, state);
+    Set<String> nodeIds = findWorkers(earlier, inventory, state);
     if (!nodeIds.isEmpty()) {
       checkTablesAreStored(earlier, state, inventory, lostTableNames);
     }
@@ -72,14 +72,14 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
    * Records the workers with foreign files in the catalog, and returns the resulting state. A
    * member that is missing from {@code inventory} stays as recorded.
    */
-  CatalogState recordWorkers(ClusterInventory inventory) {
+  CatalogState recordWorkers(CatalogState earlier, ClusterInventory inventory) {
     // This snapshot follows the inventory, so it has every entry of this history that a worker has.
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
       List<String> recordedIds = snapshot.getState().foreignNodeIds();
       Set<String> nodeIds = new TreeSet<>(recordedIds);
       nodeIds.removeAll(inventory.getNodeIds());
       nodeIds.removeIf(nodeId -> !snapshot.getPlacement().isMember(nodeId));
-      nodeIds.addAll(findWorkers(inventory, snapshot.getState()));
+      nodeIds.addAll(findWorkers(earlier, inventory, snapshot.getState()));
       if (List.copyOf(nodeIds).equals(recordedIds)) {
         return snapshot.getState();
       }
@@ -91,26 +91,22 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
     return readState();
   }
 
-  /** Returns the workers with foreign files. {@code state} must follow {@code inventory}. */
-  Set<String> findWorkers(ClusterInventory inventory, CatalogState state) {
+  /** Returns the workers with foreign files. The arguments must have been read in their order. */
+  Set<String> findWorkers(CatalogState earlier, ClusterInventory inventory, CatalogState state) {
     Set<String> nodeIds = new TreeSet<>(inventory.findForeignNodes(state.history()));
-    nodeIds.addAll(findRestoredWorkers(inventory, state));
+    nodeIds.addAll(findRestoredWorkers(earlier, inventory, state));
     return nodeIds;
   }
 
   /**
    * Returns the workers that have been restored without this catalog, and on which it would delete
    * loads. They lack a confirmed start, as a worker that was merely down does too. So they count
-   * only if the workers that confirmed it are among them, or if rows are missing that their loads
-   * may hold.
+   * only if the workers that confirmed it may be among them, or if rows are missing that their
+   * loads may hold.
    */
-  private List<String> findRestoredWorkers(ClusterInventory inventory, CatalogState state) {
-    CatalogHistory history = state.history();
-    long startVersion =
-        history
-            .lastVersions()
-            .getOrDefault(CatalogHistory.toStartOffset(catalog.getIdOffset()), 0L);
-    List<Long> startOffsets = history.listConfirmedStarts(startVersion);
+  private static List<String> findRestoredWorkers(
+      CatalogState earlier, ClusterInventory inventory, CatalogState state) {
+    List<Long> startOffsets = earlier.history().listConfirmedStarts();
     List<String> outdatedIds =
         inventory.replies().entrySet().stream()
             .filter(
@@ -130,16 +126,18 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
             .map(Map.Entry::getKey)
             .filter(outdatedIds::contains)
             .toList();
-    int replicaCount = Objects.requireNonNull(state.placement()).getReplicaCount();
+    Placement placement = Objects.requireNonNull(state.placement());
+    int replicaCount = placement.getReplicaCount();
+    long absentCount =
+        placement.getNodeIds().stream().filter(id -> !inventory.replies().containsKey(id)).count();
+    Set<Long> listedIds = earlier.getStoredLoads().keySet();
     int currentCount = inventory.replies().size() - outdatedIds.size();
     boolean isRestored =
         currentCount == 0
-            || (nodeIds.size() >= replicaCount && currentCount < replicaCount)
+            || (nodeIds.size() + absentCount >= replicaCount && currentCount < replicaCount)
             || loads.values().stream()
                 .anyMatch(
-                    load ->
-                        history.containsEntry(load.loadId(), startVersion)
-                            && lacksSection(load, inventory));
+                    load -> listedIds.contains(load.loadId()) && lacksSection(load, inventory));
     return isRestored ? nodeIds : List.of();
   }
 

@@ -255,7 +255,7 @@ public final class Maintenance implements AutoCloseable {
         Activity activity = collector.pollCoordinators(snapshot.getState());
         MaintenanceRound round = new MaintenanceRound(node.getTransport(), membership);
         ClusterInventory inventory = round.fetchInventory(workers);
-        CatalogState checked = foreignFiles.recordWorkers(inventory);
+        CatalogState checked = foreignFiles.recordWorkers(snapshot.getState(), inventory);
         // The workers' fences cover a pause after the inventory, and this covers one before it.
         if (!catalog.isLeader() || hasMovedReplicas(snapshot.getState(), checked)) {
           return false;

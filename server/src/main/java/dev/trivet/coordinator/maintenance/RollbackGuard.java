@@ -115,7 +115,16 @@ public final class RollbackGuard implements AutoCloseable {
     CatalogState state = catalog.getLocalState();
     if (membership.getUpWorkers().size()
         >= Objects.requireNonNull(state.placement()).getReplicaCount()) {
-      if (new CommitRecorder(transport, membership)
+      // A restored worker that received this history would no longer be recognized.
+      ClusterInventory inventory =
+          ClusterInventory.fetch(transport, membership, membership.getUpWorkers());
+      Set<String> nodeIds = new TreeSet<>(inventory.getNodeIds());
+      try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+        nodeIds.removeAll(
+            new ForeignFiles(catalog, membership, transport)
+                .findWorkers(state, inventory, snapshot.getState()));
+      }
+      if (new CommitRecorder(transport, id -> nodeIds.contains(id) && membership.isUp(id))
           .recordOnAnyWorkers(state, new RecordHistory(state.history()))) {
         catalog.confirmStart();
       }
@@ -144,12 +153,13 @@ public final class RollbackGuard implements AutoCloseable {
         Objects.requireNonNull(catalog.getLocalState().placement()),
         workers.stream().map(WorkerStatus::getNodeId).toList(),
         List.of());
+    CatalogState earlier = catalog.getLocalState();
     ClusterInventory inventory = ClusterInventory.fetch(transport, membership, workers);
     // This snapshot follows the inventory, so it has every entry of this history that a worker has.
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
       Set<String> foreignIds =
           new ForeignFiles(catalog, membership, transport)
-              .findWorkers(inventory, snapshot.getState());
+              .findWorkers(earlier, inventory, snapshot.getState());
       if (foreignIds.size() >= snapshot.getPlacement().getReplicaCount()) {
         throw new TrivetException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

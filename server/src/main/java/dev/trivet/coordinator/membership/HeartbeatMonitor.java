@@ -107,6 +107,27 @@ final class HeartbeatMonitor implements Membership {
   }
 
   @Override
+  public synchronized List<WorkerDescription> getUnidentifiedWorkers() {
+    return describeWorkers(WorkerEntry::isUnidentified);
+  }
+
+  @Override
+  public synchronized void identifyWorker(WorkerDescription worker, boolean isForeign) {
+    WorkerEntry entry = workers.get(worker.address().nodeId());
+    if (entry == null || !entry.description.equals(worker) || !entry.isUnidentified()) {
+      return;
+    }
+    if (!isForeign) {
+      markConnected(entry);
+    } else if (entry.phase != Phase.FOREIGN) {
+      entry.phase = Phase.FOREIGN;
+      LOG.error(
+          "worker {} is not admitted: its data files name no cluster, and differ from the catalog or from their replicas",
+          entry.getNodeId());
+    }
+  }
+
+  @Override
   public synchronized List<WorkerStatus> getWorkers() {
     Map<String, Double> laneShares = getLaneShares();
     return workers.values().stream().map(entry -> createStatus(entry, laneShares)).toList();
@@ -238,13 +259,19 @@ final class HeartbeatMonitor implements Membership {
     }
   }
 
+  private void markConnected(WorkerEntry entry) {
+    entry.phase = Phase.CONNECTED;
+    lastConnectTick = tick;
+    lossConfirmedUntilTick = 0;
+    onChange.run();
+  }
+
   private void verifyCluster(WorkerEntry entry) {
     if (entry.clusterId == CatalogHistory.NO_ID
         || clusterId.equals(OptionalLong.of(entry.clusterId))) {
-      entry.phase = Phase.CONNECTED;
-      lastConnectTick = tick;
-      lossConfirmedUntilTick = 0;
-      onChange.run();
+      markConnected(entry);
+    } else if (entry.clusterId == CatalogHistory.UNKNOWN_CLUSTER_ID) {
+      entry.phase = entry.phase == Phase.FOREIGN ? Phase.FOREIGN : Phase.UNVERIFIED;
     } else if (clusterId.isEmpty()) {
       entry.phase = Phase.UNVERIFIED;
     } else if (entry.phase != Phase.FOREIGN) {

@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.membership;
 
+import dev.trivet.node.NodeMessages.WorkerDescription;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -28,6 +29,14 @@ public interface Membership {
 
   /** Sets the id by which workers are admitted. Until then, only those without one are. */
   default void setClusterId(long clusterId) {}
+
+  /** Returns the connected workers that are not admitted because their files name no cluster. */
+  default List<WorkerDescription> getUnidentifiedWorkers() {
+    return List.of();
+  }
+
+  /** Admits one of {@link #getUnidentifiedWorkers}, or marks it as foreign until the next call. */
+  default void identifyWorker(WorkerDescription worker, boolean isForeign) {}
 
   /** Returns every worker that has registered since this coordinator started, by node id. */
   List<WorkerStatus> getWorkers();

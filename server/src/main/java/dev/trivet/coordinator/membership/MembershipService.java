@@ -16,7 +16,9 @@ import dev.trivet.node.NodeMessages.WorkerDescription;
 import dev.trivet.node.PeriodicTask;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +35,9 @@ public final class MembershipService implements AutoCloseable {
   /** Workers that start together are admitted together, unless none connects for this long. */
   private static final int BATCH_TICK_COUNT = 3;
 
+  /** Exceeds the failure timeouts for which any coordinator can list a process that has ended. */
+  private static final int ADDRESS_REPEAT_TIMEOUT_COUNT = 6;
+
   private final Transport transport;
   private final NodeConfig.Timing timing;
   private final int workerCount;
@@ -40,6 +45,8 @@ public final class MembershipService implements AutoCloseable {
   private final PeriodicTask ticks;
   private final PeriodicTask admissions;
   private final Set<WorkerDescription> calibrating = ConcurrentHashMap.newKeySet();
+  private final Map<String, NodeAddress> sentAddresses = new HashMap<>();
+  private long remainingRepeatCount;
   private boolean hasAdmitted;
   private volatile boolean closed;
 
@@ -96,6 +103,10 @@ public final class MembershipService implements AutoCloseable {
             && connected.size() < workerCount
             && monitor.getTicksSinceLastConnect() < BATCH_TICK_COUNT;
     if (pending.isEmpty() || isStarting) {
+      if (remainingRepeatCount > 0) {
+        remainingRepeatCount--;
+        distributeAddresses(connected);
+      }
       return;
     }
     hasAdmitted = true;
@@ -116,11 +127,20 @@ public final class MembershipService implements AutoCloseable {
             .mapToLong(Sizing::getExchangeWindowBudgetBytes)
             .min()
             .orElse(0);
-    addresses.forEach(address -> transport.setAddress(address.nodeId(), address.toSocketAddress()));
+    for (NodeAddress address : addresses) {
+      transport.setAddress(address.nodeId(), address.toSocketAddress());
+      NodeAddress previous = sentAddresses.put(address.nodeId(), address);
+      if (previous != null && !previous.equals(address)) {
+        // Another coordinator may still send the previous address.
+        remainingRepeatCount =
+            ADDRESS_REPEAT_TIMEOUT_COUNT
+                * timing.failureTimeout().dividedBy(timing.heartbeatInterval());
+      }
+    }
     List<String> nodeIds = addresses.stream().map(NodeAddress::nodeId).toList();
     // A worker that fails here is found by the monitor, and admitted again when it returns.
     Futures.awaitQuietly(
-        transport.callAll(nodeIds, new SetAddresses(addresses, minWindowBudgetBytes)).values(),
+        transport.callAll(nodeIds, new SetAddresses(workers, minWindowBudgetBytes)).values(),
         timing.failureTimeout());
   }
 

@@ -4,6 +4,7 @@ import dev.trivet.io.NodeRates;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.WorkerDescription;
 import dev.trivet.node.NodeState;
+import dev.trivet.storage.CatalogHistory;
 import org.jspecify.annotations.Nullable;
 
 /** One incarnation of a worker. {@link HeartbeatMonitor}'s lock guards the fields. */
@@ -46,6 +47,10 @@ final class WorkerEntry {
 
   boolean isVerified() {
     return phase == Phase.CONNECTED || phase == Phase.ADMITTED;
+  }
+
+  boolean isUnidentified() {
+    return isConnected() && !isVerified() && clusterId == CatalogHistory.UNKNOWN_CLUSTER_ID;
   }
 
   void copyReport(Heartbeat heartbeat) {

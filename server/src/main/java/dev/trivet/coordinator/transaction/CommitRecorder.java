@@ -2,7 +2,6 @@ package dev.trivet.coordinator.transaction;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Placement;
-import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.StorageMessages.RecordHistory;
@@ -11,13 +10,15 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 
 /** Records a commit without loads on workers, so that they reveal a catalog that has lost it. */
-public record CommitRecorder(Transport transport, Membership membership) {
+public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
   private static final long TIMEOUT_MILLIS = 2000;
 
   /**
-   * Asks one worker more than it waits for, so that a frozen one causes no delay. Returns whether
+   * Asks one worker more than it waits for, so that a frozen one causes no delay. If they are slow,
+   * it asks all, and waits until enough have answered or the rest have failed. Returns whether
    * enough have answered.
    */
   public boolean recordOnAnyWorkers(CatalogState state, RecordHistory request) {
@@ -25,10 +26,20 @@ public record CommitRecorder(Transport transport, Membership membership) {
     List<String> nodeIds =
         placement.getNodeIds().stream()
             .filter(nodeId -> !placement.replacedNodeIds().contains(nodeId))
-            .filter(nodeId -> !state.foreignNodeIds().contains(nodeId) && membership.isUp(nodeId))
-            .limit(placement.getReplicaCount() + 1L)
+            .filter(nodeId -> !state.foreignNodeIds().contains(nodeId) && isUsable.test(nodeId))
             .toList();
-    AtomicInteger missingCount = new AtomicInteger(placement.getReplicaCount());
+    int copyCount = placement.getReplicaCount();
+    List<String> firstIds = nodeIds.stream().limit(copyCount + 1L).toList();
+    return Futures.await(
+            sendRecord(firstIds, request, copyCount)
+                .completeOnTimeout(false, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
+        || Futures.await(
+            sendRecord(nodeIds.stream().filter(isUsable).toList(), request, copyCount));
+  }
+
+  private CompletableFuture<Boolean> sendRecord(
+      List<String> nodeIds, RecordHistory request, int copyCount) {
+    AtomicInteger missingCount = new AtomicInteger(copyCount);
     CompletableFuture<Boolean> isRecorded = new CompletableFuture<>();
     CompletableFuture<?>[] replies =
         transport.callAll(nodeIds, request).values().stream()
@@ -38,7 +49,6 @@ public record CommitRecorder(Transport transport, Membership membership) {
                         _ -> missingCount.decrementAndGet() == 0 && isRecorded.complete(true)))
             .toArray(CompletableFuture[]::new);
     var _ = CompletableFuture.allOf(replies).handle((_, _) -> isRecorded.complete(false));
-    return Futures.await(
-        isRecorded.completeOnTimeout(false, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
+    return isRecorded;
   }
 }

@@ -120,7 +120,7 @@ public final class Transactions {
     state.foreignNodeIds().forEach(requests::remove);
     try {
       if (requests.isEmpty()) {
-        new CommitRecorder(transport, membership).recordOnAnyWorkers(state, request);
+        new CommitRecorder(transport, membership::isUp).recordOnAnyWorkers(state, request);
       } else {
         WorkerReplies.callWorkers(transport, membership, requests);
       }

@@ -1,0 +1,109 @@
+package dev.trivet.coordinator.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.Table;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Domain;
+import dev.trivet.coordinator.maintenance.LegacyLoadComparison.Verdict;
+import dev.trivet.storage.BucketSet;
+import dev.trivet.storage.CatalogHistory;
+import dev.trivet.storage.ColumnStatistics;
+import dev.trivet.storage.StorageMessages.LegacyInventory;
+import dev.trivet.storage.StorageMessages.LegacyLoad;
+import dev.trivet.storage.StorageMessages.SectionSummary;
+import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.TableStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The load has the buckets 0 and 1, each with 10 rows of values from 1 to 20 in 100 bytes. */
+class LegacyLoadComparisonTest {
+  private static final long LOAD_ID = 3;
+  private static final SectionSummary FIRST = createSection(0, 10, 100, 7);
+  private static final LegacyInventory COMPLETE =
+      createInventory(20, FIRST, createSection(1, 10, 100, 8));
+
+  @ParameterizedTest
+  @CsvSource({"2, 10, 100, 20", "1, 9, 100, 20", "1, 10, 101, 20", "1, 10, 100, 21"})
+  void refusesOnlyTheWorkerThatContradictsTheCatalog(
+      int bucket, long rowCount, long storedBytes, long maximum) {
+    LegacyInventory other =
+        createInventory(maximum, FIRST, createSection(bucket, rowCount, storedBytes, 9));
+
+    assertThat(getVerdicts(Map.of("a", COMPLETE, "b", other)))
+        .containsExactly(Verdict.ADMISSIBLE, Verdict.FOREIGN);
+  }
+
+  @Test
+  void refusesBothReplicasIfOnlyTheirChecksumsDiffer() {
+    LegacyInventory other = createInventory(20, FIRST, createSection(1, 10, 100, 9));
+
+    assertThat(getVerdicts(Map.of("a", COMPLETE, "b", other))).containsOnly(Verdict.FOREIGN);
+    assertThat(getVerdicts(Map.of("a", COMPLETE))).startsWith(Verdict.ADMISSIBLE);
+  }
+
+  @Test
+  void waitsForMissingSectionsOnlyWhileAMemberIsAbsent() {
+    LegacyInventory partial = createInventory(20, FIRST);
+
+    assertThat(getVerdicts(Map.of("a", partial))).containsOnly(Verdict.UNDECIDED);
+    assertThat(getVerdicts(Map.of("a", partial, "b", partial))).containsOnly(Verdict.ADMISSIBLE);
+  }
+
+  private static List<Verdict> getVerdicts(Map<String, LegacyInventory> inventories) {
+    TableLayout layout =
+        TableLayout.of(
+            List.of(new TableLayout.ColumnLayout("id", DataType.BIGINT, true)),
+            TableLayout.Distribution.HASH,
+            List.of(0));
+    TableStatistics empty = TableStatistics.createEmpty(layout.getTypes());
+    ColumnStatistics column =
+        new ColumnStatistics(
+            Domain.ofRange(false, 1, 20), 0, empty.distinctKeys(), List.of(), 0, 200, null);
+    Table table =
+        Table.createEmpty(2, "t", layout)
+            .withLoads(
+                List.of(new StoredLoad(LOAD_ID, 20, BucketSet.of(IntStream.of(0, 1)), 1, 200)),
+                new TableStatistics(
+                    empty.types(), 20, List.of(column), empty.distinctKeys(), empty.sample()));
+    Placement placement =
+        Placement.create(Stream.of("a", "b").map(id -> new Placement.Node(id, id, 1)).toList());
+    CatalogState state =
+        new CatalogState(
+            4,
+            CatalogHistory.EMPTY.withEntry(CatalogHistory.NO_ID, 4),
+            List.of(),
+            placement,
+            Map.of("t", table),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            List.of(),
+            Map.of());
+    return placement.getNodeIds().stream()
+        .map(new LegacyLoadComparison(state, inventories)::getVerdict)
+        .toList();
+  }
+
+  private static LegacyInventory createInventory(long maximum, SectionSummary... sections) {
+    return new LegacyInventory(
+        Map.of(
+            LOAD_ID,
+            new LegacyLoad(List.of(sections), Map.of(0, Domain.ofRange(false, 1, maximum)))));
+  }
+
+  private static SectionSummary createSection(
+      int bucket, long rowCount, long storedBytes, int checksum) {
+    return new SectionSummary(bucket, rowCount, checksum, new long[] {storedBytes}, new int[] {-1});
+  }
+}
