@@ -19,3 +19,6 @@ needs that space for longer.
 **Tests.** `DiskFailureTest.aCopyKeepsTheRemainingPartOfAnUnreadableFile` and `aDamagedIndexCostsOnlyItsOwnSection`;
 `ScrubberTest.sectionsCountAgainOnceTheirReadErrorHasEnded`. `DiskFailureTest.anEmptiedDiskIsRefilledFromTheReplica`
 expected the copy itself to delete the old half. It now sends the leader's release first, and expects the same files.
+The engine's test cluster has no leader, so `RetainedFileTest.maintenanceRefillsAnEmptiedDiskAndDeletesTheRemainingPart`
+shows on a whole cluster that maintenance sends the release unaided. It timed out with the release disabled in
+`SurplusCopies`.

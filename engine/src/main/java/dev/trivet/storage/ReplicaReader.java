@@ -43,6 +43,9 @@ final class ReplicaReader {
   /** Asks for the bytes of slices, one after another, as the payload. */
   record ReadSlices(long loadId, int bucket, List<SliceAddress> slices) implements Request<Void> {}
 
+  /** Has a worker search its retained files for a section, with the index of another replica. */
+  record RecoverSection(SectionLocation location) implements Request<Void> {}
+
   /** Tests that a worker is not frozen. */
   record Probe() implements Request<Boolean> {}
 
@@ -69,6 +72,7 @@ final class ReplicaReader {
     transport.addDisconnectListener((nodeId, _) -> windows.removeWindow(nodeId));
     transport.registerOnEventLoop(GetReadAheadBytes.class, _ -> sizing.getReadAheadBytes());
     transport.registerOnEventLoop(Probe.class, _ -> true);
+    transport.registerAction(RecoverSection.class, request -> recoverSection(request.location));
     transport.registerWithPayload(ReadIndex.class, call -> serveIndex(call.request()));
     transport.registerWithPayload(
         ReadChunks.class, call -> Reply.ofPayload(serveChunks(call.request(), call.account())));
@@ -141,6 +145,26 @@ final class ReplicaReader {
           run.verify(data);
           return data;
         });
+  }
+
+  /** Has each node of {@code location} that lacks the section search its retained files. */
+  void requestRecovery(SectionLocation location, IoAccount account) {
+    for (String nodeId : location.nodeIds()) {
+      var _ = call(nodeId, new RecoverSection(location), account);
+    }
+  }
+
+  /** One search runs at a time, which bounds their memory. */
+  private synchronized void recoverSection(SectionLocation location) {
+    historyFile.checkClusterConfirmed();
+    IoAccount account = BackgroundAccounts.createForMaintenance();
+    for (StripedFile file : store.listRetainedFiles(location.loadId())) {
+      if (store.findSection(location.loadId(), location.bucket()) == null) {
+        new SectionEntrySearch(file, account)
+            .findSection(location.bucket(), readIndex(location, account).index())
+            .ifPresent(store::addSuspectSection);
+      }
+    }
   }
 
   private SectionIndex readIndexFrom(String nodeId, SectionLocation location, IoAccount account) {

@@ -139,7 +139,7 @@ final class SectionCopier {
     try {
       return replicas.readChunks(location, run, account);
     } catch (TrivetException e) {
-      if (e.getSqlState() != SqlState.DATA_CORRUPTED || location.nodeIds().size() == 1) {
+      if (!isDamagedOrAbsent(e) || location.nodeIds().size() == 1) {
         throw e;
       }
     }
@@ -150,12 +150,28 @@ final class SectionCopier {
       }
     } else {
       for (Slice block : run.splitFirstChunk()) {
-        data.writeBytes(
-            replicas.readSlices(location, List.of(block), account, () -> false),
-            0,
-            block.getLength());
+        data.writeBytes(readBlock(location, block), 0, block.getLength());
       }
     }
     return data.getData();
+  }
+
+  /** If no listed section has {@code block} intact, tries the retained files too. */
+  private byte[] readBlock(SectionLocation location, Slice block) {
+    try {
+      return replicas.readSlices(location, List.of(block), account, () -> false);
+    } catch (TrivetException e) {
+      if (!isDamagedOrAbsent(e)) {
+        throw e;
+      }
+    }
+    replicas.requestRecovery(location, account);
+    return replicas.readSlices(location, List.of(block), account, () -> false);
+  }
+
+  /** A source with a retained file reports SNAPSHOT_TOO_OLD for a section that it has deleted. */
+  private static boolean isDamagedOrAbsent(TrivetException error) {
+    return error.getSqlState() == SqlState.DATA_CORRUPTED
+        || error.getSqlState() == SqlState.SNAPSHOT_TOO_OLD;
   }
 }

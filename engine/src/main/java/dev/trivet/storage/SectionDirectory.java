@@ -150,12 +150,17 @@ final class SectionDirectory {
         directory.readInt());
   }
 
-  private static void writeEntry(Section section, ByteOutput entry) {
+  /** Writes the part of an entry that is equal on all replicas. The chunk offsets follow it. */
+  static void writeEntryPrefix(Section section, ByteOutput entry) {
     byte[] index = section.index().bytes();
     entry.writeVarLong(index.length);
     entry.writeBytes(index, 0, index.length);
     entry.writeVarLong(section.chunkOffsets().length);
     entry.writeVarLong(section.chunkOffsets()[0].length);
+  }
+
+  private static void writeEntry(Section section, ByteOutput entry) {
+    writeEntryPrefix(section, entry);
     for (long[] offsets : section.chunkOffsets()) {
       for (int i = 0; i < offsets.length; i++) {
         entry.writeVarLong(offsets[i] - (i == 0 ? 0 : offsets[i - 1]));
@@ -173,12 +178,16 @@ final class SectionDirectory {
     SectionIndex index = new SectionIndex(entry.readBytes(entry.readVarInt()));
     int columnCount = entry.readVarInt();
     long[][] chunkOffsets = new long[columnCount][entry.readVarInt()];
+    readChunkOffsets(entry, chunkOffsets);
+    return new Section(bucket, index, file, chunkOffsets);
+  }
+
+  static void readChunkOffsets(ByteInput entry, long[][] chunkOffsets) {
     for (long[] offsets : chunkOffsets) {
       for (int i = 0; i < offsets.length; i++) {
         offsets[i] = entry.readVarLong() + (i == 0 ? 0 : offsets[i - 1]);
       }
     }
-    return new Section(bucket, index, file, chunkOffsets);
   }
 
   /** Version 1 has the index in the directory, and stores one row group after another. */

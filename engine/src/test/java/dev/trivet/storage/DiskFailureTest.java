@@ -7,6 +7,7 @@ import static dev.trivet.storage.StorageCluster.createVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.StandardOpenOption;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -185,6 +186,22 @@ class DiskFailureTest {
               new int[] {nodeId.equals("a") ? 1 : 2});
       flipByte(nodeId, (int) page.getEnclosingRange(section).start());
     }
+
+    copySections("c", "a", "b");
+    cluster.stopNode("a");
+    cluster.stopNode("b");
+    assertExactScan("c");
+  }
+
+  @Test
+  void aCopyUsesAStripedFileWhoseTrailerIsMegabytesFromItsEnd() throws IOException {
+    loadRows(40_000);
+    for (Path part : cluster.listFiles("a")) {
+      Files.write(part, new byte[3 << 20], StandardOpenOption.APPEND);
+    }
+    cluster.restartNode("a");
+    assertThat(listIntactBuckets("a")).isEmpty();
+    flipByte("b", 100);
 
     copySections("c", "a", "b");
     cluster.stopNode("a");

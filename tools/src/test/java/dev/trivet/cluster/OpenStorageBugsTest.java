@@ -4,6 +4,8 @@ import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import java.nio.file.Path;
+import java.util.Arrays;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.columnar.SqlState;
@@ -26,10 +28,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Expected failures of repair, error reporting and compaction. */
+/** Expected failures of repair and error reporting. */
 class OpenStorageBugsTest extends LoadFixture {
   private static final String DATA_FILE_PATTERN = ".*/loads/.*\\.data";
-  private static final int TRAILER_BYTES = 20;
+
+  /** Covers the first section's chunk, and no section's entry. */
+  private static final int TRUNCATED_FILE_BYTES = 256;
 
   /** Keeps the default failure timeout, because no test needs a node to be declared down. */
   @BeforeEach
@@ -40,13 +44,13 @@ class OpenStorageBugsTest extends LoadFixture {
   }
 
   @Test
-  void repairUsesTheBlocksOfAFileWithADamagedDirectoryAfterARestart() throws IOException {
+  void repairUsesTheBlocksOfASectionWithoutItsEntryAfterARestart() throws IOException {
     StoredLoad load = getState().getStoredLoads().values().iterator().next();
     int firstBucket = load.buckets().stream().min().orElseThrow();
-    long fileBytes = Files.size(listFiles("worker-1", DATA_FILE_PATTERN).getFirst());
+    Path file = listFiles("worker-1", DATA_FILE_PATTERN).getFirst();
     cluster.killNode("worker-1");
     flipBytes("worker-0", DATA_FILE_PATTERN, 0);
-    flipBytes("worker-1", DATA_FILE_PATTERN, (int) fileBytes - TRAILER_BYTES - 1);
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), TRUNCATED_FILE_BYTES));
     cluster.startNode("worker-1");
     waitForConnection("worker-1", "worker-0");
     CopySections request =
@@ -84,42 +88,6 @@ class OpenStorageBugsTest extends LoadFixture {
                 .isThrownBy(() -> scanRows(expired, "worker-1"))
                 .extracting(TrivetException::getSqlState)
                 .isEqualTo(SqlState.SNAPSHOT_TOO_OLD));
-  }
-
-  /** In a continuous series of row changes, every merge overlaps a new statement in this way. */
-  @Test
-  void mergeOfOtherLoadsCommitsDespiteTheNextUpdateOfAnOpenTransaction() throws SQLException {
-    CompletableFuture<Long> mergeStart = new CompletableFuture<>();
-    CompletableFuture<Void> updateEnd = new CompletableFuture<>();
-    cluster
-        .getNode("worker-0")
-        .getTransport()
-        .setRequestInterceptor(
-            request -> {
-              if (request instanceof CompactLoads merge) {
-                mergeStart.complete(merge.loadId());
-                Futures.await(updateEnd);
-              }
-            });
-    try (SqlClient client = new SqlClient(cluster.connect())) {
-      client.execute("BEGIN; UPDATE t SET id = 0 WHERE id = 1");
-      IntStream.rangeClosed(1, 8).forEach(this::commitLoad);
-      long mergedLoadId = Futures.await(mergeStart);
-      client.execute("UPDATE t SET id = 0 WHERE id = 2");
-      updateEnd.complete(null);
-      InProcessCluster.waitUntil(
-          "the merge has ended", () -> !getState().runningLoads().containsKey(mergedLoadId));
-
-      assertBugShows(
-          92,
-          "the merge has committed",
-          () ->
-              assertThat(getState().getStoredLoads().keySet())
-                  .as("the merge has committed")
-                  .contains(mergedLoadId));
-    } finally {
-      updateEnd.complete(null);
-    }
   }
 
   /** A restarted worker serves reads only after it has received its peers' addresses. */

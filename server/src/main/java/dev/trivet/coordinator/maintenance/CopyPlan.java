@@ -1,5 +1,7 @@
 package dev.trivet.coordinator.maintenance;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import dev.trivet.storage.StorageMessages.CopySections;
 import dev.trivet.storage.StorageMessages.SectionSource;
 import java.util.ArrayList;
@@ -25,17 +27,24 @@ final class CopyPlan {
     return loadId;
   }
 
-  /** Has {@code targetId} copy a section from its intact {@code holders}, or from suspect ones. */
+  /**
+   * Has {@code targetId} copy a section from its intact {@code holders}, or from suspect ones.
+   * Without an intact holder, workers with retained files of the load are sources too.
+   */
   void addCopy(String targetId, int bucket, List<String> holders) {
-    List<String> sources =
-        Stream.concat(holders.stream(), inventory.getSuspectHolders(loadId, bucket).stream())
-            .toList();
+    Set<String> sources = new LinkedHashSet<>(holders);
+    sources.addAll(inventory.getSuspectHolders(loadId, bucket));
+    if (holders.isEmpty()) {
+      inventory.getDamagedCopies(loadId).entrySet().stream()
+          .filter(copy -> copy.getValue().hasRetainedFiles())
+          .forEach(copy -> sources.add(copy.getKey()));
+    }
     Map<String, CopySections> requests =
         holders.isEmpty() ? reconstructions.computeIfAbsent(bucket, _ -> new TreeMap<>()) : copies;
     requests
         .computeIfAbsent(targetId, _ -> new CopySections(loadId, new ArrayList<>()))
         .sections()
-        .add(new SectionSource(bucket, sources));
+        .add(new SectionSource(bucket, List.copyOf(sources)));
   }
 
   /** Returns the requests for the sections that have an intact copy, by target. */
