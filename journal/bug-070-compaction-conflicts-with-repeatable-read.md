@@ -13,7 +13,9 @@ are then still those of the snapshot, the transaction takes over the table's cur
 **Still open.** If another transaction has also added or deleted rows of the table, the current loads are not the
 snapshot's rows, and a change of a moved row gets 40001 as before. Two options were considered and not built. Deferring
 merges for every open snapshot lets one long export stop a table's compaction, and slow its loads. Translating positions
-needs a stored map for each merge, because a merge sorts.
+needs a stored map for each merge, because a merge sorts. Matching the moved rows by their values was rejected too,
+without a trial: it cannot tell a moved row from one that another transaction has deleted and inserted again, so it would
+replace a needless error with a missed conflict.
 
 **Tests.** `CompactionIsolationTest.repeatableReadUpdatesRowsThatARewriteHasMoved`, and the expected failure
 `repeatableReadUpdatesRowsThatWereMergedWithNewerOnes`.

@@ -10,14 +10,22 @@
 `REPEATABLE READ` may still mark. It merges the others, and the entry names the deletion loads that it does not affect.
 A wrong answer here could not lose data: a commit fails if a load that it marks is gone.
 
-**Limit.** A statement that is still running delays all merges of its table until it ends, and so does an unbroken
-series of them in one transaction. A tester (a model) saw the failed attempts delay the merges of other tables, which
-reached 128 loads. Such attempts now take at most a tenth of the time; that case was not measured again.
+An unbroken series of row changes in one transaction still defeated every merge, because the leader asked only before
+the merge. It now asks again while it waits for a row change that it does not know (`UnaffectedRowChanges`). Once a
+transaction's first row change has run for long, its further ones wait for a new compaction, as those of other
+transactions do. That leaves the merge a gap in which to commit.
+
+**Limit.** A running statement may mark any load, so no merge of its table commits until it ends. A merge waits for that
+for 1 s, and up to 15 s as small loads accumulate. A tester (a model) saw failed attempts delay the merges of other
+tables, which reached 128 loads. Such attempts now take at most a tenth of the time; that case was not measured again.
 
 **Constant row changes** alternate with merges as before. The test of that,
 `RowChangeMaintenanceTest.constantUpdatesOfDifferentRowsNeitherFailNorStarveCompaction`, passed twice on 32 cores with a
 load average above 100.
 
-**Cost.** `CompactLoads` has one more field in catalog format 5.
+**Cost.** `CompactLoads` has one more field in catalog format 5. A later row change of a transaction can wait for a
+compaction for 2 s, or up to 30 s behind hundreds of small loads.
 
-**Test.** `CompactionIsolationTest.openUpdateDelaysNoMergeOfOtherLoads`.
+**Tests.** `CompactionIsolationTest.openUpdateDelaysNoMergeOfOtherLoads`. For the series,
+`continuousUpdatesOfOneTransactionStarveNoMerge` and `laterUpdateOfAnOpenTransactionAbortsOnlyAMergeOfItsRows`, which both
+failed without the fix.

@@ -2,6 +2,8 @@ package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.catalog.CatalogState;
+import org.junit.jupiter.params.provider.CsvSource;
 import dev.trivet.io.Futures;
 import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
@@ -69,6 +71,58 @@ class CompactionIsolationTest extends LoadFixture {
     assertLoads(1, 2, 3, 4, 5, 6, 7, 8);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN", BEGIN_READ})
+  void continuousUpdatesOfOneTransactionStarveNoMerge(String beginSql) throws SQLException {
+    client.execute(beginSql + "; " + UPDATE);
+    CompletableFuture<Void> merge =
+        CompletableFuture.runAsync(
+            () -> {
+              IntStream.rangeClosed(1, 8).forEach(this::commitLoad);
+              waitForLoadCount(2);
+            },
+            Thread::startVirtualThread);
+    while (!merge.isDone()) {
+      client.execute((UPDATE + ";").repeat(5));
+    }
+    Futures.await(merge);
+    client.execute("DELETE FROM t WHERE id < 1000; COMMIT");
+    assertLoads(1, 2, 3, 4, 5, 6, 7, 8);
+  }
+
+  /** Row 20 is in the load that the merge avoids, and row 1020 is in one of its sources. */
+  @ParameterizedTest
+  @CsvSource({"20, true", "1020, false"})
+  void laterUpdateOfAnOpenTransactionAbortsOnlyAMergeOfItsRows(int id, boolean expectsCommit)
+      throws SQLException {
+    CompletableFuture<Long> mergeStart = new CompletableFuture<>();
+    CompletableFuture<Void> updateEnd = new CompletableFuture<>();
+    cluster
+        .getNode("worker-0")
+        .getTransport()
+        .setRequestInterceptor(
+            request -> {
+              if (request instanceof StorageMessages.CompactLoads merge) {
+                mergeStart.complete(merge.loadId());
+                Futures.await(updateEnd);
+              }
+            });
+    try {
+      client.execute("BEGIN; UPDATE t SET id = id WHERE id = 1");
+      IntStream.rangeClosed(1, 8).forEach(this::commitLoad);
+      long mergedLoadId = Futures.await(mergeStart);
+      client.execute("UPDATE t SET id = id WHERE id = " + id);
+      updateEnd.complete(null);
+      InProcessCluster.waitUntil(
+          "the merge has ended", () -> !getState().runningLoads().containsKey(mergedLoadId));
+      assertThat(getState().getStoredLoads().containsKey(mergedLoadId)).isEqualTo(expectsCommit);
+    } finally {
+      updateEnd.complete(null);
+    }
+    client.execute("COMMIT");
+    assertLoads(IntStream.rangeClosed(0, 8).toArray());
+  }
+
   @Test
   void runningMergeKeepsNoFilesOfOtherTables() throws SQLException {
     Set<String> ownSections = listStoredSections();
@@ -102,8 +156,10 @@ class CompactionIsolationTest extends LoadFixture {
   private void waitForLoadCount(int loadCount) {
     InProcessCluster.waitUntil(
         "the table has " + loadCount + " loads",
-        () ->
-            cluster.getCoordinator(COORDINATOR).getCatalog().getLocalState().getStoredLoads().size()
-                == loadCount);
+        () -> getState().getStoredLoads().size() == loadCount);
+  }
+
+  private CatalogState getState() {
+    return cluster.getCoordinator(COORDINATOR).getCatalog().getLocalState();
   }
 }

@@ -43,20 +43,27 @@ record LoadMerger(
    * @return whether it committed
    */
   boolean mergeRows(Table table, List<Long> sourceIds, List<Long> unaffectedIds) {
-    CompactionBarrier barrier = transactions.getBarrier(table, unaffectedIds);
+    UnaffectedRowChanges unaffected =
+        new UnaffectedRowChanges(unaffectedIds, () -> fetchOpenRowChanges(table), sourceIds, clock);
+    CompactionBarrier barrier =
+        new CompactionBarrier(catalog, clock, table, unaffected::isUnaffected);
     return !barrier.hasLongRowChange()
         && runAsLoad(
             table,
             loadId ->
                 barrier.awaitRowChanges()
-                    && writeRows(table.id(), sourceIds, unaffectedIds, loadId, barrier));
+                    && writeRows(table.id(), sourceIds, unaffected, loadId, barrier));
   }
 
   /** Returns the row changes that a merge must avoid, because it cannot wait for their end. */
   OpenRowChanges findOpenRowChanges(Table table) {
     return transactions.getBarrier(table, List.of()).hasLongRowChange()
-        ? OpenRowChanges.fetch(transport, catalog.getLocalState(), table.id())
+        ? fetchOpenRowChanges(table)
         : OpenRowChanges.NONE;
+  }
+
+  private OpenRowChanges fetchOpenRowChanges(Table table) {
+    return OpenRowChanges.fetch(transport, catalog.getLocalState(), table.id());
   }
 
   /** Merges the deletion loads {@code sourceIds}, if the table still has them all. */
@@ -113,7 +120,7 @@ record LoadMerger(
   private boolean writeRows(
       long tableId,
       List<Long> sourceIds,
-      List<Long> unaffectedIds,
+      UnaffectedRowChanges unaffected,
       long loadId,
       CompactionBarrier barrier) {
     long startNanos = clock.getNanoTime();
@@ -143,7 +150,7 @@ record LoadMerger(
       try {
         return barrier.awaitRowChanges()
             && merge.commit(
-                unaffectedIds,
+                unaffected.getDeletionLoadIds(),
                 hasLabels ? StoredColumns.ofStoredLabels(table.layout()) : StoredColumns.IDENTITY,
                 List.of(
                     Precondition.SameDefinition.of(table),

@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.maintenance;
 
+import java.util.Collections;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.io.Request;
@@ -39,6 +40,14 @@ record OpenRowChanges(Map<Long, Set<Long>> addressedLoadIds) {
 
   List<Long> getDeletionLoadIds() {
     return List.copyOf(addressedLoadIds.keySet());
+  }
+
+  /** Returns the ids of the deletion loads that address none of {@code sourceIds}. */
+  List<Long> selectUnaffectedIds(List<Long> sourceIds) {
+    return addressedLoadIds.entrySet().stream()
+        .filter(change -> Collections.disjoint(change.getValue(), sourceIds))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   List<StoredLoad> selectMovableLoads(List<StoredLoad> loads) {

@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.transaction;
 
+import java.util.function.LongPredicate;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Table;
@@ -24,13 +25,19 @@ public final class CompactionBarrier {
   private final Catalog catalog;
   private final Clock clock;
   private final long tableId;
-  private final List<Long> ignoredLoadIds;
+  private final LongPredicate isIgnoredRowChange;
 
   /** How long after its start a compaction delays new row changes. It grows with the backlog. */
   private final long pauseMillis;
 
   CompactionBarrier(Catalog catalog, Clock clock, Table table, List<Long> ignoredLoadIds) {
-    this.ignoredLoadIds = ignoredLoadIds;
+    this(catalog, clock, table, (LongPredicate) ignoredLoadIds::contains);
+  }
+
+  /** {@code isIgnoredRowChange} takes the id of a running deletion load of {@code table}. */
+  public CompactionBarrier(
+      Catalog catalog, Clock clock, Table table, LongPredicate isIgnoredRowChange) {
+    this.isIgnoredRowChange = isIgnoredRowChange;
     this.catalog = catalog;
     this.clock = clock;
     tableId = table.id();
@@ -40,7 +47,11 @@ public final class CompactionBarrier {
 
   /** Returns whether a row change has run for so long that a pause is unlikely to outlast it. */
   public boolean hasLongRowChange() {
-    return isRunning(load -> load.deletion() && getAgeMillis(load) > pauseMillis / 2);
+    return isRunning(load -> load.deletion() && isLongRunning(load));
+  }
+
+  boolean isLongRunning(LoadRecord load) {
+    return getAgeMillis(load) > pauseMillis / 2;
   }
 
   /** Waits for up to {@code timeout}, and returns whether no long row change remains. */
@@ -76,8 +87,8 @@ public final class CompactionBarrier {
 
   private boolean isRunning(Predicate<LoadRecord> predicate) {
     return catalog.getLocalState().runningLoads().values().stream()
-        .filter(load -> !ignoredLoadIds.contains(load.loadId()))
-        .anyMatch(load -> load.tableId() == tableId && predicate.test(load));
+        .filter(load -> load.tableId() == tableId && predicate.test(load))
+        .anyMatch(load -> !load.deletion() || !isIgnoredRowChange.test(load.loadId()));
   }
 
   private long getAgeMillis(LoadRecord load) {

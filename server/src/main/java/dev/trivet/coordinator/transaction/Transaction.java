@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.transaction;
 
+import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
@@ -233,11 +234,19 @@ public final class Transaction implements AutoCloseable {
     getReadSet().requireDefinition(table.id());
     readSet.findTableName(table.id()).ifPresent(readSet::requireReadRelation);
     boolean hasFixedSnapshot = repeatableRead && (hasQueried || !stagedChanges.isEmpty());
+    CompactionBarrier barrier = transactions.getBarrier(table);
+    Optional<LoadRecord> firstChange =
+        rowChanges.stream()
+            .filter(change -> change.getTableId() == table.id())
+            .map(change -> change.getDeletionLoad().getRecord())
+            .findFirst();
     // Otherwise a compaction either waits for this transaction, or would outdate its snapshot.
-    if (!hasFixedSnapshot
-        && rowChanges.stream().noneMatch(change -> change.getTableId() == table.id())) {
+    if (!hasFixedSnapshot && firstChange.isEmpty()) {
       transactions.applyBackpressure(table.id());
-      transactions.getBarrier(table).awaitCompactions();
+      barrier.awaitCompactions();
+    } else if (firstChange.filter(barrier::isLongRunning).isPresent()) {
+      // Compactions now avoid this transaction's loads, and wait only for its running statement.
+      barrier.awaitCompactions();
     }
     RowChange change = new RowChange(this, table, queries);
     if (!hasFixedSnapshot && firstSnapshot != null) {
