@@ -15,8 +15,9 @@ the merge. It now asks again while it waits for a row change that it does not kn
 transaction's first row change has run for long, its further ones wait for a new compaction, as those of other
 transactions do. That leaves the merge a gap in which to commit.
 
-**Limit.** A running statement may mark any load, so no merge of its table commits until it ends. A merge waits for that
-for 1 s, and up to 15 s as small loads accumulate. A tester (a model) saw failed attempts delay the merges of other
+**Limit.** A running statement may mark any load, so no merge of its table commits until it ends. Beside a long transaction,
+a merge waits 10 s for that. A first version waited only about 1.5 s, and its test took up to 24 s on a saturated machine.
+A tester (a model) saw failed attempts delay the merges of other
 tables, which reached 128 loads. Such attempts now take at most a tenth of the time; that case was not measured again.
 
 **Constant row changes** alternate with merges as before. The test of that,
@@ -28,4 +29,4 @@ compaction for 2 s, or up to 30 s behind hundreds of small loads.
 
 **Tests.** `CompactionIsolationTest.openUpdateDelaysNoMergeOfOtherLoads`. For the series,
 `continuousUpdatesOfOneTransactionStarveNoMerge` and `laterUpdateOfAnOpenTransactionAbortsOnlyAMergeOfItsRows`, which both
-failed without the fix.
+failed without the fix, and `slowDeletesOfOneTransactionStarveNoMerge`.

@@ -15,9 +15,18 @@ class TemporarySpaceTest {
   private static final long MEGABYTE = 1 << 20;
 
   @ParameterizedTest
-  @CsvSource({"1048576, 100, 45, 55", "1048576, 10000, 8970, 8980", "65537, 100, 45, 55", "5000001, 10000, 8970, 8982"})
+  @CsvSource({
+    "1048576, 100, 45, 55",
+    "1048576, 10000, 8970, 8980",
+    "65537, 100, 45, 55",
+    "5000001, 10000, 8970, 8982"
+  })
   void leavesRoomForTheCatalog(
-      long blockBytes, long freeMegabytes, long minMegabytes, long maxMegabytes, @TempDir Path directory) {
+      long blockBytes,
+      long freeMegabytes,
+      long minMegabytes,
+      long maxMegabytes,
+      @TempDir Path directory) {
     TemporarySpace space =
         new TemporarySpace(List.of(new Disk(directory)), new MemoryPool(1 << 30));
     space.protectCatalog(() -> freeMegabytes * MEGABYTE - space.getUsedBytes());

@@ -3,13 +3,15 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogState;
-import org.junit.jupiter.params.provider.CsvSource;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.storage.StorageMessages;
 import dev.trivet.storage.StorageMessages.SealedSections;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Merges and open transactions neither fail nor block each other. */
@@ -76,18 +79,36 @@ class CompactionIsolationTest extends LoadFixture {
   void continuousUpdatesOfOneTransactionStarveNoMerge(String beginSql) throws SQLException {
     client.execute(beginSql + "; " + UPDATE);
     CompletableFuture<Void> merge =
-        CompletableFuture.runAsync(
-            () -> {
-              IntStream.rangeClosed(1, 8).forEach(this::commitLoad);
-              waitForLoadCount(2);
-            },
-            Thread::startVirtualThread);
+        commitAndAwaitMerge(() -> IntStream.rangeClosed(1, 8).forEach(this::commitLoad));
     while (!merge.isDone()) {
-      client.execute((UPDATE + ";").repeat(5));
+      client.execute(UPDATE);
     }
     Futures.await(merge);
     client.execute("DELETE FROM t WHERE id < 1000; COMMIT");
     assertLoads(1, 2, 3, 4, 5, 6, 7, 8);
+  }
+
+  @Test
+  void slowDeletesOfOneTransactionStarveNoMerge() throws SQLException {
+    client.execute("BEGIN; DELETE FROM t WHERE id = 0");
+    try (Transaction loads = beginTransaction(COORDINATOR)) {
+      IntStream.rangeClosed(1, 8).forEach(index -> stageLoad(COORDINATOR, loads, index, null));
+      // Each statement then outlasts the pause of one compaction.
+      cluster
+          .getNode("worker-0")
+          .getTransport()
+          .setRequestInterceptor(
+              request -> {
+                if (request instanceof StorageMessages.SealLoad) {
+                  Clock.getSystemClock().sleep(Duration.ofSeconds(3));
+                }
+              });
+      CompletableFuture<Void> merge = commitAndAwaitMerge(loads::commit);
+      for (int id = 1; !merge.isDone(); id++) {
+        client.execute("DELETE FROM t WHERE id = " + id);
+      }
+      Futures.await(merge);
+    }
   }
 
   /** Row 20 is in the load that the merge avoids, and row 1020 is in one of its sources. */
@@ -151,6 +172,15 @@ class CompactionIsolationTest extends LoadFixture {
     } finally {
       end.cancel(false);
     }
+  }
+
+  private CompletableFuture<Void> commitAndAwaitMerge(Runnable commitLoads) {
+    return CompletableFuture.runAsync(
+        () -> {
+          commitLoads.run();
+          waitForLoadCount(2);
+        },
+        Thread::startVirtualThread);
   }
 
   private void waitForLoadCount(int loadCount) {

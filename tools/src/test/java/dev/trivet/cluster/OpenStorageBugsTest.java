@@ -1,11 +1,8 @@
 package dev.trivet.cluster;
 
 import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import java.nio.file.Path;
-import java.util.Arrays;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.columnar.SqlState;
@@ -14,17 +11,16 @@ import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Transport;
 import dev.trivet.pgwire.SqlClient;
-import dev.trivet.storage.StorageMessages.CompactLoads;
 import dev.trivet.storage.StorageMessages.CopySections;
 import dev.trivet.storage.StorageMessages.ListInventory;
 import dev.trivet.storage.StorageMessages.SectionSource;
 import dev.trivet.storage.StoredLoad;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -3,10 +3,6 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.pgwire.SqlClient;
-import dev.trivet.io.Futures;
-import dev.trivet.io.Transport;
-import dev.trivet.storage.StorageMessages.ConfirmLoad;
-import dev.trivet.storage.StorageMessages.ListInventory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

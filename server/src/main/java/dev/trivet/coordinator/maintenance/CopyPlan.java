@@ -1,15 +1,14 @@
 package dev.trivet.coordinator.maintenance;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import dev.trivet.storage.StorageMessages.CopySections;
 import dev.trivet.storage.StorageMessages.SectionSource;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** The copies of one load's sections that a round orders. */
 final class CopyPlan {

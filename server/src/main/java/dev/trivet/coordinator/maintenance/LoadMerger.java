@@ -19,6 +19,7 @@ import dev.trivet.storage.StoredLoad;
 import dev.trivet.storage.TableLayout;
 import dev.trivet.storage.TableVersion;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,9 @@ record LoadMerger(
     Membership membership,
     Transport transport,
     Clock clock) {
+  /** How long a finished merge waits for the running statement of a long transaction. */
+  private static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(10);
+
   /**
    * Merges those of the loads {@code sourceIds} that the table still has, without their deleted
    * rows.
@@ -51,7 +55,7 @@ record LoadMerger(
         && runAsLoad(
             table,
             loadId ->
-                barrier.awaitRowChanges()
+                (barrier.awaitRowChanges() || unaffected.areAllUnaffected())
                     && writeRows(table.id(), sourceIds, unaffected, loadId, barrier));
   }
 
@@ -139,16 +143,13 @@ record LoadMerger(
               snapshot.getTableVersion(tableId).withLoads(sources),
               HiddenColumn.extendLayout(table.layout(), hasLabels ? 1 : 0),
               loadId);
-      if (!barrier.awaitLongRowChanges(Duration.ofNanos(clock.getNanoTime() - startNanos))) {
+      if (!unaffected.areAllUnaffected()
+          && !barrier.awaitLongRowChanges(Duration.ofNanos(clock.getNanoTime() - startNanos))) {
         return false;
       }
-      // A new registration pauses row changes again, so that the running ones can end.
-      List<Long> pauseIds =
-          barrier.hasRowChange()
-              ? List.of(transactions.registerLoad(table, null, true, false).loadId())
-              : List.of();
+      List<Long> pauseIds = new ArrayList<>();
       try {
-        return barrier.awaitRowChanges()
+        return pauseRowChanges(table, barrier, unaffected, pauseIds)
             && merge.commit(
                 unaffected.getDeletionLoadIds(),
                 hasLabels ? StoredColumns.ofStoredLabels(table.layout()) : StoredColumns.IDENTITY,
@@ -163,6 +164,28 @@ record LoadMerger(
         transactions.abortLoads(pauseIds);
       }
     }
+  }
+
+  /**
+   * Adds registrations to {@code pauseIds}, each of which pauses new row changes again so that the
+   * running ones can end. Returns whether they have ended.
+   */
+  private boolean pauseRowChanges(
+      Table table,
+      CompactionBarrier barrier,
+      UnaffectedRowChanges unaffected,
+      List<Long> pauseIds) {
+    long startNanos = clock.getNanoTime();
+    do {
+      if (barrier.hasRowChange()) {
+        pauseIds.add(transactions.registerLoad(table, null, true, false).loadId());
+      }
+      if (barrier.awaitRowChanges()) {
+        return true;
+      }
+    } while (unaffected.areAllUnaffected()
+        && clock.getSecondsSince(startNanos) < STATEMENT_TIMEOUT.toSeconds());
+    return false;
   }
 
   /** A merged load that is durable on two workers. */

@@ -1,11 +1,11 @@
 package dev.trivet.coordinator.maintenance;
 
-import java.util.Collections;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.StoredLoad;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

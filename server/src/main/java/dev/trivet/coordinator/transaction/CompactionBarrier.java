@@ -1,6 +1,5 @@
 package dev.trivet.coordinator.transaction;
 
-import java.util.function.LongPredicate;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Table;
@@ -9,6 +8,7 @@ import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /**

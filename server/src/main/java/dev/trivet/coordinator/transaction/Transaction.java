@@ -1,10 +1,10 @@
 package dev.trivet.coordinator.transaction;
 
-import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
+import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.Table;
