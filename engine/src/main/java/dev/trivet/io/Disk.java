@@ -61,6 +61,7 @@ public final class Disk {
   private final AtomicLong lastOperationId = new AtomicLong();
   private final Set<String> undeletedNames = ConcurrentHashMap.newKeySet();
   private volatile DiskFault fault = DiskFault.NONE;
+  private volatile long maxFreeBytes = Long.MAX_VALUE;
 
   /** Opens or creates an unthrottled disk. */
   public Disk(Path root) {
@@ -142,7 +143,12 @@ public final class Disk {
 
   /** Returns the space that new files can use, or 0 if the disk cannot tell. */
   public long getFreeBytes() {
-    return trackOperation(0, root.toFile()::getUsableSpace);
+    return Math.min(maxFreeBytes, trackOperation(0, root.toFile()::getUsableSpace));
+  }
+
+  /** Injects a shortage of space: limits the result of {@link #getFreeBytes}, but not writes. */
+  public void setMaxFreeBytes(long maxFreeBytes) {
+    this.maxFreeBytes = maxFreeBytes;
   }
 
   public long getFileSize(String name) {

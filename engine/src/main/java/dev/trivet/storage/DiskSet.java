@@ -58,10 +58,13 @@ final class DiskSet {
 
   /** Returns the free space of the disks that new files use. */
   long getFreeBytes() {
-    return disks.stream()
-        .filter(disk -> !failedDisks.contains(disk))
-        .mapToLong(Disk::getFreeBytes)
-        .sum();
+    return listUsableDisks().stream().mapToLong(Disk::getFreeBytes).sum();
+  }
+
+  /** Returns the disks without a recent failure, or all if each has one. */
+  private List<Disk> listUsableDisks() {
+    List<Disk> usable = disks.stream().filter(disk -> !failedDisks.contains(disk)).toList();
+    return usable.isEmpty() ? disks : usable;
   }
 
   List<Disk> getDisks() {
@@ -73,10 +76,7 @@ final class DiskSet {
    * without any disk on which its {@link #runWrite} failed.
    */
   <T> T writeWithFailover(Function<List<Disk>, T> writer) {
-    List<Disk> targets = new ArrayList<>(disks);
-    if (!targets.stream().allMatch(failedDisks::contains)) {
-      targets.removeIf(failedDisks::contains);
-    }
+    List<Disk> targets = new ArrayList<>(listUsableDisks());
     Collections.rotate(targets, rotation.getAndIncrement());
     while (true) {
       long startNanos = RecentFailures.getNanoTime();

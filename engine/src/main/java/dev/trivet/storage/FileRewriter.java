@@ -4,17 +4,21 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.storage.StorageMessages.DeleteSections;
 import dev.trivet.storage.StorageMessages.SectionSource;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Frees the space of sections that have moved to other workers. Files never change, so it copies
- * the remaining sections to a new file, whose commit deletes the old one.
+ * the remaining sections to a new file, whose commit deletes the old one. A rewrite that fails or
+ * does not fit is retried, and the inventory lists it so that the leader can make room.
  */
 final class FileRewriter {
   private static final Logger LOG = LoggerFactory.getLogger(FileRewriter.class);
@@ -22,11 +26,15 @@ final class FileRewriter {
   /** A rewrite copies at most nine times the bytes that it frees. */
   private static final double MIN_LIVE_FRACTION = 0.9;
 
+  private static final long RETRY_INTERVAL_MILLIS = 1000;
+
   private final SectionStore store;
   private final SectionCopier copier;
   private final RoundFence fence;
   private final String nodeId;
   private final BlockingQueue<Long> loadIds = new LinkedBlockingQueue<>();
+  private final Set<Long> deferredLoadIds = new HashSet<>();
+  private final RecentFailures<Long> failedLoadIds = new RecentFailures<>();
   private OptionalLong rewrittenLoadId = OptionalLong.empty(); // Guarded by this.
 
   FileRewriter(SectionStore store, SectionCopier copier, RoundFence fence, String nodeId) {
@@ -60,7 +68,12 @@ final class FileRewriter {
   void runUntilInterrupted() {
     try {
       while (true) {
-        long loadId = loadIds.take();
+        Long loadId = loadIds.poll(RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        if (loadId == null) {
+          loadIds.addAll(deferredLoadIds);
+          deferredLoadIds.clear();
+          continue;
+        }
         setRewrittenLoad(OptionalLong.of(loadId));
         try {
           store.listIntactSections(loadId).stream()
@@ -83,7 +96,15 @@ final class FileRewriter {
   private void rewriteIfSparse(StripedFile file, List<Section> sections) {
     long liveBytes = sections.stream().mapToLong(Section::getFileBytes).sum();
     try {
-      if (liveBytes < MIN_LIVE_FRACTION * file.readSize()) {
+      long fileBytes = file.readSize();
+      if (liveBytes >= MIN_LIVE_FRACTION * fileBytes) {
+        return;
+      }
+      store.setUnusedBytes(file, fileBytes - liveBytes);
+      if (failedLoadIds.contains(file.loadId())
+          || FileInventory.computeRewriteSpace(liveBytes) > store.getFreeBytes()) {
+        deferredLoadIds.add(file.loadId());
+      } else {
         copier.writeFiles(
             file.loadId(),
             sections.stream()
@@ -93,7 +114,9 @@ final class FileRewriter {
                 .toList());
       }
     } catch (TrivetException e) {
-      LOG.info("{} keeps its unused space: {}", file.getPartName(0), e.getMessage());
+      LOG.info("the rewrite of {} failed: {}", file.getPartName(0), e.getMessage());
+      failedLoadIds.add(file.loadId());
+      deferredLoadIds.add(file.loadId());
     }
   }
 }

@@ -34,6 +34,12 @@ final class LoadCompactor {
   /** A typical ratio, with which the staged rows of one file fit the staging memory. */
   private static final int STAGED_TO_STORED_RATIO = 3;
 
+  /**
+   * The part of the free space for the staged rows of one file. Their sort and the file itself may
+   * each take as much again.
+   */
+  private static final double STAGED_SPACE_FRACTION = 0.3;
+
   private record LoadScan(StoredLoad load, int bucketCount, long bytes, TableScan reader) {}
 
   private final ScanResources scanResources;
@@ -86,7 +92,7 @@ final class LoadCompactor {
               unsealedBuckets,
               _ -> sectionBytes * STAGED_TO_STORED_RATIO,
               sizing.getDataFileBytes())) {
-        compactBuckets(request, BucketSet.of(buckets.stream().mapToInt(Integer::intValue)));
+        compactBuckets(request, buckets);
       }
       return new SealedSections(sealer.summarizeSections(loadId, request.buckets()), List.of());
     } finally {
@@ -94,8 +100,38 @@ final class LoadCompactor {
     }
   }
 
-  private void compactBuckets(CompactLoads request, BucketSet buckets) {
-    long[] rowCounts = new Compaction(request, buckets).stageLoads();
+  /** Writes one file, or several if the staged rows of all {@code buckets} do not fit at once. */
+  private void compactBuckets(CompactLoads request, List<Integer> buckets) {
+    int groupSize = buckets.size();
+    for (int start = 0; start < buckets.size(); ) {
+      List<Integer> group = buckets.subList(start, Math.min(start + groupSize, buckets.size()));
+      // Rows that stay in memory need no space.
+      long maxStagedBytes =
+          Math.max(
+              sizing.getStagingBytes() / 2,
+              (long) (STAGED_SPACE_FRACTION * scanResources.store().getFreeBytes()));
+      if (tryWriteFile(
+          request, BucketSet.of(group.stream().mapToInt(Integer::intValue)), maxStagedBytes)) {
+        start += group.size();
+      } else if (group.size() > 1) {
+        groupSize = group.size() / 2;
+      } else {
+        throw new TrivetException(
+            SqlState.DISK_FULL,
+            "the staged rows of bucket %d of load %d exceed the %d bytes that the free space allows"
+                .formatted(group.getFirst(), request.loadId(), maxStagedBytes));
+      }
+    }
+  }
+
+  /** Returns false, without any effect, if the staged rows exceed {@code maxStagedBytes}. */
+  private boolean tryWriteFile(CompactLoads request, BucketSet buckets, long maxStagedBytes) {
+    Compaction compaction = new Compaction(request, buckets, maxStagedBytes);
+    long[] rowCounts = compaction.stageLoads();
+    if (compaction.exceedsLimit()) {
+      buckets.stream().forEach(staging.openLoad(request.loadId())::discardBucket);
+      return false;
+    }
     int[] filledBuckets = buckets.stream().filter(bucket -> rowCounts[bucket] > 0).toArray();
     long[] filledCounts = Arrays.stream(filledBuckets).mapToLong(i -> rowCounts[i]).toArray();
     sealer.writeFiles(
@@ -105,6 +141,7 @@ final class LoadCompactor {
             request.bucketCount(),
             filledBuckets,
             filledCounts));
+    return true;
   }
 
   /**
@@ -120,20 +157,27 @@ final class LoadCompactor {
     private final BucketSet ownBuckets;
     private final StagingEncoder encoder;
     private final long[] rowCounts;
+    private final long maxStagedBytes;
+    private long stagedBytes;
     private double readBytes;
 
-    Compaction(CompactLoads request, BucketSet ownBuckets) {
+    Compaction(CompactLoads request, BucketSet ownBuckets, long maxStagedBytes) {
+      this.maxStagedBytes = maxStagedBytes;
       this.request = request;
       this.ownBuckets = ownBuckets;
       encoder = new StagingEncoder(request.layout());
       rowCounts = new long[request.bucketCount()];
     }
 
-    /** Returns the staged row count of each bucket. */
+    boolean exceedsLimit() {
+      return stagedBytes > maxStagedBytes;
+    }
+
+    /** Returns the staged row count of each bucket. It stops early if {@link #exceedsLimit}. */
     long[] stageLoads() {
       try {
-        request.source().loads().forEach(this::scanLoad);
-        while (!scans.isEmpty()) {
+        request.source().loads().stream().takeWhile(_ -> !exceedsLimit()).forEach(this::scanLoad);
+        while (!scans.isEmpty() && !exceedsLimit()) {
           stageNextLoad();
         }
         return rowCounts;
@@ -164,7 +208,7 @@ final class LoadCompactor {
           new SectionSplitter(request.layout(), scan.bucketCount, request.bucketCount());
       BatchBuilder rows = new BatchBuilder(request.layout().getTypes());
       try (TableScan reader = scan.reader) {
-        for (Batch batch = reader.read(); batch != null; batch = reader.read()) {
+        for (Batch batch = reader.read(); batch != null && !exceedsLimit(); batch = reader.read()) {
           int[] rowBuckets = splitter.assignBuckets(reader.getBucket(), batch);
           for (int bucket :
               splitter.getChildren(reader.getBucket()).filter(ownBuckets::contains).toArray()) {
@@ -200,8 +244,10 @@ final class LoadCompactor {
           rows.build(),
           0,
           rows.getRowCount(),
-          (summary, bytes) ->
-              staging.addBatch(load, bucket, new StagedBatch(0, 0, summary, bytes)));
+          (summary, bytes) -> {
+            stagedBytes += bytes.length;
+            staging.addBatch(load, bucket, new StagedBatch(0, 0, summary, bytes));
+          });
       rowCounts[bucket] += rows.getRowCount();
     }
   }

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,8 @@ final class SectionStore {
     final Set<Integer> corruptBuckets = new HashSet<>();
     final Map<Long, StripedFile> files = new HashMap<>();
     final Set<Long> retainedFileIds = new HashSet<>();
+    final Map<Long, Long> unusedBytesByFile = new HashMap<>();
+    List<FileInventory> fileInventories = List.of();
     long indexBytes;
     long storedBytes;
 
@@ -50,7 +53,25 @@ final class SectionStore {
           BucketSet.of(corruptBuckets.stream().mapToInt(Integer::intValue)),
           !retainedFileIds.isEmpty(),
           streamIntactSections().anyMatch(section -> section.index().isFromFormat1()),
-          storedBytes);
+          storedBytes,
+          fileInventories);
+    }
+
+    void updateSizes() {
+      Map<Long, List<Section>> sectionsByFile =
+          sections.values().stream()
+              .collect(Collectors.groupingBy(section -> section.file().fileId()));
+      unusedBytesByFile.keySet().retainAll(sectionsByFile.keySet());
+      fileInventories =
+          sectionsByFile.entrySet().stream()
+              .map(
+                  file ->
+                      new FileInventory(
+                          BucketSet.of(file.getValue().stream().mapToInt(Section::bucket)),
+                          file.getValue().stream().mapToLong(Section::getFileBytes).sum(),
+                          unusedBytesByFile.getOrDefault(file.getKey(), 0L)))
+              .toList();
+      storedBytes = fileInventories.stream().mapToLong(FileInventory::liveBytes).sum();
     }
 
     void putSection(Section section) {
@@ -148,6 +169,19 @@ final class SectionStore {
   /** Returns the size of a sequential request that suits the disks. */
   int getRequestBytes() {
     return disks.getRequestBytes();
+  }
+
+  long getFreeBytes() {
+    return disks.getFreeBytes();
+  }
+
+  /** Records for the inventory what the pending rewrite of {@code file} frees. */
+  synchronized void setUnusedBytes(StripedFile file, long unusedBytes) {
+    LoadFiles load = loads.get(file.loadId());
+    if (load != null) {
+      load.unusedBytesByFile.put(file.fileId(), unusedBytes);
+      load.updateSizes();
+    }
   }
 
   private byte[] readRanges(
@@ -333,6 +367,6 @@ final class SectionStore {
             .sum();
     memory.addBytes(indexBytes - load.indexBytes);
     load.indexBytes = indexBytes;
-    load.storedBytes = load.sections.values().stream().mapToLong(Section::getFileBytes).sum();
+    load.updateSizes();
   }
 }

@@ -149,5 +149,6 @@ public final class StorageMessages {
       BucketSet suspectBuckets,
       boolean hasRetainedFiles,
       boolean isFromFormat1,
-      long storedBytes) {}
+      long storedBytes,
+      List<FileInventory> files) {}
 }

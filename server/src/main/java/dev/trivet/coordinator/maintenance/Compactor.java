@@ -2,6 +2,7 @@ package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
+import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
@@ -32,11 +33,17 @@ final class Compactor {
 
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(10);
 
+  private static final Duration MIN_DISK_FULL_DELAY = Duration.ofSeconds(30);
+
   /** A table's loads, and when this compactor first saw them. */
   private record Observation(List<StoredLoad> loads, long sinceNanos) {}
 
   private final Map<Long, Observation> observations = new HashMap<>();
   private final Map<Long, Long> retryNanosByTable = new HashMap<>();
+
+  /** The sources of merges that lacked space. Other loads of their tables go first. */
+  private final Map<Long, Long> retryNanosByLoad = new HashMap<>();
+
   private final CompactionTier tier;
   private final Clock clock;
   private final LoadMerger merger;
@@ -58,6 +65,7 @@ final class Compactor {
         .keySet()
         .retainAll(snapshot.getTables().stream().map(Table::id).collect(Collectors.toSet()));
     retryNanosByTable.values().removeIf(retryNanos -> retryNanos - clock.getNanoTime() <= 0);
+    retryNanosByLoad.values().removeIf(retryNanos -> retryNanos - clock.getNanoTime() <= 0);
     TrivetException failure = null;
     for (Table table : snapshot.getTables()) {
       long startNanos = clock.getNanoTime();
@@ -94,11 +102,11 @@ final class Compactor {
                 || load.deletions().rowCount()
                     > (isQuiet && load.isTiny() ? 0 : MAX_DELETED_FRACTION * load.rowCount());
     Predicate<List<StoredLoad>> reserveMerge =
-        sources -> getSpace.get().tryReserve(snapshot, sources, MergeSpace.OPTIONAL_FRACTION);
+        sources -> tryReserveSpace(snapshot, sources, MergeSpace.OPTIONAL_FRACTION);
     Predicate<StoredLoad> reserveRewrite =
         load ->
             needsRewrite.test(load)
-                ? getSpace.get().tryReserve(snapshot, List.of(load), MergeSpace.REQUIRED_FRACTION)
+                ? tryReserveSpace(snapshot, List.of(load), MergeSpace.REQUIRED_FRACTION)
                 : format1LoadIds.contains(load.loadId()) && reserveMerge.test(List.of(load));
     // Deletions come first, so that a rewrite of rows reads few of them.
     boolean mergedDeletions =
@@ -135,8 +143,12 @@ final class Compactor {
   }
 
   private void delayRetry(Table table, long startNanos) {
+    retryNanosByTable.put(table.id(), computeRetryNanos(startNanos));
+  }
+
+  private long computeRetryNanos(long startNanos) {
     long endNanos = clock.getNanoTime();
-    retryNanosByTable.put(table.id(), endNanos + RETRY_DELAY_RATIO * (endNanos - startNanos));
+    return endNanos + RETRY_DELAY_RATIO * (endNanos - startNanos);
   }
 
   /** Returns {@code sources}, or a merge of their smaller ones for which space is reserved. */
@@ -148,20 +160,42 @@ final class Compactor {
             tier.chooseSources(sources.subList(0, sources.size() * 7 / 8), false), reserveMerge);
   }
 
+  private boolean tryReserveSpace(
+      CatalogSnapshot snapshot, List<StoredLoad> sources, double fraction) {
+    return sources.stream().noneMatch(load -> retryNanosByLoad.containsKey(load.loadId()))
+        && getSpace.get().tryReserve(snapshot, sources, fraction);
+  }
+
+  private void runMerge(List<StoredLoad> sources, Consumer<List<Long>> merge) {
+    long startNanos = clock.getNanoTime();
+    try {
+      merge.accept(sources.stream().map(StoredLoad::loadId).toList());
+    } catch (TrivetException e) {
+      if (e.getSqlState() == SqlState.DISK_FULL) {
+        // This outlasts the delay of the whole table.
+        long retryNanos = computeRetryNanos(startNanos) + MIN_DISK_FULL_DELAY.toNanos();
+        sources.stream()
+            .filter(load -> !load.isTiny())
+            .forEach(load -> retryNanosByLoad.put(load.loadId(), retryNanos));
+      }
+      throw e;
+    }
+  }
+
   private boolean compactLoads(
       List<StoredLoad> loads,
       List<StoredLoad> sources,
       Predicate<StoredLoad> reserveRewrite,
       Consumer<List<Long>> merge) {
     if (!sources.isEmpty()) {
-      merge.accept(sources.stream().map(StoredLoad::loadId).toList());
+      runMerge(sources, merge);
     }
     for (StoredLoad load :
         loads.stream().sorted(Comparator.comparingLong(StoredLoad::rowCount).reversed()).toList()) {
       if (CompactionTier.findTier(load) == tier
           && !sources.contains(load)
           && reserveRewrite.test(load)) {
-        merge.accept(List.of(load.loadId()));
+        runMerge(List.of(load), merge);
         return true;
       }
     }

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -21,6 +22,8 @@ import java.util.stream.Stream;
 final class RepairPlan {
   private final StoredLoad load;
   private final MoveThrottle throttle;
+  private final MoveSpace space;
+  private final TemporaryMoves temporaryMoves;
   private final ReplicaMap replicaMap;
   private final Placement placement;
   private final List<List<String>> currentReplicas;
@@ -37,10 +40,14 @@ final class RepairPlan {
       Placement placement,
       ClusterInventory inventory,
       Set<String> unwritableIds,
-      MoveThrottle throttle) {
+      MoveThrottle throttle,
+      MoveSpace space,
+      TemporaryMoves temporaryMoves) {
     this.load = load;
     this.replicaMap = replicaMap;
     this.throttle = throttle;
+    this.space = space;
+    this.temporaryMoves = temporaryMoves;
     this.inventory = inventory;
     copies = new CopyPlan(load.loadId(), inventory);
     this.placement = placement.withCoarserBuckets(replicaMap.getBucketCount());
@@ -69,7 +76,10 @@ final class RepairPlan {
     return hasDeferredMoves && copies.isEmpty() && movedReplicas.isEmpty();
   }
 
-  /** Returns the workers that lack a section which the catalog or the placement gives them. */
+  /**
+   * Returns the workers that lack a section which the catalog or the placement gives them, unless
+   * its move waits for space.
+   */
   Set<String> getLaggingNodeIds() {
     return laggingNodeIds;
   }
@@ -113,27 +123,46 @@ final class RepairPlan {
       int bucket, List<String> holders, Set<String> upIds, Set<String> noCopyIds) {
     List<String> current = currentReplicas.get(bucket);
     List<String> placed = placement.getReplicas(bucket);
+    Optional<List<String>> temporary = temporaryMoves.findReplicas(load.loadId(), bucket);
+    if (temporary.isPresent() && holders.containsAll(current)) {
+      planCopies(bucket, holders, temporary.get());
+      return;
+    }
     if (current.equals(placed) && holders.containsAll(placed)) {
       return;
     }
     List<String> preferred = Stream.concat(placed.stream(), current.stream()).toList();
-    preferred.stream().filter(nodeId -> !holders.contains(nodeId)).forEach(laggingNodeIds::add);
-    if (holders.isEmpty() && inventory.getSuspectHolders(load.loadId(), bucket).isEmpty()) {
-      return;
-    }
     Set<String> excluded = new HashSet<>(noCopyIds);
-    holders.forEach(excluded::remove);
+    Set<String> keptIds = new HashSet<>(holders);
     current.stream()
         .filter(id -> !upIds.contains(id) && !placement.replacedNodeIds().contains(id))
-        .forEach(excluded::remove);
+        .filter(placement::isMember)
+        .forEach(keptIds::add);
+    excluded.removeAll(keptIds);
     List<String> chosen = placement.chooseReplicas(bucket, preferred, excluded);
-    if (chosen.size() < placement.getReplicaCount()) {
+    // This is no deferred move, which would delay the deletions that free the space. The repair of
+    // a lost copy may take all space.
+    if (!holders.isEmpty()
+        && current.size() >= placement.getReplicaCount()
+        && keptIds.containsAll(current)
+        && !space.hasSpace(listTargets(holders, chosen), load.getSectionBytes())) {
       return;
     }
-    List<String> targets =
-        chosen.stream()
-            .filter(nodeId -> upIds.contains(nodeId) && !holders.contains(nodeId))
-            .toList();
+    preferred.stream().filter(nodeId -> !holders.contains(nodeId)).forEach(laggingNodeIds::add);
+    if (chosen.size() >= placement.getReplicaCount()
+        && !(holders.isEmpty() && inventory.getSuspectHolders(load.loadId(), bucket).isEmpty())) {
+      planCopies(bucket, holders, chosen);
+    }
+  }
+
+  private List<String> listTargets(List<String> holders, List<String> chosen) {
+    return chosen.stream()
+        .filter(nodeId -> inventory.getNodeIds().contains(nodeId) && !holders.contains(nodeId))
+        .toList();
+  }
+
+  private void planCopies(int bucket, List<String> holders, List<String> chosen) {
+    List<String> targets = listTargets(holders, chosen);
     // A worker that gives the bucket up is the first source, since queries no longer scan it there.
     List<String> sources = holders.stream().sorted(Comparator.comparing(chosen::contains)).toList();
     if (!targets.isEmpty()
@@ -144,8 +173,9 @@ final class RepairPlan {
       hasDeferredMoves = true;
       return;
     }
+    space.reserveSpace(targets, load.getSectionBytes());
     targets.forEach(nodeId -> copies.addCopy(nodeId, bucket, sources));
-    if (!chosen.equals(current)) {
+    if (!chosen.equals(currentReplicas.get(bucket))) {
       movedReplicas.put(bucket, chosen);
     }
   }

@@ -155,6 +155,9 @@ final class Repairer {
         .values()
         .removeIf(since -> hasElapsed(since, timing.failureTimeout().multipliedBy(2)));
     throttle.updateRates(workers);
+    MoveSpace space = new MoveSpace(snapshot, inventory);
+    TemporaryMoves temporaryMoves =
+        new TemporaryMoves(snapshot, inventory, space, unwritableSinceNanos.keySet());
     List<Repair> repairs = new ArrayList<>();
     Set<Long> loadIds = new HashSet<>();
     Set<String> laggingIds = new HashSet<>();
@@ -167,7 +170,9 @@ final class Repairer {
                 snapshot.getPlacement(),
                 inventory,
                 unwritableSinceNanos.keySet(),
-                throttle);
+                throttle,
+                space,
+                temporaryMoves);
         laggingIds.addAll(plan.getLaggingNodeIds());
         if (!plan.isEmpty()) {
           loadIds.add(load.loadId());

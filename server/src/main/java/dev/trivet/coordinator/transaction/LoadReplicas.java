@@ -196,8 +196,12 @@ public final class LoadReplicas {
     holders.values().removeIf(Map::isEmpty);
     long expectedRowCount = source.loads().stream().mapToLong(StoredLoad::getLiveRowCount).sum();
     if (getStoredLoad().rowCount() != expectedRowCount) {
+      SqlState state =
+          failures.values().stream().anyMatch(error -> error.getSqlState() == SqlState.DISK_FULL)
+              ? SqlState.DISK_FULL
+              : SqlState.INSUFFICIENT_RESOURCES;
       throw new TrivetException(
-          failures.isEmpty() ? SqlState.INTERNAL_ERROR : SqlState.INSUFFICIENT_RESOURCES,
+          failures.isEmpty() ? SqlState.INTERNAL_ERROR : state,
           "compaction of \"%s\" wrote %d rows; expected %d; failed workers: %s"
               .formatted(
                   target.tableName(), getStoredLoad().rowCount(), expectedRowCount, failures));

@@ -62,7 +62,8 @@ class MergeSpaceTest {
                 BucketSet.of(IntStream.empty()),
                 false,
                 false,
-                storedBytes));
+                storedBytes,
+                List.of()));
     return new MergeSpace(
         Map.of(
             "a",
