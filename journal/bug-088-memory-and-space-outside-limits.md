@@ -4,7 +4,9 @@
 
 **Result spool.** A spool could take 256 GiB of the disk that holds the catalog. A coordinator's temporary files now
 leave a gigabyte free, or on a fuller disk as much as they take, and the statement gets 53100. `TemporarySpaceTest`
-shows it; a real full disk was not tried.
+shows it, also with blocks that do not divide the 4 MB between two checks. All four cases failed when `protectCatalog` did
+nothing. The test supplies the free space itself, so it does not cover the call in `QueryRunner`; a real full disk was not
+tried.
 
 **Labels.** They grow for ever, because each applies once for the life of the cluster. Dropping one would break that
 promise.
