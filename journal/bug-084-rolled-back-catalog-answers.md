@@ -38,4 +38,7 @@ The first start after the upgrade takes up to 5 s longer, and waits while absent
 
 **Test.** `CoordinatorRollbackTest`, `LegacyLoadComparisonTest`, and
 `ForeignDirectoryTest.workerOfAnotherClusterOfAnEarlierReleaseKeepsItsFiles` and
-`unusedFilesOfAnEarlierReleaseAreKeptAcrossRestarts`. `EarlierReleaseLabelTest` is an expected failure.
+`unusedFilesOfAnEarlierReleaseAreKeptAcrossRestarts`. `EarlierReleaseLabelTest` is an expected failure. So is
+`LegacyLoadComparisonTest.refusesOtherValuesOfEqualSizeWithoutAReplica`. Both tests of `ForeignDirectoryTest` fail
+without the comparison. On real processes, with one of three directories from a 7026cb3 cluster whose table had another
+constant, 259d100 gave the sums 4,335 and 4,515 for 4,000. Now that worker is `foreign`, and the sum is right.

@@ -9,3 +9,12 @@
 | A single coordinator does not start with a torn last entry | It drops the entry, unless its saved history shows that it was applied. If a damaged entry was acknowledged within the second before that file was saved, the workers reveal it ([bug 84](bug-084-rolled-back-catalog-answers.md)). | `MemberStorageTest.loneMemberDropsADamagedLastEntryOnlyIfItWasNotApplied` |
 
 **Cost.** A few more syncs for each received snapshot. No real power loss was tested.
+
+**The tests without their fixes.**
+
+| Removed | Fails |
+|---|---|
+| The sync before the last chunk | `receivedSnapshotReplacesNothingUntilItIsSynced` |
+| The check that the log adjoins the snapshot | The second case of `followerRecoversFromAnInterruptedInstallation`; the first recovers without that check |
+| The corrections of heartbeat replies, of the commit index and of lost entries | `heartbeatReplyMatchesNoUncomparedEntry`, `requestWithoutPreviousEntryCommitsOnlyWhatItMatches`, `lostEntriesOrARestartedAppenderStartANewTerm` |
+| The tolerance of a torn last entry | `loneMemberDropsADamagedLastEntryOnlyIfItWasNotApplied` |

@@ -10,4 +10,5 @@ workers.
 **Fix.** It changes no placement until the catalog is verified. If two workers are lost together with a restart of all
 coordinators, an operator must now retire them.
 
-**Test.** `CoordinatorRollbackTest.missingWorkersAreAwaitedUntilTheyAreRetired`. The tester's script passes now.
+**Test.** `CoordinatorRollbackTest.missingWorkersAreAwaitedUntilTheyAreRetired`. The tester's script passes now. The
+test fails with only this fix reverted.

@@ -8,4 +8,4 @@
 
 **Fix.** It counts only a name's first failure in ten minutes. Later ones are limited by that name's own bucket.
 
-**Test.** `LoginThrottleTest.servicesThatRetryOutdatedPasswordsLockOutNoOtherUser`.
+**Test.** `LoginThrottleTest.servicesThatRetryOutdatedPasswordsLockOutNoOtherUser`. It fails without the fix.

@@ -13,4 +13,4 @@ its connection to a process that a coordinator has replaced by one at another ad
 
 **Cost.** A restarted coordinator can use the duplicate until the original's next heartbeat.
 
-**Test.** `DuplicateNodeOrderTest`, which was the expected failure.
+**Test.** `DuplicateNodeOrderTest`, which was the expected failure. The tester's script passes.

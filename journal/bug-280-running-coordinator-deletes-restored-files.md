@@ -13,4 +13,5 @@ predate a later one.
 **What remains.** A backup of workers that was taken since the last restart of all coordinators lacks no confirmed
 start, so they look like old disks and catch up.
 
-**Test.** `ForeignDirectoryTest.coordinatorThatRunsDuringARestoreDeletesNoRestoredFile`.
+**Test.** `ForeignDirectoryTest.coordinatorThatRunsDuringARestoreDeletesNoRestoredFile`. It fails without the fix. The
+tester's script passes.

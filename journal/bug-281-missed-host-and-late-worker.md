@@ -14,4 +14,5 @@ longer records a start on a restored worker that the leader has yet to list.
 **Cost.** A worker that missed a restart of all coordinators can have `has_foreign_files` until a second current worker
 runs.
 
-**Test.** `ForeignDirectoryTest.restoredWorkerKeepsItsFilesBesideOneMissedAndOneLateWorker`.
+**Test.** `ForeignDirectoryTest.restoredWorkerKeepsItsFilesBesideOneMissedAndOneLateWorker`. It fails without the fix.
+The tester's script passes.

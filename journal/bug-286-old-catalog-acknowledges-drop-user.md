@@ -10,4 +10,5 @@ EXISTS` and `withdraw_load` also answered from the old catalog.
 **Fix.** `StatementExecutor` checks before all DDL and before a withdrawal. Logins stay unchecked, because the remedies
 need one.
 
-**Test.** `CoordinatorRollbackTest.oldCatalogNeverAnswersWhileItsWorkersReturn`.
+**Test.** `CoordinatorRollbackTest.oldCatalogNeverAnswersWhileItsWorkersReturn`. It fails without the fix. The tester's
+script passes.

@@ -8,4 +8,4 @@
 
 **Fix.** It is `catching_up` while a disk operation or an append to the log has outlasted the failure timeout.
 
-**Test.** `PartialFailureTest.followerWithAStalledDiskIsNotReady`.
+**Test.** `PartialFailureTest.followerWithAStalledDiskIsNotReady`. It fails without the fix.

@@ -12,4 +12,4 @@ catalog that lost it.
 **Cost.** If fewer than two workers respond, DDL waits until the others are declared failed. With fewer than two up it
 is still acknowledged, so that workers need not run for DDL. The leader records it when they return.
 
-**Test.** `PartialFailureTest.definitionIsRecordedOnTwoWorkersAlthoughTheFirstOnesAreSlow`.
+**Test.** `PartialFailureTest.definitionIsRecordedOnTwoWorkersAlthoughTheFirstOnesAreSlow`. It fails without the fix.

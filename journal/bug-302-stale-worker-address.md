@@ -13,4 +13,4 @@ by when no other lists the old process. A version was rejected: it would need a 
 **Ruled out.** A stale `Placement.Node.host`: no connection uses it, and the leader updates it once all members without
 substitutes are up ([bug 99](bug-099-both-replicas-on-one-host.md)).
 
-**Test.** `AddressChangeTest`.
+**Test.** `AddressChangeTest`. It fails without the fix.

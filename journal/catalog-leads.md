@@ -1,6 +1,6 @@
 # Two leads that are limits
 
-**A cut between only two coordinators.** Settled by reading. If one of them leads, the other receives no entries, and
+**A cut between only two coordinators.** Reproduced in one JVM. If one of them leads, the other receives no entries, and
 refuses its clients with 57P03. The leader keeps its quorum with the third, and no answer is wrong. Serving would need
 a relay of Raft's messages, or a transfer of leadership to the third coordinator. Neither was tried.
 

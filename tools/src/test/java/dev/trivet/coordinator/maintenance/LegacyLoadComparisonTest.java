@@ -8,6 +8,7 @@ import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.coordinator.maintenance.LegacyLoadComparison.Verdict;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.storage.BucketSet;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.ColumnStatistics;
@@ -57,6 +58,16 @@ class LegacyLoadComparisonTest {
 
     assertThat(getVerdicts(Map.of("a", partial))).containsOnly(Verdict.UNDECIDED);
     assertThat(getVerdicts(Map.of("a", partial, "b", partial))).containsOnly(Verdict.ADMISSIBLE);
+  }
+
+  @Test
+  void refusesOtherValuesOfEqualSizeWithoutAReplica() {
+    LegacyInventory other = createInventory(20, FIRST, createSection(1, 10, 100, 9));
+
+    ExpectedFailure.assertBugShows(
+        84,
+        "ADMISSIBLE",
+        () -> assertThat(getVerdicts(Map.of("b", other))).doesNotContain(Verdict.ADMISSIBLE));
   }
 
   private static List<Verdict> getVerdicts(Map<String, LegacyInventory> inventories) {
