@@ -16,3 +16,6 @@ large, it fails with 53100 before the disk is full. The compactor then skips the
 
 **Tests.** The two compaction tests of `LowFreeSpaceTest`, which fail with the fix disabled. The tester's script
 passes. No test covers the compactor's delay.
+
+**Ordinary merges.** On 259d100, the merge of eight loads of compressible text used all 78 MB of free space, and 174
+writes failed in 60 s. With the fix, it commits without a failed write.
