@@ -29,4 +29,5 @@ compaction for 2 s, or up to 30 s behind hundreds of small loads.
 
 **Tests.** `CompactionIsolationTest.openUpdateDelaysNoMergeOfOtherLoads`. For the series,
 `continuousUpdatesOfOneTransactionStarveNoMerge` and `laterUpdateOfAnOpenTransactionAbortsOnlyAMergeOfItsRows`, which both
-failed without the fix, and `slowDeletesOfOneTransactionStarveNoMerge`.
+failed without the fix. The latter's slow case fails without the wait of 10 s. It replaces a series of deletes of 3 s
+each, which passed by chance without that wait.

@@ -3,18 +3,17 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogState;
-import dev.trivet.coordinator.transaction.Transaction;
-import dev.trivet.io.Clock;
+import dev.trivet.catalog.LoadRecord;
 import dev.trivet.io.Futures;
 import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.storage.StorageMessages;
 import dev.trivet.storage.StorageMessages.SealedSections;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,36 +87,17 @@ class CompactionIsolationTest extends LoadFixture {
     assertLoads(1, 2, 3, 4, 5, 6, 7, 8);
   }
 
-  @Test
-  void slowDeletesOfOneTransactionStarveNoMerge() throws SQLException {
-    client.execute("BEGIN; DELETE FROM t WHERE id = 0");
-    try (Transaction loads = beginTransaction(COORDINATOR)) {
-      IntStream.rangeClosed(1, 8).forEach(index -> stageLoad(COORDINATOR, loads, index, null));
-      // Each statement then outlasts the pause of one compaction.
-      cluster
-          .getNode("worker-0")
-          .getTransport()
-          .setRequestInterceptor(
-              request -> {
-                if (request instanceof StorageMessages.SealLoad) {
-                  Clock.getSystemClock().sleep(Duration.ofSeconds(3));
-                }
-              });
-      CompletableFuture<Void> merge = commitAndAwaitMerge(loads::commit);
-      for (int id = 1; !merge.isDone(); id++) {
-        client.execute("DELETE FROM t WHERE id = " + id);
-      }
-      Futures.await(merge);
-    }
-  }
-
-  /** Row 20 is in the load that the merge avoids, and row 1020 is in one of its sources. */
+  /**
+   * Row 20 is in the load that the merge avoids, and row 1020 is in one of its sources. With {@code
+   * isSlow}, the update outlasts the first pause after the merge has written its load.
+   */
   @ParameterizedTest
-  @CsvSource({"20, true", "1020, false"})
-  void laterUpdateOfAnOpenTransactionAbortsOnlyAMergeOfItsRows(int id, boolean expectsCommit)
-      throws SQLException {
+  @CsvSource({"20, false, true", "20, true, true", "1020, false, false"})
+  void laterUpdateOfAnOpenTransactionAbortsOnlyAMergeOfItsRows(
+      int id, boolean isSlow, boolean expectsCommit) throws SQLException {
     CompletableFuture<Long> mergeStart = new CompletableFuture<>();
     CompletableFuture<Void> updateEnd = new CompletableFuture<>();
+    AtomicBoolean isUpdating = new AtomicBoolean();
     cluster
         .getNode("worker-0")
         .getTransport()
@@ -126,12 +106,27 @@ class CompactionIsolationTest extends LoadFixture {
               if (request instanceof StorageMessages.CompactLoads merge) {
                 mergeStart.complete(merge.loadId());
                 Futures.await(updateEnd);
+              } else if (isSlow
+                  && request instanceof StorageMessages.SealLoad
+                  && isUpdating.getAndSet(false)) {
+                updateEnd.complete(null);
+                InProcessCluster.waitUntil(
+                    "the merge has ended, or registered its second pause",
+                    () -> {
+                      long compactionCount =
+                          getState().runningLoads().values().stream()
+                              .filter(LoadRecord::compaction)
+                              .count();
+                      return compactionCount >= 3
+                          || !getState().runningLoads().containsKey(mergeStart.join());
+                    });
               }
             });
     try {
       client.execute("BEGIN; UPDATE t SET id = id WHERE id = 1");
       IntStream.rangeClosed(1, 8).forEach(this::commitLoad);
       long mergedLoadId = Futures.await(mergeStart);
+      isUpdating.set(true);
       client.execute("UPDATE t SET id = id WHERE id = " + id);
       updateEnd.complete(null);
       InProcessCluster.waitUntil(
