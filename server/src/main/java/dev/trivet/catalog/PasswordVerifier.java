@@ -5,15 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.saslprep.SASLprep;
 import com.ongres.scram.common.ScramFunctions;
+import com.ongres.stringprep.Option;
+import com.ongres.stringprep.Profile;
 import com.ongres.stringprep.Tables;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.EnumSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.crypto.SecretKeyFactory;
@@ -112,14 +117,31 @@ public record PasswordVerifier(
   /** Applies libpq's variant of SASLprep, which keeps a password that the profile refuses. */
   private static String normalizePassword(String password) {
     String spaced = password.replace(ZERO_WIDTH_SPACE, ' ');
-    if (spaced.codePoints().anyMatch(Tables::unassignedCodePoints)
-        || spaced.codePoints().allMatch(Tables::mapToNothing)) {
+    if (spaced.codePoints().allMatch(Tables::mapToNothing)) {
       return password;
     }
     try {
-      return new SASLprep().prepareStored(spaced);
+      return Normalizer.normalize(
+          new UnnormalizedProfile().prepareStored(spaced), Normalizer.Form.NFKC);
     } catch (IllegalArgumentException _) {
       return password;
+    }
+  }
+
+  /** libpq checks the characters before it normalizes them. */
+  private static final class UnnormalizedProfile implements Profile {
+    private final Profile standard = new SASLprep();
+
+    @Override
+    public Set<Option> profile() {
+      Set<Option> options = EnumSet.copyOf(standard.profile());
+      options.remove(Option.NORMALIZE_KC);
+      return options;
+    }
+
+    @Override
+    public int[] additionalMappingTable(int codePoint) {
+      return standard.additionalMappingTable(codePoint);
     }
   }
 }

@@ -23,7 +23,10 @@ class PasswordVerifierTest {
     "a%cb, 0x00AD, ab, true",
     "%c, 0x2168, IX, true",
     "%cb, 0x1D2C, Ab, false",
-    "%c, 0x00AD, x, false"
+    "%c, 0x00AD, x, false",
+    "e%c, 0x0341, é, false",
+    "a%c, 0x2135, aא, true",
+    "ש%c, 0xFB1D, שי\u05B4, true"
   })
   void normalizesAsLibpqDoes(String format, int codePoint, String other, boolean isEquivalent) {
     String password = format.formatted(codePoint);
