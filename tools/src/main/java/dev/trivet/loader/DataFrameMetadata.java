@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Message;
@@ -34,48 +36,59 @@ final class DataFrameMetadata {
 
   private DataFrameMetadata() {}
 
-  /** As in pyarrow, a range of another length, such as a whole dataset's, does not count. */
-  static Optional<RangeIndex> findNamedIndex(Map<String, String> metadata, long rowCount) {
-    for (JsonNode index : readPandasField(metadata, "index_columns")) {
-      if (index.path("kind").asString("").equals("range") && index.hasNonNull("name")) {
-        long start = index.path("start").asLong();
-        long step = index.path("step").asLong();
-        if (Math.ceilDiv(index.path("stop").asLong() - start, step) == rowCount) {
-          return Optional.of(new RangeIndex(index.path("name").asString(), start, step));
-        }
-      }
-    }
-    return Optional.empty();
+  static Optional<RangeIndex> findNamedIndex(Map<String, String> metadata) {
+    return readPandasField(metadata, "index_columns")
+        .valueStream()
+        .filter(
+            index -> index.path("kind").asString("").equals("range") && index.hasNonNull("name"))
+        .map(
+            index ->
+                new RangeIndex(
+                    index.path("name").asString(),
+                    index.path("start").asLong(),
+                    index.path("stop").asLong(),
+                    index.path("step").asLong()))
+        .findFirst();
   }
 
   /** Returns the columns whose integers count months, weeks or other periods since 1970. */
   static Set<String> findPeriodColumns(Map<String, String> metadata) {
-    return readPandasField(metadata, "columns")
-        .valueStream()
-        .filter(column -> column.path("numpy_type").asString("").startsWith("period["))
-        .map(column -> column.path("field_name").asString(""))
+    return Stream.concat(
+            readPandasField(metadata, "columns")
+                .valueStream()
+                .filter(column -> column.path("numpy_type").asString("").startsWith("period["))
+                .map(column -> column.path("field_name").asString("")),
+            readArrowFields(metadata).filter(DataFrameMetadata::isPeriod).map(Field::name))
         .collect(Collectors.toSet());
   }
 
   /** Returns the unit of each column whose integers are durations. */
   static Map<String, TimeUnit> findDurationUnits(Map<String, String> metadata) {
     Map<String, TimeUnit> units = new HashMap<>();
+    readArrowFields(metadata)
+        .filter(field -> field.typeType() == Type.Duration)
+        .forEach(
+            field ->
+                units.put(field.name(), UNITS.get(((Duration) field.type(new Duration())).unit())));
+    return units;
+  }
+
+  private static boolean isPeriod(Field field) {
+    return IntStream.range(0, field.customMetadataLength())
+        .anyMatch(index -> "pandas.period".equals(field.customMetadata(index).value()));
+  }
+
+  private static Stream<Field> readArrowFields(Map<String, String> metadata) {
     ByteBuffer message =
         ByteBuffer.wrap(Base64.getDecoder().decode(metadata.getOrDefault("ARROW:schema", "")))
             .order(ByteOrder.LITTLE_ENDIAN);
-    // Writers that predate the marker could not store a duration in Parquet.
+    // Writers that predate the marker could store neither durations nor periods in Parquet.
     if (!message.hasRemaining() || message.getInt() != CONTINUATION_MARKER) {
-      return units;
+      return Stream.empty();
     }
     Schema schema = new Schema();
     Message.getRootAsMessage(message.position(2 * Integer.BYTES)).header(schema);
-    for (int index = 0; index < schema.fieldsLength(); index++) {
-      Field field = schema.fields(index);
-      if (field.typeType() == Type.Duration) {
-        units.put(field.name(), UNITS.get(((Duration) field.type(new Duration())).unit()));
-      }
-    }
-    return units;
+    return IntStream.range(0, schema.fieldsLength()).mapToObj(schema::fields);
   }
 
   private static JsonNode readPandasField(Map<String, String> metadata, String fieldName) {

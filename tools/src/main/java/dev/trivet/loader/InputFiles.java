@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -65,6 +66,7 @@ final class InputFiles {
             SqlState.INVALID_PARAMETER_VALUE, path + ": the file is listed more than once");
       }
     }
+    Set<RangeIndex> loadedIndexes = ConcurrentHashMap.newKeySet();
     FieldParsers parsers = FieldParsers.forLoad(request);
     return new InputFiles(
         listedFiles,
@@ -72,7 +74,7 @@ final class InputFiles {
             .<DataFile>map(
                 path ->
                     readFile(path, () -> isParquet(path))
-                        ? new ParquetFile(path, parsers, listener, context)
+                        ? new ParquetFile(path, parsers, listener, context, loadedIndexes)
                         : new CsvFile(path, request.options(), parsers, listener))
             .toList(),
         parsers,

@@ -28,11 +28,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A Parquet file, read with Hardwood. A split is a run of consecutive row groups. */
-record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, HardwoodContext context)
+/**
+ * A Parquet file, read with Hardwood. A split is a run of consecutive row groups.
+ *
+ * @param loadedIndexes the range indexes of the load's files so far, which all of them share
+ */
+record ParquetFile(
+    Path path,
+    FieldParsers parsers,
+    LoadListener listener,
+    HardwoodContext context,
+    Set<RangeIndex> loadedIndexes)
     implements DataFile {
   /** The source of a column's values. */
   sealed interface Field permits ParquetColumn, RangeIndex {}
@@ -76,6 +86,9 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
       findNamedIndex(reader).ifPresent(fieldsWithIndex::add);
       for (int field : fieldIndexes) {
         sources.add(field == RecordConverter.ABSENT ? null : fieldsWithIndex.get(field));
+        if (sources.getLast() instanceof RangeIndex index && !loadedIndexes.add(index)) {
+          throw createIndexError(index, "has the same range in another file, so it may be a copy");
+        }
       }
       List<Split> splits = new ArrayList<>();
       for (ParquetRange groups : ParquetRange.splitFile(reader)) {
@@ -102,13 +115,28 @@ record ParquetFile(Path path, FieldParsers parsers, LoadListener listener, Hardw
     return ParquetFileReader.open(new ParquetInput(path), context);
   }
 
-  private static Optional<RangeIndex> findNamedIndex(ParquetFileReader reader) {
-    return DataFrameMetadata.findNamedIndex(
-        reader.getFileMetaData().keyValueMetadata(), reader.getFileMetaData().numRows());
+  /** Arrow copies one data frame's range to each file of a dataset, whatever rows that has. */
+  private Optional<RangeIndex> findNamedIndex(ParquetFileReader reader) {
+    Optional<RangeIndex> index =
+        DataFrameMetadata.findNamedIndex(reader.getFileMetaData().keyValueMetadata());
+    if (index.isEmpty() || index.get().getRowCount() == reader.getFileMetaData().numRows()) {
+      return index;
+    }
+    if (!parsers.options().skipUnknownColumns()) {
+      throw createIndexError(index.get(), "does not describe this file's rows");
+    }
+    return Optional.empty();
+  }
+
+  private static TrivetException createIndexError(RangeIndex index, String problem) {
+    return new TrivetException(
+        SqlState.BAD_COPY_FILE_FORMAT,
+        "the pandas index \"%s\" %s; write the files with index=True, or use --skip-unknown-columns and a table without that column"
+            .formatted(index.name(), problem));
   }
 
   /** Returns the names of {@code fields}, and then that of an index that is not among them. */
-  private static List<String> listFieldNames(List<ParquetColumn> fields, ParquetFileReader reader) {
+  private List<String> listFieldNames(List<ParquetColumn> fields, ParquetFileReader reader) {
     List<String> names = new ArrayList<>(fields.stream().map(ParquetColumn::getName).toList());
     findNamedIndex(reader)
         .map(RangeIndex::name)

@@ -10,7 +10,11 @@ import dev.trivet.copy.ValueErrors;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 
 /** A pandas index of evenly spaced integers, for which a Parquet file has no column. */
-record RangeIndex(String name, long start, long step) implements ParquetFile.Field {
+record RangeIndex(String name, long start, long stop, long step) implements ParquetFile.Field {
+  long getRowCount() {
+    return Math.max(0, Math.ceilDiv(stop - start, step));
+  }
+
   /** Returns the values of the file's rows from {@code firstRow}, in the type of {@code column}. */
   Vector convertRows(ColumnLayout column, FieldParsers parsers, long firstRow, int rowCount) {
     FieldParser parser = parsers.create(column);

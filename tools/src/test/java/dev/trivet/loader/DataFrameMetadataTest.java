@@ -2,6 +2,8 @@ package dev.trivet.loader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -13,6 +15,10 @@ class DataFrameMetadataTest extends LoadTestBase {
 
   private static final String NANOSECONDS_SCHEMA =
       "/////3gAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAUAAAAEAAUAAgABgAHAAwAAAAQABAAAAAAAAESEAAAABwAAAAEAAAAAAAAAAUAAAB2YWx1ZQAGAAgABgAGAAAAAAADAAAAAAA=";
+
+  /** The same for an int64 with the extension name "pandas.period". */
+  private static final String PERIOD_SCHEMA =
+      "/////9AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAYAAAAAAASABgACAAGAAcADAAAABAAFAASAAAAAAABAhQAAABwAAAACAAAABQAAAAAAAAABQAAAHZhbHVlAAAAAQAAAAwAAAAIAAwABAAIAAgAAAAcAAAABAAAAA0AAABwYW5kYXMucGVyaW9kAAAAFAAAAEFSUk9XOmV4dGVuc2lvbjpuYW1lAAAAAAgADAAIAAcACAAAAAAAAAFAAAAA";
 
   @Test
   void loadsANamedRangeIndexAsAColumn() throws SQLException {
@@ -26,23 +32,33 @@ class DataFrameMetadataTest extends LoadTestBase {
   }
 
   @Test
-  void ignoresAnUnnamedIndexAndOneOfAnotherLength() throws SQLException {
+  void ignoresAnUnnamedIndexAndRefusesOneOfAnotherLength() throws SQLException {
     client.execute("CREATE TABLE default_index (value int)");
     loadFiles("default_index", writeIndexedFile("null", -29_899));
-    loadFiles("default_index", writeIndexedFile("\"id\"", -50_000));
+    Path file = writeIndexedFile("\"id\"", -50_000);
+    assertThat(failLoad("default_index", file)).contains("does not describe this file's rows");
+    loadFiles("--skip-unknown-columns", "default_index", file);
     client.assertRows("SELECT count(*) FROM default_index", "20000");
   }
 
   @Test
   void loadsDurationsOfAnyUnitAsIntervals() throws SQLException {
-    Path seconds = writeDuration("s", SECONDS_SCHEMA, -90);
-    loadFiles("--create", "durations", seconds, writeDuration("ns", NANOSECONDS_SCHEMA, 1_500_000));
+    Path seconds = writeArrowValue("s", SECONDS_SCHEMA, -90);
+    loadFiles(
+        "--create", "durations", seconds, writeArrowValue("ns", NANOSECONDS_SCHEMA, 1_500_000));
     client.assertRows(
         "SELECT value::text FROM durations ORDER BY durations.value", "-00:01:30", "00:00:00.0015");
-    assertThat(failLoad("durations", writeDuration("ns", NANOSECONDS_SCHEMA, 1)))
+    assertThat(failLoad("durations", writeArrowValue("ns", NANOSECONDS_SCHEMA, 1)))
         .contains("nanoseconds");
-    assertThat(failLoad("durations", writeDuration("s", SECONDS_SCHEMA, 1L << 60)))
+    assertThat(failLoad("durations", writeArrowValue("s", SECONDS_SCHEMA, 1L << 60)))
         .contains("out of range");
+  }
+
+  @Test
+  void refusesOneRangeInTwoFiles() throws IOException, SQLException {
+    Path file = writeIndexedFile("\"id\"", -29_899);
+    Path copy = Files.copy(file, directory.resolve("copy.parquet"));
+    assertThat(failLoad("--create", "copied_index", file, copy)).contains("same range");
   }
 
   @Test
@@ -50,6 +66,8 @@ class DataFrameMetadataTest extends LoadTestBase {
     String metadata = "{\"columns\": [{\"field_name\": \"value\", \"numpy_type\": \"period[M]\"}]}";
     Path file = writeAnnotatedFile("period", "SELECT 648::bigint AS value", "pandas", metadata);
     assertThat(failLoad("--create", "periods", file)).contains("\"value\" has pandas periods");
+    assertThat(failLoad("--create", "periods", writeArrowValue("period", PERIOD_SCHEMA, 648)))
+        .contains("has pandas periods");
   }
 
   private Path writeIndexedFile(String name, long stop) throws SQLException {
@@ -64,7 +82,7 @@ class DataFrameMetadataTest extends LoadTestBase {
             .formatted(name, stop));
   }
 
-  private Path writeDuration(String name, String schema, long value) throws SQLException {
+  private Path writeArrowValue(String name, String schema, long value) throws SQLException {
     return writeAnnotatedFile(
         name, "SELECT (%d)::bigint AS value".formatted(value), "ARROW:schema", schema);
   }
