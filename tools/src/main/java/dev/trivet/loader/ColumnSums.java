@@ -1,5 +1,7 @@
 package dev.trivet.loader;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.trivet.copy.TextRecord;
 
 /** Recognizes a row of totals under any label: each of its numbers is the sum of those above it. */
@@ -44,7 +46,7 @@ final class ColumnSums {
     return hasLabel && hasSum && !hasOtherNumber;
   }
 
-  /** Returns NaN for a blank or a text. It allocates nothing, and ignores group separators. */
+  /** Returns NaN for a blank or a text. Common numbers need no allocation. */
   private double parseNumber(byte[] data, int start, int end) {
     boolean isNegative = start < end && data[start] == '-';
     boolean hasDigit = false;
@@ -60,9 +62,17 @@ final class ColumnSums {
       } else if (next == decimalSeparator) {
         isFraction = true;
       } else if (".,' ".indexOf(next) < 0) {
-        return Double.NaN;
+        boolean mayBeNumber = next < 0 || (hasDigit ? "eE" : "+-").indexOf(next) >= 0;
+        return mayBeNumber
+            ? parseRareNumber(new String(data, start, end - start, UTF_8))
+            : Double.NaN;
       }
     }
     return hasDigit ? digits / divisor : Double.NaN;
+  }
+
+  private double parseRareNumber(String text) {
+    String plain = NumberNormalizer.removeGrouping(text, decimalSeparator);
+    return NumberNormalizer.isFinite(plain) ? Double.parseDouble(plain) : Double.NaN;
   }
 }

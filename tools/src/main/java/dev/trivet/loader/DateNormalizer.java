@@ -33,7 +33,7 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
 
   /** The SQL parser takes {@code GMT+1} for a POSIX zone, which is an hour behind UTC. */
   private static final Pattern NAME_BEFORE_OFFSET =
-      Pattern.compile("(?i)(?<=[\\d ])[a-z]{3,}(?=[+-][\\d:]+$)");
+      Pattern.compile("(?i)(?<=[\\d ])(?![ap]m[+-])[a-z]+(?=[+-][\\d:]+$)");
 
   private static final Pattern ISO_DATE = Pattern.compile("\\d+-\\d\\d-\\d\\d");
   private static final int YEAR_DIGITS = 4;
@@ -81,7 +81,8 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
 
   private static boolean hasLetterBeforeOffset(byte[] data, int start, int end) {
     int index = end - 1;
-    while (index > start + DATE_LENGTH && data[index] >= '0' && data[index] <= ':') {
+    while (index > start + DATE_LENGTH
+        && (data[index] <= ' ' || (data[index] >= '0' && data[index] <= ':'))) {
       index--;
     }
     return (data[index] == '+' || data[index] == '-') && Character.isLetter(data[index - 1]);
@@ -92,7 +93,7 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
     if (!name.find(Math.min(DATE_LENGTH, text.length()))) {
       return text;
     }
-    if (!name.group().matches("(?i)gmt|utc")) {
+    if (!name.group().matches("(?i)gmt|utc?")) {
       throw new AmbiguousValueException(
           "the sign of the offset is ambiguous after %s: write only the zone's name or its offset"
               .formatted(name.group()));

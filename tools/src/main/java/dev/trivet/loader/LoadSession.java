@@ -1,5 +1,8 @@
 package dev.trivet.loader;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.trivet.catalog.RowChecksum;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
 /** The SQL side of a load: one transaction, which rolls back unless {@link #commitLoad} returns. */
@@ -28,13 +32,16 @@ final class LoadSession implements AutoCloseable {
   /** How many times as long as the writing of rows their sorting and encoding may take. */
   private static final int MAX_SEAL_TIME_RATIO = 10;
 
+  private static final String SCHEMA_PREFIX =
+      "^(((?i:trivet)|\"trivet\")\\.)?((?i:public)|\"public\")\\.";
+
   private final LoadRequest request;
   private final Connection connection;
   private final String tableName;
 
   LoadSession(LoadRequest request) throws SQLException {
     this.request = request;
-    tableName = Identifiers.parseName(request.table().replaceFirst("(?i)^public\\.", ""));
+    tableName = Identifiers.parseName(request.table().replaceFirst(SCHEMA_PREFIX, ""));
     connection = SqlUrl.parse(request.url()).connect();
     try {
       // The session is idle while the files are read, for their types and for their rows.
@@ -47,7 +54,8 @@ final class LoadSession implements AutoCloseable {
   }
 
   boolean hasTable() throws SQLException {
-    String sql = "SELECT tablename FROM pg_catalog.pg_tables WHERE tablename = ?";
+    String sql =
+        "SELECT tablename FROM pg_catalog.pg_tables WHERE schemaname = 'public' AND tablename = ?";
     return selectString(sql, tableName).isPresent()
         || selectString(sql, Identifiers.truncateName(tableName)).isPresent();
   }
@@ -70,10 +78,11 @@ final class LoadSession implements AutoCloseable {
   Optional<LoadTicket> beginLoad() throws SQLException {
 
     if (request.label() != null) {
+      checkUndecodedLabel(request.label());
       String label = connection.unwrap(PGConnection.class).escapeLiteral(request.label());
       executeSql("SET LOCAL trivet.load_label = '" + label + "'");
     }
-    if (request.replaceRows() && !isLabelCommitted()) {
+    if (request.replaceRows() && !isLabelCommitted(request.label())) {
       executeSql("TRUNCATE " + quoteName(tableName));
     }
     return selectString("CALL trivet.begin_load(?)", tableName)
@@ -143,11 +152,21 @@ final class LoadSession implements AutoCloseable {
     connection.close();
   }
 
-  private boolean isLabelCommitted() throws SQLException {
-    return request.label() != null
+  /** A stored label can have U+FFFD for each non-ASCII byte, from a loader without a locale. */
+  private void checkUndecodedLabel(String label) throws SQLException {
+    String undecoded = new String(label.getBytes(UTF_8), US_ASCII);
+    if (!undecoded.equals(label) && isLabelCommitted(undecoded) && !isLabelCommitted(label)) {
+      throw new TrivetException(
+          SqlState.DUPLICATE_OBJECT,
+          "load label \"%s\" may already be committed as \"%s\": see system.loads; new data needs another label"
+              .formatted(label, undecoded));
+    }
+  }
+
+  private boolean isLabelCommitted(@Nullable String label) throws SQLException {
+    return label != null
         && selectString(
-                "SELECT label FROM system.loads WHERE label = ? AND state = 'committed'",
-                request.label())
+                "SELECT label FROM system.loads WHERE label = ? AND state = 'committed'", label)
             .isPresent();
   }
 

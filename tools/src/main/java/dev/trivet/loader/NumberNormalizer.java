@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class NumberNormalizer {
   private static final Pattern DECIMAL_POINT = createPattern(",", "\\.");
   private static final Pattern DECIMAL_COMMA = createPattern(".", ",");
+  private static final Pattern GROUP_SEPARATOR = Pattern.compile("['\\h]");
   private static final Pattern FINITE_NUMBER =
       Pattern.compile("[-+]?(\\d+(\\.\\d*)?|\\.\\d+)([eE][-+]?\\d{1,6})?");
 
@@ -107,11 +108,24 @@ final class NumberNormalizer {
     } else if (!hasCommaReading) {
       evidence.recordUngroupedNumber();
     }
-    String plain = text.replaceAll(hasPointReading ? "[,'\\h]" : "[.'\\h]", "").replace(',', '.');
-    if (FINITE_NUMBER.matcher(plain).matches() && !isExact(plain)) {
+    String plain = removeGrouping(text, hasPointReading ? '.' : ',');
+    if (isFinite(plain) && !isExact(plain)) {
       throw new InexactValueException(type);
     }
     return integer ? plain.replaceFirst("\\.0*$", "") : plain;
+  }
+
+  /** Returns {@code text} with an ASCII sign, a decimal point and no group separators. */
+  static String removeGrouping(String text, char decimalSeparator) {
+    return GROUP_SEPARATOR
+        .matcher(text.replace(decimalSeparator == '.' ? ',' : '.', ' '))
+        .replaceAll("")
+        .replace(',', '.')
+        .replace('\u2212', '-');
+  }
+
+  static boolean isFinite(String plain) {
+    return FINITE_NUMBER.matcher(plain).matches();
   }
 
   private boolean fitsScale(byte[] data, int point, int end) {

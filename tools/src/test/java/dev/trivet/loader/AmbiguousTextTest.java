@@ -42,6 +42,8 @@ class AmbiguousTextTest extends LoadTestBase {
           a text, b int     => --threads=1      => a,b~x,7~y,-2~z,9~All stores,14 => line 5 may be the total
                             => --create         => a;b~x;1.200,5~y;0,1~z;0,2~Gesamt;1.200,8~ => line 5 may be the total
                             => --create         => a,b,c~1,0.1,1~2,0.2,~3,12,1~,12.3,2 => line 5 may be the total
+          a text, b numeric => --threads=1      => a;b~x;1\u00a0000~y;+2\u202f000~z; -5e-1~Somme;2999,5 => line 5 may be the total
+          a text, b int     => --threads=1      => a,b~x,\u22121~Total,\u22121 => line 3 may be the total
                             => --create         => a,b~,kg~x,1~y,2             => line 2 may be a row of units
                             => --create         => Ann,Oslo~Bob,Rome~Eve,Oslo  => recurs on line 3
                             => --create         => Ann,a@b.no~Bob,c@d.no       => has the format of the values
@@ -87,18 +89,33 @@ class AmbiguousTextTest extends LoadTestBase {
   @ValueSource(strings = {"--threads=1", "--allow-rounding"})
   void offsetFromUtcCountsEastward(String option) throws IOException, SQLException {
     String rows =
-        "a~2024/01/31 10:00:00 AM GMT+1~2024-01-31 10:00:00 UTC+01:00~31.01.2024 04:00 gmt-0500~2024-01-31T14:30GMT+5:30~2024-01-31 08:00 Etc/GMT+1";
+        "a~2024/01/31 10:00:00 AM GMT+1~2024-01-31 10:00:00 UTC+01:00~31.01.2024 04:00 gmt-0500~2024-01-31T14:30GMT+5:30~2024-01-31 08:00 Etc/GMT+1~2024-01-31 10:00 GMT+1 ~2024-01-31 10:00 UT+01:00~2024-01-31 10:00 AM+01";
     loadFiles(option, TABLE, prepareLoad("a timestamptz", rows));
-    client.assertRows("SELECT count(*) FROM " + TABLE + " WHERE a = '2024-01-31 09:00Z'", "5");
+    client.assertRows("SELECT count(*) FROM " + TABLE + " WHERE a = '2024-01-31 09:00Z'", "8");
   }
 
   @Test
   void tableNameIsReadAsInSql() throws IOException, SQLException {
-    for (String name : List.of("Ärzte", "t".repeat(70))) {
+    for (String name :
+        List.of("Ärzte", "t".repeat(70), "\"public\".\"a.B\"", "Trivet.public.qualified")) {
       client.execute("CREATE TABLE " + name + " AS SELECT 1 a");
       loadFiles("--create", "--replace", name, writeFile("rows.csv", "a\n2\n"));
       client.assertRows("TABLE " + name, "2");
     }
+  }
+
+  @Test
+  void createsATableWithTheNameOfASystemTable() throws IOException, SQLException {
+    loadFiles("--create", "loads", writeFile("rows.csv", "a\n2\n"));
+    client.assertRows("TABLE loads", "2");
+  }
+
+  @Test
+  void refusesALabelThatWasCommittedWithoutItsNonAsciiCharacters()
+      throws IOException, SQLException {
+    Path file = prepareLoad("a int", "a~1");
+    loadFiles("--label", "M\uFFFD\uFFFDrz", TABLE, file);
+    assertThat(failLoad("--label", "März", TABLE, file)).contains("may already be committed");
   }
 
   private Path prepareLoad(String columns, String rows) throws IOException, SQLException {
