@@ -9,9 +9,11 @@ that error named only the empty one.
 
 **Fix.** A worker remembers its last 16,384 deletions, and answers a read of such a section with 72000, "snapshot too
 old". The coordinator turns a scan's XX001 into 58000 if that section has a replica which the query could not use, and
-names it. After a restart of both workers, or more deletions than that, an expired lease still gives XX001.
+names it. Workers forget their deletions when they restart, so the coordinator also gives 72000 if every replica lacks a
+section of a load that the catalog no longer has.
 
 **Cost.** About 0.5 MB on a worker, and up to about 5 MB after as many moves of loads with 1,920 buckets.
 
-**Tests.** `StorageAvailabilityTest.snapshotWhoseLeaseHasExpiredIsReportedAsTooOld` and
-`emptyReplicaWithStoppedPartnerIsReportedAsUnavailable`.
+**Tests.** `StorageAvailabilityTest.snapshotWhoseLeaseHasExpiredIsReportedAsTooOld`,
+`emptyReplicaWithStoppedPartnerIsReportedAsUnavailable`, and
+`PinnedLoadsTest.expiredSnapshotIsReportedAsTooOldAfterBothWorkersRestart`.

@@ -1,10 +1,18 @@
-# Bug 253: a returned host is `ready` without a copy of an open load
+# Bug 253: a returned host was `ready` without a copy of an open load
 
 **Found by** the tester of the operator's fixes (a model).
 
-**Symptom.** A transaction inserts while one of two hosts is down. That host returns, the other stops, and `COMMIT`
-gives 53000. No acknowledged row is lost.
+**Symptom.** A transaction inserted while one of two hosts was down. That host returned, the other stopped, and `COMMIT`
+gave 53000. No acknowledged row was lost.
 
-**Cause.** Both copies are substitutes on one host, and repair restores an open load only in place.
+**Cause.** Both copies were substitutes on one host, and repair restored an open load only in place.
 
-**State.** Open, with a test that is expected to fail. No fix has been tried yet.
+**Fix.** Repair also moves the sections of loads that are in no table, to a second host or to a substitute
+(`PinnedRepairPlan`). It sends the new map to the coordinators, and the target is `catching_up` until they have it. The
+commit confirms those copies, and a read finds them as in bug 260. Rows that are not sealed cannot be copied, so the
+returned host stays `catching_up` until such a load is sealed.
+
+**Cost.** A third copy until the transaction ends. A `COPY` that began while a host was down delays that host's `ready`
+for as long as it runs. One new message between coordinators.
+
+**Test.** `OpenLoadHostRestartTest`.

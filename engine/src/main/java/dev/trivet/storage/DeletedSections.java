@@ -11,6 +11,7 @@ import java.util.function.IntPredicate;
  * lease has expired reads one, which is no sign of corruption. Thread-safe.
  */
 final class DeletedSections {
+  static final String MISSING_MESSAGE = "the node does not store the section";
   private static final int MAX_DELETION_COUNT = 16_384;
 
   private record Deletion(long loadId, IntPredicate buckets) {}
@@ -30,6 +31,6 @@ final class DeletedSections {
         ? new TrivetException(
             SqlState.SNAPSHOT_TOO_OLD,
             "snapshot too old: the section was deleted while the session's coordinator was unreachable")
-        : new TrivetException(SqlState.UNDEFINED_FILE, "the node does not store the section");
+        : new TrivetException(SqlState.UNDEFINED_FILE, MISSING_MESSAGE);
   }
 }

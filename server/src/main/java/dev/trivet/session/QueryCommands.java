@@ -90,11 +90,12 @@ record QueryCommands(StatementContext context, QueryRecord record) {
    */
   static QueryResult runInternalQuery(
       StatementContext context, BoundQuery query, @Nullable ResultLoad load) {
-    return context
-        .getSession()
-        .getServices()
-        .queryRunner()
-        .run(createRequest(context, query, load, new QueryProgress()));
+    return runRequest(context, createRequest(context, query, load, new QueryProgress()));
+  }
+
+  private static QueryResult runRequest(StatementContext context, QueryRequest request) {
+    Services services = context.getSession().getServices();
+    return new MovedReplicaRetry(services.queryRunner(), services.transactions()).runQuery(request);
   }
 
   Result explain(Statement.Explain explain) {
@@ -143,13 +144,13 @@ record QueryCommands(StatementContext context, QueryRecord record) {
   /** After an error that a value caused, runs the plan that evaluates no unneeded row, if any. */
   private QueryResult runWithGuardedRetry(BoundQuery query, @Nullable ResultLoad load) {
     try {
-      return getRunner().run(createRequest(query, load));
+      return runRequest(context, createRequest(query, load));
     } catch (TrivetException error) {
       if (query.guardedQuery() == null
           || !error.getSqlState().getCode().matches(VALUE_ERROR_CODES)) {
         throw error;
       }
-      return getRunner().run(createRequest(bindGuarded(query.guardedQuery(), error), load));
+      return runRequest(context, createRequest(bindGuarded(query.guardedQuery(), error), load));
     }
   }
 

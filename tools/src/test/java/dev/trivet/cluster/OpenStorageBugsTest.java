@@ -1,16 +1,10 @@
 package dev.trivet.cluster;
 
 import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
-import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Transport;
-import dev.trivet.pgwire.SqlClient;
 import dev.trivet.storage.StorageMessages.CopySections;
 import dev.trivet.storage.StorageMessages.ListInventory;
 import dev.trivet.storage.StorageMessages.SectionSource;
@@ -18,7 +12,6 @@ import dev.trivet.storage.StoredLoad;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,32 +51,6 @@ class OpenStorageBugsTest extends LoadFixture {
         6,
         "worker-0=wrong checksum.*worker-1=the node does not store the section",
         () -> Futures.await(transport.call("worker-1", request)));
-  }
-
-  @Test
-  void expiredSnapshotIsReportedAsTooOldAfterBothWorkersRestart() throws SQLException {
-    CatalogSnapshot expired = openSnapshot(COORDINATOR);
-    expired.close();
-    try (SqlClient client = new SqlClient(cluster.connect())) {
-      client.execute("DROP TABLE t");
-    }
-    for (String workerId : cluster.getWorkerIds()) {
-      Disk disk = cluster.getNode(workerId).getDisks().getFirst();
-      InProcessCluster.waitUntil(
-          workerId + " has no data files", () -> disk.list("loads").isEmpty());
-      cluster.killNode(workerId);
-      restartNode(workerId);
-    }
-    waitForConnection("worker-1", "worker-0");
-
-    assertBugShows(
-        83,
-        "expected: SNAPSHOT_TOO_OLD\\s+but was: DATA_CORRUPTED",
-        () ->
-            assertThatExceptionOfType(TrivetException.class)
-                .isThrownBy(() -> scanRows(expired, "worker-1"))
-                .extracting(TrivetException::getSqlState)
-                .isEqualTo(SqlState.SNAPSHOT_TOO_OLD));
   }
 
   /** A restarted worker serves reads only after it has received its peers' addresses. */

@@ -98,6 +98,11 @@ final class Collector {
     pendingHorizon = null;
     Set<Long> leasedIds = findOutdatedLoads(leases, horizon);
     deleteLoads(round, horizon, inventory, leasedIds);
+    // A statement may read a load where it was between two moves, which no lease names.
+    activity.pinnedLoads.findUnrecordedLoads(current).stream()
+        .map(PinnedLoads.PinnedLoad::loadId)
+        .filter(loadIds::contains)
+        .forEach(leasedIds::add);
     deleteSurplusSections(round, horizon, current, inventory, leasedIds);
     return horizon.version() == current.version() && leasedIds.isEmpty();
   }
@@ -131,7 +136,7 @@ final class Collector {
           fetchActivity(coordinatorId, new GetActivity(current.version(), runningIds));
       leases = leases.merge(activity.leases);
       abandonedIds.addAll(activity.abandonedLoadIds);
-      pinned.addAll(activity.pinnedLoads);
+      pinned.addAll(coordinatorId, activity.pinnedLoads);
     }
     return new Activity(leases, abandonedIds, pinned);
   }

@@ -89,6 +89,7 @@ public final class Maintenance implements AutoCloseable {
         .register(
             OpenRowChanges.ListRowChanges.class,
             _ -> new OpenRowChanges(transactions.getAddressedLoadIds()));
+    PinnedRepairPlan.registerHandler(node.getTransport(), lastReplicaMaps);
     RetiringWorkers.registerHandler(node.getTransport(), catalog, transactions);
     for (CompactionTier tier : CompactionTier.values()) {
       Compactor compactor =

@@ -1,14 +1,19 @@
 package dev.trivet.coordinator.maintenance;
 
+import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.SnapshotLeases;
+import dev.trivet.coordinator.transaction.LastReplicaMaps;
+import dev.trivet.coordinator.transaction.LoadReplicas.OpenLoad;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.storage.BucketSet;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StoredLoad;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,15 +21,24 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * The loads that open snapshots read and open transactions have sealed. Their replica maps are
- * fixed and not in the current catalog, so repair can only restore their copies in place.
+ * The loads that open snapshots read and open transactions write.
+ *
+ * @param latestLoads those of {@code loads} whose maps a coordinator gives to its next statement
+ * @param unsealedMapIds the maps of the loads that still take rows
+ * @param coordinatorIds the coordinators that have reported loads to the leader
  */
-record PinnedLoads(Set<PinnedLoad> loads, Map<Long, ReplicaMap> replicaMaps) {
+record PinnedLoads(
+    Set<PinnedLoad> loads,
+    Set<PinnedLoad> latestLoads,
+    Set<Long> unsealedMapIds,
+    Map<Long, ReplicaMap> replicaMaps,
+    Set<String> coordinatorIds) {
   /** A load on the workers of one replica map. */
   record PinnedLoad(long loadId, BucketSet buckets, long replicaMapId, long storedBytes) {}
 
   static PinnedLoads createEmpty() {
-    return new PinnedLoads(new HashSet<>(), new HashMap<>());
+    return new PinnedLoads(
+        new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashMap<>(), new HashSet<>());
   }
 
   /**
@@ -33,22 +47,35 @@ record PinnedLoads(Set<PinnedLoad> loads, Map<Long, ReplicaMap> replicaMaps) {
    */
   static PinnedLoads collectLocal(SnapshotLeases leases, Transactions transactions, long version) {
     PinnedLoads pinned = createEmpty();
-    for (CatalogState state : leases.listOpenStates()) {
+    LastReplicaMaps lastMaps = transactions.getLastReplicaMaps();
+    // A statement of a fixed snapshot can have other maps than its lease.
+    Set<CatalogState> states = Collections.newSetFromMap(new IdentityHashMap<>());
+    states.addAll(leases.listOpenStates());
+    states.addAll(transactions.listStatementStates());
+    for (CatalogState state : states) {
       if (state.version() < version) {
         for (StoredLoad load : state.getStoredLoads().values()) {
-          // A running statement reads from the first map, and later ones from the second.
-          pinned.addLoad(load, state.getReplicaMap(load));
-          pinned.addLoad(load, transactions.getLastReplicaMaps().getMap(state, load));
+          pinned.addMaps(load, state.getReplicaMap(load), lastMaps);
         }
       }
     }
-    transactions.listOpenLoads().forEach(open -> pinned.addLoad(open.load(), open.replicaMap()));
+    for (OpenLoad open : transactions.listOpenLoads()) {
+      pinned.addMaps(open.load(), open.replicaMap(), lastMaps);
+      if (!open.isSealed()) {
+        pinned.unsealedMapIds.add(open.replicaMap().id());
+      }
+    }
     return pinned;
   }
 
-  void addAll(PinnedLoads other) {
+  void addAll(String coordinatorId, PinnedLoads other) {
     loads.addAll(other.loads);
+    latestLoads.addAll(other.latestLoads);
+    unsealedMapIds.addAll(other.unsealedMapIds);
     replicaMaps.putAll(other.replicaMaps);
+    if (!other.loads.isEmpty()) {
+      coordinatorIds.add(coordinatorId);
+    }
   }
 
   /** Returns the workers in the maps of all loads but {@code loadIds}. */
@@ -73,41 +100,65 @@ record PinnedLoads(Set<PinnedLoad> loads, Map<Long, ReplicaMap> replicaMaps) {
         .toList();
   }
 
+  /** Plans the repair of the unrecorded loads, without new copies on {@code unwritableIds}. */
+  List<PinnedRepairPlan> planRepairs(
+      CatalogSnapshot snapshot, ClusterInventory inventory, Set<String> unwritableIds) {
+    Set<Long> liveIds = snapshot.getState().getStoredLoads().keySet();
+    return findUnrecordedLoads(snapshot.getState()).stream()
+        // An open load may have begun after a split that the snapshot lacks.
+        .filter(load -> getMap(load).getBucketCount() <= snapshot.getPlacement().getBucketCount())
+        .map(
+            load ->
+                new PinnedRepairPlan(
+                    load,
+                    getMap(load),
+                    latestLoads.contains(load) && !liveIds.contains(load.loadId),
+                    snapshot.getPlacement(),
+                    inventory,
+                    unwritableIds))
+        .toList();
+  }
+
   /**
-   * Plans the copies that members lack of {@code load}, except on {@code unwritableIds}.
-   *
-   * @param laggingIds receives the members that lack a section which another worker has
+   * Returns the workers that get a copy when a load is sealed, because it writes both replicas to
+   * one other host. Unsealed rows cannot be copied, so that host must not stop before then.
    */
-  CopyPlan planCopies(
-      PinnedLoad load,
-      Placement placement,
-      ClusterInventory inventory,
-      Set<String> unwritableIds,
-      Set<String> laggingIds) {
-    CopyPlan copies = new CopyPlan(load.loadId, inventory);
-    ReplicaMap map = Objects.requireNonNull(replicaMaps.get(load.replicaMapId));
-    Map<Integer, List<String>> holdersByBucket = inventory.getHolders(load.loadId);
-    for (int bucket : load.buckets.stream().toArray()) {
-      List<String> holders = holdersByBucket.getOrDefault(bucket, List.of());
-      if (holders.isEmpty() && inventory.getSuspectHolders(load.loadId, bucket).isEmpty()) {
-        continue;
-      }
-      for (String nodeId : map.getReplicas(bucket)) {
-        if (!holders.contains(nodeId)
-            && placement.isMember(nodeId)
-            && inventory.getNodeIds().contains(nodeId)) {
-          laggingIds.add(nodeId);
-          if (!unwritableIds.contains(nodeId)) {
-            copies.addCopy(nodeId, bucket, holders);
+  Set<String> findPendingCopyTargets(Placement placement, Set<String> upIds) {
+    Set<String> targetIds = new HashSet<>();
+    for (long mapId : unsealedMapIds) {
+      ReplicaMap map = Objects.requireNonNull(replicaMaps.get(mapId));
+      if (map.getBucketCount() <= placement.getBucketCount()) {
+        Placement coarser = placement.withCoarserBuckets(map.getBucketCount());
+        Set<String> excluded = new HashSet<>(placement.getNodeIds());
+        excluded.removeAll(upIds);
+        map.nodeIds().forEach(excluded::remove);
+        for (int bucket = 0; bucket < map.getBucketCount(); bucket++) {
+          List<String> current = map.getReplicas(bucket);
+          if (current.stream().allMatch(placement::isMember)) {
+            coarser.chooseReplicas(bucket, current, excluded).stream()
+                .filter(nodeId -> !current.contains(nodeId))
+                .forEach(targetIds::add);
           }
         }
       }
     }
-    return copies;
+    return targetIds;
   }
 
-  private void addLoad(StoredLoad load, ReplicaMap map) {
-    loads.add(new PinnedLoad(load.loadId(), load.buckets(), map.id(), load.storedBytes()));
+  private ReplicaMap getMap(PinnedLoad load) {
+    return Objects.requireNonNull(replicaMaps.get(load.replicaMapId));
+  }
+
+  private void addMaps(StoredLoad load, ReplicaMap map, LastReplicaMaps lastMaps) {
+    PinnedLoad original = addLoad(load, map);
+    latestLoads.add(
+        lastMaps.findMap(load.loadId()).map(latest -> addLoad(load, latest)).orElse(original));
+  }
+
+  private PinnedLoad addLoad(StoredLoad load, ReplicaMap map) {
+    PinnedLoad pinned = new PinnedLoad(load.loadId(), load.buckets(), map.id(), load.storedBytes());
+    loads.add(pinned);
     replicaMaps.put(map.id(), map);
+    return pinned;
   }
 }

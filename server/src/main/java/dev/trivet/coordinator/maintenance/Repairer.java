@@ -186,15 +186,14 @@ final class Repairer {
         }
       }
     }
-    for (PinnedLoads.PinnedLoad load : pinned.findUnrecordedLoads(snapshot.getState())) {
-      CopyPlan copies =
-          pinned.planCopies(
-              load, snapshot.getPlacement(), inventory, unwritableSinceNanos.keySet(), laggingIds);
-      if (!copies.isEmpty()) {
-        loadIds.add(load.loadId());
-        repairs.add(new Repair(copies, load.storedBytes(), Optional::empty));
-      }
+    for (PinnedRepairPlan plan :
+        pinned.planRepairs(snapshot, inventory, unwritableSinceNanos.keySet())) {
+      laggingIds.addAll(plan.getLaggingNodeIds());
+      plan.createRepair(round, pinned.coordinatorIds()).ifPresent(repairs::add);
     }
+    repairs.forEach(repair -> loadIds.add(repair.copies.getLoadId()));
+    laggingIds.addAll(
+        pinned.findPendingCopyTargets(snapshot.getPlacement(), inventory.getNodeIds()));
     reportProgress(round, workers, inventory, laggingIds);
     return new PlannedRepairs(snapshot.getPlacement().epoch(), repairs, loadIds);
   }

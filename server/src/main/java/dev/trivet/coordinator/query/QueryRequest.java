@@ -18,4 +18,8 @@ public record QueryRequest(
     PlannerSettings settings,
     ExecutionOptions options,
     QueryProgress progress,
-    @Nullable ResultLoad load) {}
+    @Nullable ResultLoad load) {
+  public QueryRequest withSnapshot(CatalogSnapshot newSnapshot) {
+    return new QueryRequest(query, newSnapshot, settings, options, progress, load);
+  }
+}

@@ -2,7 +2,6 @@ package dev.trivet.coordinator.query;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
-import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Scan;
@@ -49,11 +48,9 @@ final class TableVersions {
         UnreadableSection.parseError(error).map(this::findAbsentReplicas).orElse(List.of());
     return absentIds.isEmpty()
         ? error
-        : new TrivetException(
-            SqlState.SYSTEM_ERROR,
+        : new UnavailableSectionException(
             "%s; its other replica is on %s, which cannot be reached"
-                .formatted(error.getMessage(), String.join(" and ", absentIds)),
-            error);
+                .formatted(error.getMessage(), String.join(" and ", absentIds)));
   }
 
   private List<String> findAbsentReplicas(UnreadableSection section) {
@@ -107,8 +104,7 @@ final class TableVersions {
     for (StoredLoad load :
         Stream.concat(table.loads().stream(), table.deletionLoads().stream()).toList()) {
       if (load.replicaMapId() == map.id() && load.buckets().contains(bucket)) {
-        throw new TrivetException(
-            SqlState.SYSTEM_ERROR,
+        throw new UnavailableSectionException(
             "table \"%s\" is unavailable: bucket %d is stored only on %s, which cannot be reached"
                 .formatted(
                     table.tableName(), bucket, String.join(" and ", map.getReplicas(bucket))));

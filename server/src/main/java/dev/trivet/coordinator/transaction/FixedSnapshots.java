@@ -9,6 +9,7 @@ import dev.trivet.storage.StoredLoad;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** Lets a fixed snapshot follow merges and moves, which change only where its rows are stored. */
@@ -39,18 +40,22 @@ final class FixedSnapshots {
 
   /**
    * Returns {@code fixed} with the current placement, and the latest replicas of each of its loads.
-   * The lease of {@code fixed} covers them: no copy of a load is deleted while a snapshot has
-   * another map of it.
    */
   static CatalogState followMoves(CatalogState fixed, LastReplicaMaps lastMaps) {
     CatalogState current = lastMaps.recordMaps(fixed.getStoredLoads().keySet());
     if (current.version() <= fixed.version()) {
       return fixed;
     }
+    return replaceMaps(fixed, current, load -> lastMaps.getMap(fixed, load));
+  }
+
+  /** Returns {@code fixed} with the placement of {@code current} and the maps of {@code getMap}. */
+  static CatalogState replaceMaps(
+      CatalogState fixed, CatalogState current, Function<StoredLoad, ReplicaMap> getMap) {
     Map<Long, ReplicaMap> maps = new HashMap<>();
     UnaryOperator<StoredLoad> moveLoad =
         load -> {
-          ReplicaMap map = lastMaps.getMap(fixed, load);
+          ReplicaMap map = getMap.apply(load);
           maps.put(map.id(), map);
           return load.withReplicaMapId(map.id());
         };

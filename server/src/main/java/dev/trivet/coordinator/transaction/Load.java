@@ -25,6 +25,7 @@ public final class Load {
   private final Placement placement;
   private final LoadDefinition definition;
   private final FailureDiagnoser diagnoser;
+  private final LastReplicaMaps lastMaps;
   private final LoadRecord record;
   private final LoadReplicas replicas;
   private @Nullable StoredLoad storedLoad;
@@ -34,6 +35,7 @@ public final class Load {
     this.placement = placement;
     this.definition = definition;
     catalog = transactions.getCatalog();
+    lastMaps = transactions.getLastReplicaMaps();
     diagnoser = transactions.getDiagnoser();
     List<List<String>> nodeIds =
         diagnoser.callWithConfirmedView(
@@ -69,6 +71,7 @@ public final class Load {
 
   /** Replaces the copies that their workers do not confirm. */
   void restoreCopies(Placement currentPlacement) {
+    lastMaps.findMap(record.loadId()).ifPresent(replicas::followMove);
     try {
       updateCopies(() -> replicas.confirmCopies(currentPlacement));
     } catch (TrivetException e) {

@@ -57,7 +57,7 @@ public final class LoadReplicas {
   private static final long UNCONFIRMED = 0;
 
   /** An uncommitted load on its replicas. It has no rows until it is sealed. */
-  public record OpenLoad(StoredLoad load, ReplicaMap replicaMap) {}
+  public record OpenLoad(StoredLoad load, ReplicaMap replicaMap, boolean isSealed) {}
 
   private final Transport transport;
   private final Membership membership;
@@ -89,7 +89,7 @@ public final class LoadReplicas {
     replicas = new ArrayList<>(nodeIds);
     replicaMap = ReplicaMaps.createMap(replicas);
     target = new LoadTarget(loadId, table.id(), table.name(), table.layout(), replicaMap);
-    openLoad = new OpenLoad(getStoredLoad(), replicaMap);
+    openLoad = new OpenLoad(getStoredLoad(), replicaMap, false);
   }
 
   /** Returns the placement's replicas, with a substitute for each worker that is not up. */
@@ -231,6 +231,15 @@ public final class LoadReplicas {
     restoreCopies(currentPlacement);
   }
 
+  /** Takes the replicas of {@code map}. They count once {@link #confirmCopies} has asked them. */
+  void followMove(ReplicaMap map) {
+    holders.forEach(
+        (bucket, bucketHolders) -> {
+          replicas.set(bucket, map.getReplicas(bucket));
+          replicas.get(bucket).forEach(nodeId -> bucketHolders.putIfAbsent(nodeId, UNCONFIRMED));
+        });
+  }
+
   private void recordInventory(String nodeId, long incarnation, LoadInventory inventory) {
     holders.forEach(
         (bucket, bucketHolders) -> {
@@ -275,7 +284,7 @@ public final class LoadReplicas {
       }
       if (requests.isEmpty()) {
         replicaMap = ReplicaMaps.createMap(replicas);
-        openLoad = new OpenLoad(getStoredLoad(), replicaMap);
+        openLoad = new OpenLoad(getStoredLoad(), replicaMap, true);
         return;
       }
       callWorkers(requests, incarnations);

@@ -61,7 +61,7 @@ public final class Transactions {
     this.membership = membership;
     this.transport = transport;
     this.clock = clock;
-    lastReplicaMaps = new LastReplicaMaps(catalog);
+    lastReplicaMaps = new LastReplicaMaps(catalog, openLoads.keySet());
   }
 
   /**
