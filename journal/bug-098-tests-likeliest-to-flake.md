@@ -6,4 +6,5 @@
 `TransportTest.calibrationMeasuresThrottledRates` depend on timing.
 
 **So far.** All passed in one full run on 32 cores at load averages of 40 to 230, with a raised scheduling priority.
-They have not been repeated many times under load.
+At ec874277 they passed 19 more runs at normal priority, at load averages of 20 to 133, together with
+`MemberStorageTest`, which had timed out once on 2 cores. Nothing was changed.

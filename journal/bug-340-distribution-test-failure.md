@@ -1,0 +1,9 @@
+# Bug 340: `distribution.sql` failed once
+
+**Found by** the lead developer (a model), at 1b2a3713 on an overloaded machine.
+
+**Symptom.** The file's case of `SqlFileTest` failed. Its output was overwritten before anyone read it, so a wrong
+answer is not excluded.
+
+**Not reproduced.** About 500 runs of the file passed, some on 2 cores, and so did 19 runs of the whole class at load
+averages of 20 to 133. Nothing was changed.
