@@ -11,3 +11,5 @@ SELECT NULL::int + 1 / 0;
 --> ERROR 22012: division by zero
 SELECT translate(format('%s', 1 / 0), NULL, 'a');
 --> ERROR 22012: division by zero
+SELECT CASE '1 eon'::text::interval WHEN CASE WHEN false THEN interval '1 day' END THEN 1 ELSE 2 END;
+--> 2

@@ -49,5 +49,13 @@ PREPARE frame_offset AS SELECT id, sum(id) OVER (ORDER BY id * $1 ROWS $2 PRECED
 EXECUTE frame_offset (-1, 1, 1);
 --> 1|3|NULL
 --> 2|2|1
+PREPARE extended_window AS SELECT count(*) OVER (PARTITION BY sold_at >= $1), rank() OVER (w ORDER BY day - $1::date) FROM timed_sales WINDOW w AS (PARTITION BY id);
+EXECUTE extended_window ('2024-01-05 12:00');
+--> 1|1
+--> 1|1
+PREPARE unused_window AS SELECT rank() OVER (ORDER BY day - $1::date, sold_at >= $1) FROM timed_sales WINDOW w AS (ORDER BY sold_at >= $1);
+EXECUTE unused_window ('2024-01-05 12:00');
+--> 1
+--> 2
 DEALLOCATE ALL;
 DROP TABLE timed_sales;

@@ -60,7 +60,13 @@ public final class ComparisonResolver {
   }
 
   static Expression resolveIn(Expression argument, List<Expression> values, ZoneId zone) {
-    return resolveEqualsAny(argument, unifyList(argument, values, zone), zone);
+    return resolveIn(argument, values, value -> Expressions.findColumns(value).isEmpty(), zone);
+  }
+
+  /** {@code isUnified} accepts the values that read no column of the list's own query block. */
+  public static Expression resolveIn(
+      Expression argument, List<Expression> values, Predicate<Expression> isUnified, ZoneId zone) {
+    return resolveEqualsAny(argument, unifyList(argument, values, isUnified, zone), zone);
   }
 
   /**
@@ -93,10 +99,7 @@ public final class ComparisonResolver {
    * PostgreSQL converts several values that read no column to their type in common with argument.
    */
   private static List<Expression> unifyList(
-      Expression argument, List<Expression> values, ZoneId zone) {
-    // A column with a negative id is a parameter of a statement that is being described.
-    Predicate<Expression> isUnified =
-        value -> Expressions.findColumns(value).stream().allMatch(column -> column.id() < 0);
+      Expression argument, List<Expression> values, Predicate<Expression> isUnified, ZoneId zone) {
     List<Expression> operands =
         Stream.concat(Stream.of(argument), values.stream().filter(isUnified)).toList();
     if (operands.size() < 3 || !Casts.haveCommonType(operands)) {

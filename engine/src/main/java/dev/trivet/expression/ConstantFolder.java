@@ -74,7 +74,9 @@ public final class ConstantFolder {
       return expression;
     }
     try {
-      return evaluate(expression);
+      Constant value = evaluate(expression);
+      // PostgreSQL gets this NULL only at run time, so it drops no other operand.
+      return value.isNull() && isStable(expression) ? expression : value;
     } catch (TrivetException _) {
       Futures.checkInterrupted();
       return expression;
@@ -158,6 +160,10 @@ public final class ConstantFolder {
   }
 
   private static boolean isStable(Expression expression) {
+    if (expression instanceof Cast cast) {
+      return cast.argument().type().isString()
+          && List.of(DataType.DATE, DataType.TIMESTAMP, DataType.INTERVAL).contains(cast.type());
+    }
     return expression instanceof Call call
         && ((STABLE_FUNCTIONS.contains(call.function())
                 && !(call.function().equals("to_timestamp") && call.arguments().size() == 1))

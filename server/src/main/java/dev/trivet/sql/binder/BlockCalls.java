@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  * it in bound expressions. Equal calls share a column.
  *
  * @param deferredWindows bind windows again after the other clauses, to infer their parameters'
- *     types. The key is the position in PostgreSQL's order.
+ *     types.
  */
 record BlockCalls(
     Map<String, WindowDefinition> namedWindows,
     Map<BoundCall, Column> aggregates,
     Map<BoundWindowCall, Column> windows,
     Map<List<Expression>, Column> groupings,
-    List<Map.Entry<Integer, Runnable>> deferredWindows) {
+    List<Runnable> deferredWindows) {
 
   static BlockCalls create(Map<String, WindowDefinition> namedWindows) {
     return new BlockCalls(

@@ -15,8 +15,10 @@ import dev.trivet.sql.planner.Conditions;
 import dev.trivet.sql.planner.Plans;
 import dev.trivet.sql.planner.Subquery;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -78,7 +80,7 @@ final class ComparisonBinder {
       return negate(test);
     }
     if (!(first instanceof SqlExpression.Row) || operation.operands().size() != 2) {
-      return typing.resolveCall(operator, expressions.bindAll(operation.operands()));
+      return expressions.resolveOperator(operator, expressions.bindAll(operation.operands()));
     }
     return last instanceof SqlExpression.Subquery subquery
         ? compareWithSubquery(
@@ -156,13 +158,12 @@ final class ComparisonBinder {
               .map(value -> compareRows(operator, operand, bindRow(value)))
               .toList());
     }
-    List<Expression> values = new ArrayList<>(expressions.bindAll(in.values()));
-    Predicate<Expression> isConstant =
-        value -> Expressions.findColumns(Parameters.replaceWithNulls(value)).isEmpty();
+    List<Expression> values = new ArrayList<>();
+    Predicate<Expression> isConstant = bindListValues(in, values);
     List<Expression> constants = values.stream().filter(isConstant).toList();
     List<Expression> tests = new ArrayList<>();
     if (constants.size() > 1) {
-      Expression listTest = resolveIn(operand.getFirst(), constants);
+      Expression listTest = resolveIn(operand.getFirst(), constants, isConstant);
       tests.add(negated ? negate(listTest) : listTest);
       values.removeIf(isConstant);
     }
@@ -171,22 +172,46 @@ final class ComparisonBinder {
   }
 
   Expression bindIn(SqlExpression.InValues in) {
-    return in.operand() instanceof SqlExpression.Row || expressions.hasSeveralGroupingSets()
-        ? bindExpandedIn(in, false)
-        : resolveIn(expressions.bindRepeated(in.operand()), expressions.bindAll(in.values()));
+    if (in.operand() instanceof SqlExpression.Row || expressions.hasSeveralGroupingSets()) {
+      return bindExpandedIn(in, false);
+    }
+    Expression operand = expressions.bindRepeated(in.operand());
+    List<Expression> values = new ArrayList<>();
+    Predicate<Expression> isConstant = bindListValues(in, values);
+    return resolveIn(operand, values, isConstant);
+  }
+
+  /**
+   * Adds the list's values to {@code values}. The result accepts those that PostgreSQL treats as
+   * constants, because they read no column of this block.
+   */
+  private Predicate<Expression> bindListValues(SqlExpression.InValues in, List<Expression> values) {
+    Namespace namespace = expressions.getScope().namespace();
+    Set<Expression> variables = new HashSet<>();
+    for (SqlExpression syntax : in.values()) {
+      int firstReferenceIndex = context.getReferenceCount();
+      values.add(expressions.bind(syntax));
+      if (context.getReferencesFrom(firstReferenceIndex).stream()
+          .anyMatch(column -> namespace.findName(column).isPresent())) {
+        variables.add(values.getLast());
+      }
+    }
+    return value -> !variables.contains(value);
   }
 
   /** As in PostgreSQL, two or more constants give a parameter its type before any column does. */
-  private Expression resolveIn(Expression operand, List<Expression> values) {
+  private Expression resolveIn(
+      Expression operand, List<Expression> values, Predicate<Expression> isConstant) {
     if (Typing.isUntyped(operand) && !(operand instanceof Constant)) {
       List<Expression> constants =
           values.stream().filter(value -> Expressions.findColumns(value).isEmpty()).toList();
       if (constants.size() > 1) {
-        typing.resolveIn(operand, constants);
-        return typing.resolveIn(context.getParameters().applyInferredType(operand), values);
+        typing.resolveIn(operand, constants, isConstant);
+        return typing.resolveIn(
+            context.getParameters().applyInferredType(operand), values, isConstant);
       }
     }
-    return typing.resolveIn(operand, values);
+    return typing.resolveIn(operand, values, isConstant);
   }
 
   /** ALL is true exactly if the opposite comparison holds for no row, so it is NOT ANY. */

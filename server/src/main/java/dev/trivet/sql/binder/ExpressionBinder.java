@@ -129,6 +129,29 @@ final class ExpressionBinder {
     return ExpressionProperties.isVolatile(value) ? context.getPlans().isolateValue(value) : value;
   }
 
+  /**
+   * An inequality rounds a constant to its other operand's type, which would make {@code n > 1.5}
+   * and {@code n > 1.7} one grouping key. In a block with several sets, a cast prevents that.
+   */
+  Expression resolveOperator(String operator, List<Expression> operands) {
+    if (!hasSeveralGroupingSets()
+        || !List.of("<", "<=", ">", ">=").contains(operator)
+        || operands.stream().allMatch(Constant.class::isInstance)) {
+      return typing.resolveCall(operator, operands);
+    }
+    List<DataType.Kind> roundedKinds =
+        List.of(DataType.Kind.DECIMAL, DataType.Kind.NUMERIC, DataType.Kind.TIMESTAMP);
+    return typing.resolveCall(
+        operator,
+        operands.stream()
+            .map(
+                operand ->
+                    operand instanceof Constant && roundedKinds.contains(operand.type().kind())
+                        ? new Expression.Cast(operand, operand.type())
+                        : operand)
+            .toList());
+  }
+
   boolean hasSeveralGroupingSets() {
     return parameterizedKeys != null;
   }
@@ -138,7 +161,7 @@ final class ExpressionBinder {
    * be a grouping key.
    */
   Expression resolveComparison(String operator, Expression left, Expression right) {
-    Expression comparison = typing.resolveCall(operator, left, right);
+    Expression comparison = resolveOperator(operator, List.of(left, right));
     return parameterizedKeys == null
         ? comparison
         : parameterizedKeys.matchComparison(comparison, left, right);

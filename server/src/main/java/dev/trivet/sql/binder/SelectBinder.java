@@ -78,9 +78,7 @@ final class SelectBinder {
             .map(key -> list.bindKey(key, createBinder("DISTINCT ON")))
             .toList();
 
-    calls.deferredWindows().stream()
-        .sorted(Map.Entry.comparingByKey())
-        .forEach(window -> window.getValue().run());
+    new WindowBinder(context, createBinder("WINDOW"), calls).inferParameterTypes();
 
     boolean isGrouped =
         !block.groupingSets().isEmpty()

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Resolves calls and casts in the session's time zone, and infers parameter types from them. */
 final class Typing {
@@ -69,21 +70,21 @@ final class Typing {
       return folded;
     }
     if (name.equals("coalesce")) {
-      List<Expression> converted = Expressions.getChildren(call);
-      recordBranches(
-          converted,
-          arguments.stream()
-              .filter(
-                  argument ->
-                      converted.size() == arguments.size() || !DeclaredTypes.isNull(argument))
-              .limit(converted.size())
-              .toList());
+      for (Expression operand : Expressions.getChildren(call)) {
+        if (operand instanceof Expression.Cast cast
+            && !arguments.contains(cast)
+            && arguments.contains(cast.argument())) {
+          recordBranches(List.of(cast), List.of(cast.argument()));
+        }
+      }
     }
     return call;
   }
 
-  Expression resolveIn(Expression argument, List<Expression> values) {
-    Expression test = parameters.inferTypes(Functions.resolveIn(argument, values, zone));
+  Expression resolveIn(
+      Expression argument, List<Expression> values, Predicate<Expression> isUnified) {
+    Expression test =
+        parameters.inferTypes(ComparisonResolver.resolveIn(argument, values, isUnified, zone));
     writtenForms.recordOperands(test, values);
     return test;
   }
@@ -105,11 +106,7 @@ final class Typing {
 
   private void recordBranches(List<Expression> converted, List<Expression> written) {
     for (int index = 0; index < written.size(); index++) {
-      if (written
-          .get(index)
-          .type()
-          .withoutModifiers()
-          .equals(converted.get(index).type().withoutModifiers())) {
+      if (written.get(index).type().withoutModifiers().equals(converted.get(index).type())) {
         writtenBranches.put(converted.get(index), getWrittenBranch(written.get(index)));
       }
     }

@@ -25,8 +25,8 @@ import dev.trivet.sql.binder.BlockCalls.OrderKey;
 import dev.trivet.sql.binder.BlockCalls.WindowKeys;
 import dev.trivet.sql.planner.Plans;
 import java.time.ZoneOffset;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 
 /** Binds an OVER clause. */
 final class WindowBinder {
@@ -57,18 +57,28 @@ final class WindowBinder {
   /**
    * PostgreSQL infers parameter types from windows last, and from the named ones before the others.
    */
+  void inferParameterTypes() {
+    if (context.getParameters().hasUnknownType()) {
+      calls.namedWindows().values().stream()
+          .sorted(Comparator.comparingInt(WindowDefinition::position))
+          .forEach(
+              window -> {
+                new CallBinder(context, expressions).bindOrder(window.order());
+                expressions.bindAll(window.partitionKeys());
+              });
+    }
+    List.copyOf(calls.deferredWindows()).forEach(Runnable::run);
+  }
+
+  /** Makes {@link #inferParameterTypes} bind the window of {@code output} again. */
   void deferInference(Column output, BoundCall call, WindowDefinition written) {
-    WindowDefinition named =
-        written.baseName() == null ? null : calls.namedWindows().get(written.baseName());
     calls
         .deferredWindows()
         .add(
-            Map.entry(
-                named == null ? Integer.MAX_VALUE : named.position(),
-                () -> {
-                  calls.windows().values().remove(output);
-                  calls.windows().put(bind(call, written), output);
-                }));
+            () -> {
+              calls.windows().values().remove(output);
+              calls.windows().put(bind(call, written), output);
+            });
   }
 
   /** A named window can extend only one that is defined before {@code endPosition}. */
