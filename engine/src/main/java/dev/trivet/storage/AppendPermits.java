@@ -6,8 +6,10 @@ import dev.trivet.io.Request;
 import dev.trivet.io.Sizing;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -21,17 +23,24 @@ final class AppendPermits {
 
   private static final int SLOT_BYTES = 2 * ReplicaSender.MESSAGE_BYTES;
 
-  /** A writer that has frozen or ended blocks the others for at most this long. */
+  /** A node that has frozen or ended blocks the others for at most this long. */
   private static final long EXPIRY_SECONDS = 10;
 
   private static final long POLL_INTERVAL_MILLIS = 100;
 
-  /** Waits for room for {@code bytes} in a writer's next message. Returns whether it has a slot. */
-  record AcquirePermit(long loadId, long writerId, int bytes) implements Request<Boolean> {}
+  /** Waits for room for {@code bytes} in a writer's next message. */
+  record AcquirePermit(long loadId, long writerId, int bytes) implements Request<Grant> {}
+
+  enum Grant {
+    /** The writer must ask again: its node has let a permit expire, and may be frozen. */
+    NONE,
+    PERMIT,
+    PERMIT_AND_SLOT
+  }
 
   private record Slot(long loadId, long writerId) {}
 
-  private record Permit(AcquirePermit request, long grantNanos, boolean isInUse) {}
+  private record Permit(AcquirePermit request, String nodeId, long grantNanos, boolean isInUse) {}
 
   private final Clock clock = Clock.getSystemClock();
   private final StagingArea staging;
@@ -42,6 +51,7 @@ final class AppendPermits {
   private final Semaphore queueHead = new Semaphore(1, true);
 
   private final Map<Long, Permit> permitsByWriter = new HashMap<>();
+  private final Map<AcquirePermit, String> nodeIdsByWaitingRequest = new ConcurrentHashMap<>();
   private final Set<Slot> slots = new HashSet<>();
 
   AppendPermits(StagingArea staging, Sizing sizing) {
@@ -55,17 +65,32 @@ final class AppendPermits {
   }
 
   /** Waits until the message fits the limit, or is the only one. Throws if its load has ended. */
-  boolean acquirePermit(AcquirePermit request) {
+  Grant acquirePermit(AcquirePermit request, String nodeId) {
+    nodeIdsByWaitingRequest.put(request, nodeId);
+    try {
+      return awaitGrant(request, nodeId);
+    } finally {
+      nodeIdsByWaitingRequest.remove(request);
+    }
+  }
+
+  private Grant awaitGrant(AcquirePermit request, String nodeId) {
     Futures.acquirePermits(queueHead, 1);
     try {
       synchronized (this) {
         while (!hasRoom(request.bytes)) {
           wait(POLL_INTERVAL_MILLIS);
         }
+        if (!nodeIdsByWaitingRequest.containsKey(request)) {
+          return Grant.NONE;
+        }
         var _ = staging.openLoad(request.loadId);
-        permitsByWriter.put(request.writerId, new Permit(request, clock.getNanoTime(), false));
+        permitsByWriter.put(
+            request.writerId, new Permit(request, nodeId, clock.getNanoTime(), false));
         Slot slot = new Slot(request.loadId, request.writerId);
-        return slots.contains(slot) || (slots.size() < slotCount && slots.add(slot));
+        return slots.contains(slot) || (slots.size() < slotCount && slots.add(slot))
+            ? Grant.PERMIT_AND_SLOT
+            : Grant.PERMIT;
       }
     } catch (InterruptedException e) {
       throw Futures.restoreInterrupt(e);
@@ -77,7 +102,8 @@ final class AppendPermits {
   /** Keeps the permit of a message that has arrived from expiring, until it is released. */
   synchronized void usePermit(long writerId) {
     permitsByWriter.computeIfPresent(
-        writerId, (_, permit) -> new Permit(permit.request, permit.grantNanos, true));
+        writerId,
+        (_, permit) -> new Permit(permit.request, permit.nodeId, permit.grantNanos, true));
   }
 
   synchronized void releasePermit(long writerId) {
@@ -88,13 +114,13 @@ final class AppendPermits {
   private boolean hasRoom(int bytes) {
     Set<Long> loadIds = Set.copyOf(staging.listLoadIds());
     slots.removeIf(slot -> !loadIds.contains(slot.loadId));
-    permitsByWriter
-        .values()
-        .removeIf(
-            permit ->
-                !loadIds.contains(permit.request.loadId)
-                    || (!permit.isInUse
-                        && clock.getSecondsSince(permit.grantNanos) > EXPIRY_SECONDS));
+    permitsByWriter.values().removeIf(permit -> !loadIds.contains(permit.request.loadId));
+    for (Permit permit : List.copyOf(permitsByWriter.values())) {
+      if (!permit.isInUse && clock.getSecondsSince(permit.grantNanos) > EXPIRY_SECONDS) {
+        permitsByWriter.remove(permit.request.writerId);
+        nodeIdsByWaitingRequest.values().removeIf(permit.nodeId::equals);
+      }
+    }
     long grantedBytes =
         permitsByWriter.values().stream().mapToLong(permit -> permit.request.bytes).sum();
     return permitsByWriter.isEmpty() || grantedBytes + bytes <= limitBytes;

@@ -63,7 +63,7 @@ final class ReplicaSender {
     message = new ByteOutput();
   }
 
-  private CompletableFuture<?> sendRows(AppendRows request, byte[] payload) {
+  private CompletableFuture<Reply<Void>> sendRows(AppendRows request, byte[] payload) {
     if (!AppendPermits.needsPermit(payload.length, hasSlot)) {
       return transport.call(nodeId, request, payload, account);
     }
@@ -73,7 +73,10 @@ final class ReplicaSender {
         .call(nodeId, permit, Reply.NO_PAYLOAD, account)
         .thenComposeAsync(
             reply -> {
-              hasSlot = reply.response();
+              if (reply.response() == AppendPermits.Grant.NONE) {
+                return sendRows(request, payload);
+              }
+              hasSlot = reply.response() == AppendPermits.Grant.PERMIT_AND_SLOT;
               return transport.call(nodeId, request, payload, account);
             },
             Thread::startVirtualThread);

@@ -176,9 +176,9 @@ public final class Storage implements AutoCloseable {
     }
   }
 
-  private Reply<Boolean> acquirePermit(Call<AppendPermits.AcquirePermit> call) {
+  private Reply<AppendPermits.Grant> acquirePermit(Call<AppendPermits.AcquirePermit> call) {
     checkTokenScope(call, call.request().loadId());
-    return new Reply<>(appendPermits.acquirePermit(call.request()));
+    return new Reply<>(appendPermits.acquirePermit(call.request(), call.sourceNodeId()));
   }
 
   private Reply<Void> appendRows(Call<AppendRows> call) {

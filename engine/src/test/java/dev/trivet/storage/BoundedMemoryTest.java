@@ -77,6 +77,18 @@ class BoundedMemoryTest {
     }
   }
 
+  @Test
+  void queuedRequestsOfANodeThatLetsAPermitExpireGetNoPermit() {
+    try (StorageCluster cluster = new StorageCluster(directory)) {
+      cluster.call("a", new AppendPermits.AcquirePermit(1, 1, 1 << 20));
+
+      assertThat(cluster.call("a", new AppendPermits.AcquirePermit(2, 2, 1 << 20)))
+          .isEqualTo(AppendPermits.Grant.NONE);
+      assertThat(cluster.call("a", new AppendPermits.AcquirePermit(2, 2, 1 << 20)))
+          .isNotEqualTo(AppendPermits.Grant.NONE);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"4, true", "40, false"})
   void aScanRetainsItsDeletionReadsOnlyWithinABudget(int loadCount, boolean isRetained) {
