@@ -1,5 +1,6 @@
 package dev.trivet.storage;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.cluster.InProcessCluster;
@@ -38,6 +39,7 @@ class SmallMessageMemoryTest {
     AtomicLong pendingBytes = new AtomicLong();
     Set<Long> startedWriterIds = ConcurrentHashMap.newKeySet();
     long writerCount = options.memoryBytes() / MESSAGE_BYTES + 1;
+    CompletableFuture<Void> overflow = new CompletableFuture<>();
     CompletableFuture<Void> testEnd = new CompletableFuture<>();
     try (InProcessCluster cluster = InProcessCluster.start(directory, options);
         Transaction transaction =
@@ -52,7 +54,7 @@ class SmallMessageMemoryTest {
                 if (request instanceof AppendPermits.AcquirePermit permit) {
                   startedWriterIds.add(permit.writerId());
                 } else if (request instanceof AppendRows rows) {
-                  pendingBytes.addAndGet(MESSAGE_BYTES);
+                  if (pendingBytes.addAndGet(MESSAGE_BYTES) >= options.memoryBytes()) { overflow.complete(null); }
                   startedWriterIds.add(rows.writerId());
                   Futures.await(testEnd);
                 }
@@ -67,6 +69,8 @@ class SmallMessageMemoryTest {
       InProcessCluster.waitUntil(
           "each writer has sent a request",
           () -> startedWriterIds.size() == writerCount && pendingBytes.get() > 0);
+      // Messages that already have a permit may still be on their way.
+      Futures.awaitQuietly(List.of(overflow), Duration.ofSeconds(10));
       assertThat(pendingBytes).hasValueLessThan(options.memoryBytes());
     } finally {
       // Cancellation fails the calls before a handler decodes their placeholder payload.
