@@ -55,8 +55,12 @@ final class LegacyLoads {
         listLoadIds().stream().collect(Collectors.toMap(id -> id, this::describeLoad)));
   }
 
-  synchronized void preserveLoads() {
-    List<Long> loadIds = Stream.concat(preservedIds.stream(), listLoadIds().stream()).toList();
+  synchronized void preserveLoads(Set<Long> liveLoadIds) {
+    List<Long> loadIds =
+        Stream.concat(
+                preservedIds.stream(),
+                listLoadIds().stream().filter(id -> !liveLoadIds.contains(id)))
+            .toList();
     disks.forEach(disk -> RecordFiles.writeRecord(disk, FILE_NAME, new PreservedLoads(loadIds)));
     if (preservedIds.addAll(loadIds)) {
       LOG.warn(

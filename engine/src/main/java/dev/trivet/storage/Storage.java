@@ -105,7 +105,8 @@ public final class Storage implements AutoCloseable {
     transport.registerAction(DeleteSections.class, rewriter::deleteSections);
     transport.register(ListInventory.class, _ -> listInventory());
     transport.register(ListLegacyLoads.class, _ -> legacyLoads.createInventory());
-    transport.registerAction(PreserveLegacyLoads.class, _ -> legacyLoads.preserveLoads());
+    transport.registerAction(
+        PreserveLegacyLoads.class, request -> legacyLoads.preserveLoads(request.liveLoadIds()));
     transport.register(BeginRound.class, this::beginRound);
     transport.register(ConfirmLoad.class, this::confirmLoad);
     transport.registerAction(

@@ -4,6 +4,7 @@ import dev.trivet.columnar.Domain;
 import dev.trivet.io.Request;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The requests by which coordinators manage a worker's sections, and their replies. */
@@ -101,9 +102,10 @@ public final class StorageMessages {
   public record LegacyLoad(List<SectionSummary> sections, Map<Integer, Domain> ranges) {}
 
   /**
-   * Durably hides all loads of {@link ListLegacyLoads} from inventories, so that none is deleted.
+   * Durably hides the other loads of {@link ListLegacyLoads} from inventories, so that none is
+   * deleted.
    */
-  public record PreserveLegacyLoads() implements Request<Void> {}
+  public record PreserveLegacyLoads(Set<Long> liveLoadIds) implements Request<Void> {}
 
   /** Lists what the worker stores, without disk I/O. */
   public record ListInventory() implements Request<Inventory> {}

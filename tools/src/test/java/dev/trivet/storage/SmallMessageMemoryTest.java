@@ -1,6 +1,5 @@
 package dev.trivet.storage;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.cluster.InProcessCluster;
@@ -11,6 +10,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Transport;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +54,9 @@ class SmallMessageMemoryTest {
                 if (request instanceof AppendPermits.AcquirePermit permit) {
                   startedWriterIds.add(permit.writerId());
                 } else if (request instanceof AppendRows rows) {
-                  if (pendingBytes.addAndGet(MESSAGE_BYTES) >= options.memoryBytes()) { overflow.complete(null); }
+                  if (pendingBytes.addAndGet(MESSAGE_BYTES) >= options.memoryBytes()) {
+                    overflow.complete(null);
+                  }
                   startedWriterIds.add(rows.writerId());
                   Futures.await(testEnd);
                 }

@@ -84,7 +84,10 @@ public final class LegacyDirectoryVerifier implements AutoCloseable {
         if (verdict == Verdict.UNUSED) {
           var _ =
               transport
-                  .call(nodeId, new PreserveLegacyLoads())
+                  .call(
+                      nodeId,
+                      new PreserveLegacyLoads(
+                          new HashSet<>(snapshot.getState().getStoredLoads().keySet())))
                   .thenRun(() -> membership.identifyWorker(worker, false));
         } else if (verdict != Verdict.UNDECIDED) {
           membership.identifyWorker(worker, verdict == Verdict.FOREIGN);

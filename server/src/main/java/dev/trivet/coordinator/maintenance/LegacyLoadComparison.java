@@ -4,6 +4,7 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Domain;
+import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.ColumnStatistics;
 import dev.trivet.storage.StorageMessages.LegacyInventory;
 import dev.trivet.storage.StorageMessages.LegacyLoad;
@@ -30,9 +31,7 @@ final class LegacyLoadComparison {
     /** The files match, or {@link ForeignFiles} recognizes them and none can be read. */
     ADMISSIBLE,
     FOREIGN,
-    /**
-     * The catalog neither uses the files nor expects any, so their cluster cannot be determined.
-     */
+    /** It is admissible, but the files that the catalog does not use may be another cluster's. */
     UNUSED,
     /** The comparison needs sections of workers that have not answered. */
     UNDECIDED
@@ -127,18 +126,26 @@ final class LegacyLoadComparison {
     if (state.placement() == null || verdicts.contains(Verdict.FOREIGN)) {
       return Verdict.FOREIGN;
     }
-    if (!verdicts.isEmpty()) {
-      return verdicts.contains(Verdict.ADMISSIBLE) || hasAllMembers()
-          ? Verdict.ADMISSIBLE
-          : Verdict.UNDECIDED;
+    if (verdicts.equals(Set.of(Verdict.UNDECIDED)) && !hasAllMembers()) {
+      return Verdict.UNDECIDED;
     }
     Set<Long> loadIds = inventory.loads().keySet();
-    if (loadIds.isEmpty() || !loadIds.stream().allMatch(state.history()::containsEntry)) {
+    if (liveLoads.keySet().containsAll(loadIds)
+        || !loadIds.stream().allMatch(state.history()::containsEntry)) {
       return Verdict.ADMISSIBLE;
     }
-    return liveLoads.values().stream().anyMatch(load -> isHolder(nodeId, load))
-        ? Verdict.FOREIGN
-        : Verdict.UNUSED;
+    List<Long> missingIds =
+        liveLoads.values().stream()
+            .filter(load -> !loadIds.contains(load.loadId()) && isHolder(nodeId, load))
+            .map(StoredLoad::loadId)
+            .toList();
+    if (verdicts.isEmpty()) {
+      return missingIds.isEmpty() ? Verdict.UNUSED : Verdict.FOREIGN;
+    }
+    // One script can give two clusters an equal first load.
+    return missingIds.stream().anyMatch(id -> id < CatalogHistory.MIN_ID_OFFSET)
+        ? Verdict.UNUSED
+        : Verdict.ADMISSIBLE;
   }
 
   private boolean isWithinDomains(StoredLoad load, LegacyLoad stored) {

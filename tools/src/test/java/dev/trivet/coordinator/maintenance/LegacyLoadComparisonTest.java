@@ -12,14 +12,17 @@ import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.storage.BucketSet;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.ColumnStatistics;
+import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StorageMessages.LegacyInventory;
 import dev.trivet.storage.StorageMessages.LegacyLoad;
 import dev.trivet.storage.StorageMessages.SectionSummary;
 import dev.trivet.storage.StoredLoad;
 import dev.trivet.storage.TableLayout;
 import dev.trivet.storage.TableStatistics;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The load has the buckets 0 and 1, each with 10 rows of values from 1 to 20 in 100 bytes. */
 class LegacyLoadComparisonTest {
   private static final long LOAD_ID = 3;
+  private static final long UNUSED_LOAD_ID = 1;
   private static final SectionSummary FIRST = createSection(0, 10, 100, 7);
   private static final LegacyInventory COMPLETE =
       createInventory(20, FIRST, createSection(1, 10, 100, 8));
@@ -70,7 +74,52 @@ class LegacyLoadComparisonTest {
         () -> assertThat(getVerdicts(Map.of("b", other))).doesNotContain(Verdict.ADMISSIBLE));
   }
 
+  @Test
+  void admitsAnOldDiskWhoseLoadsHaveAllBeenRewritten() {
+    ExpectedFailure.assertBugShows(
+        401,
+        "ADMISSIBLE, FOREIGN",
+        () ->
+            assertThat(getVerdicts(Map.of("a", COMPLETE, "b", copyLoad(UNUSED_LOAD_ID))))
+                .doesNotContain(Verdict.FOREIGN));
+  }
+
+  @Test
+  void collectsTheRewrittenLoadsOfALateWorker() {
+    ExpectedFailure.assertBugShows(
+        402,
+        "UNUSED",
+        () ->
+            assertThat(getVerdicts(Map.of("a", copyLoad(), "b", COMPLETE), List.of()))
+                .containsOnly(Verdict.ADMISSIBLE));
+  }
+
+  @Test
+  void preservesUnusedLoadsBesideAMatchIfAnExpectedLoadIsMissing() {
+    assertThat(
+            getVerdicts(
+                Map.of(
+                    "a",
+                    copyLoad(UNUSED_LOAD_ID, LOAD_ID, 4),
+                    "b",
+                    copyLoad(UNUSED_LOAD_ID, LOAD_ID)),
+                List.of(LOAD_ID, 4L)))
+        .containsExactly(Verdict.ADMISSIBLE, Verdict.UNUSED);
+  }
+
+  private static LegacyInventory copyLoad(long... loadIds) {
+    return new LegacyInventory(
+        Arrays.stream(loadIds)
+            .boxed()
+            .collect(Collectors.toMap(id -> id, _ -> COMPLETE.loads().get(LOAD_ID))));
+  }
+
   private static List<Verdict> getVerdicts(Map<String, LegacyInventory> inventories) {
+    return getVerdicts(inventories, List.of(LOAD_ID));
+  }
+
+  private static List<Verdict> getVerdicts(
+      Map<String, LegacyInventory> inventories, List<Long> loadIds) {
     TableLayout layout =
         TableLayout.of(
             List.of(new TableLayout.ColumnLayout("id", DataType.BIGINT, true)),
@@ -83,7 +132,9 @@ class LegacyLoadComparisonTest {
     Table table =
         Table.createEmpty(2, "t", layout)
             .withLoads(
-                List.of(new StoredLoad(LOAD_ID, 20, BucketSet.of(IntStream.of(0, 1)), 1, 200)),
+                loadIds.stream()
+                    .map(id -> new StoredLoad(id, 20, BucketSet.of(IntStream.of(0, 1)), 1, 200))
+                    .toList(),
                 new TableStatistics(
                     empty.types(), 20, List.of(column), empty.distinctKeys(), empty.sample()));
     Placement placement =
@@ -97,7 +148,7 @@ class LegacyLoadComparisonTest {
             Map.of("t", table),
             Map.of(),
             Map.of(),
-            Map.of(),
+            Map.of(1L, ReplicaMap.of(1, placement.replicas())),
             Map.of(),
             List.of(),
             Map.of());
