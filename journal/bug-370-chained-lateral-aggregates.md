@@ -6,7 +6,7 @@
 
 **Cause.** Each domain copied all earlier subqueries with their domains. The fix of bug 74 omits only those that it does not read.
 
-**Fix.** If the domain of an aggregate without keys would have over 100 operators, `OuterRowAggregation` numbers the outer rows, joins the
+**Fix.** If the domain of an aggregate without keys would copy a long chain (bug 394), `OuterRowAggregation` numbers the outer rows, joins the
 aggregate's input, and groups by the outer row. That copies nothing. Other chained subqueries remain subject to the limit.
 
 **Cost.** In such plans, outer rows with equal values are each joined and aggregated.

@@ -59,4 +59,8 @@ SELECT id, CASE WHEN id < 0 THEN (SELECT max(1 / quantity) FROM cte_items) WHEN 
 --> 2|NULL
 --> 3|12
 --> 4|12
+-- A written DISTINCT is not the domain of a use.
+WITH total AS (SELECT id, sum(weight / quantity) AS ratio FROM cte_items GROUP BY id)
+SELECT count(CASE WHEN id < 0 THEN (SELECT max(ratio) FROM total) WHEN id > 9 THEN (SELECT min(ratio) FROM total JOIN (SELECT DISTINCT id FROM cte_items) d USING (id)) END) FROM cte_items;
+--> 0
 DROP TABLE cte_items;

@@ -11,24 +11,16 @@ import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.plan.PlanNode.Aggregate;
-import dev.trivet.plan.PlanNode.Exchange;
-import dev.trivet.plan.PlanNode.Expand;
 import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Join;
-import dev.trivet.plan.PlanNode.Leaf;
-import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.Project;
-import dev.trivet.plan.PlanNode.RankFilter;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
-import dev.trivet.plan.PlanNode.TopFilter;
 import dev.trivet.plan.PlanNode.Unary;
-import dev.trivet.plan.PlanNode.Union;
-import dev.trivet.plan.PlanNode.Window;
 import dev.trivet.plan.SortKey;
 import dev.trivet.sql.planner.PlanCopies;
+import dev.trivet.sql.planner.PlanTraversal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -43,50 +35,16 @@ import org.jspecify.annotations.Nullable;
 public final class PlanNodes {
   private PlanNodes() {}
 
-  /** Returns {@code node} with {@code mapper} applied to each direct child. */
   public static PlanNode mapChildren(PlanNode node, UnaryOperator<PlanNode> mapper) {
-    return switch (node) {
-      case Leaf leaf -> leaf;
-      case Unary unary -> replaceInput(unary, mapper.apply(unary.input()));
-      case Union union ->
-          new Union(union.children().stream().map(mapper).toList(), union.outputs());
-      case Join join ->
-          new Join(
-              join.id(),
-              join.type(),
-              mapper.apply(join.left()),
-              mapper.apply(join.right()),
-              join.keys(),
-              join.residual(),
-              join.outputs(),
-              join.mark(),
-              join.runtimeFilters(),
-              join.maxResidentBytes());
-    };
+    return PlanTraversal.mapChildren(node, mapper);
   }
 
   public static PlanNode replaceInput(Unary node, PlanNode input) {
-    return switch (node) {
-      case Filter filter -> new Filter(input, filter.predicate());
-      case Project project -> new Project(input, project.outputs(), project.expressions());
-      case Expand expand -> new Expand(input, expand.outputs(), expand.projections());
-      case Aggregate aggregate ->
-          new Aggregate(input, aggregate.keys(), aggregate.calls(), aggregate.partial());
-      case Window window ->
-          new Window(
-              input, window.partitionKeys(), window.order(), window.calls(), window.rankLimit());
-      case RankFilter filter ->
-          new RankFilter(input, filter.partitionKeys(), filter.order(), filter.limit());
-      case Sort sort -> new Sort(input, sort.keys(), sort.offset(), sort.limit());
-      case TopFilter top -> new TopFilter(input, top.key(), top.limit());
-      case Shared shared -> new Shared(shared.id(), input);
-      case PerBucket _ -> new PerBucket(input);
-      case Exchange exchange -> new Exchange(exchange.id(), input, exchange.routing());
-    };
+    return PlanTraversal.replaceInput(node, input);
   }
 
   public static PlanNode transformBottomUp(PlanNode node, UnaryOperator<PlanNode> mapper) {
-    return mapper.apply(mapChildren(node, child -> transformBottomUp(child, mapper)));
+    return PlanTraversal.transformBottomUp(node, mapper);
   }
 
   /** Returns a node that emits exactly {@code columns} of {@code input}, in that order. */

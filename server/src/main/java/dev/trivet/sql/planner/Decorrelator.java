@@ -22,6 +22,9 @@ final class Decorrelator {
   /** A domain with more operators may include values of outer rows that are dropped. */
   private static final int MAX_EXACT_DOMAIN_NODE_COUNT = 100;
 
+  /** Each further subquery of a chain triples the plan, which from here soon exceeds its limit. */
+  private static final int MAX_CHAIN_NODE_COUNT = 300;
+
   private final PlanBuilder outer;
   private final PlanContext context;
   private final Expression guard;
@@ -52,14 +55,13 @@ final class Decorrelator {
    * cheap or necessary.
    */
   boolean tryAggregateByOuterRow(PlanNode.Aggregate aggregate) {
-    if (Plans.listNodes(outer.getPlan()).size() <= MAX_EXACT_DOMAIN_NODE_COUNT) {
+    if (!isLongChain(outer.getPlan())) {
       return false;
     }
     Set<Column> correlated = PlanProperties.findReadColumns(aggregate, outer.getPlan().outputs());
     PredicatePullUp pullUp = new PredicatePullUp(context, correlated);
     if (correlated.isEmpty()
-        || Plans.listNodes(findDomainSource(outer.getPlan(), addGuardColumns(correlated))).size()
-            <= MAX_EXACT_DOMAIN_NODE_COUNT
+        || !isLongChain(findDomainSource(outer.getPlan(), addGuardColumns(correlated)))
         || PlanProperties.isVolatile(aggregate, correlated)
         || aggregate.calls().stream()
             .anyMatch(call -> AggregateFunctions.isOrderedSet(call.function()))
@@ -73,6 +75,10 @@ final class Decorrelator {
             OuterRowAggregation.addAggregates(
                 outer, List.copyOf(correlated), rows, aggregate.calls()));
     return input.isPresent();
+  }
+
+  private boolean isLongChain(PlanNode plan) {
+    return Plans.listNodes(plan).size() > MAX_CHAIN_NODE_COUNT && context.countDomains(plan) > 2;
   }
 
   private Decorrelated decorrelate(
@@ -144,6 +150,7 @@ final class Decorrelator {
     PlanNode domain =
         context.shareUnlessRepeatable(
             Plans.distinct(rows.plan(), keys.stream().map(rows::getColumn).toList()));
+    context.recordDomain(domain);
     Iterator<PlanNode> uses = Stream.iterate(domain, _ -> context.copy(domain).plan()).iterator();
     return new DomainPushDown(context, correlated, uses::next, guardsErrors)
         .decorrelate(plan, outerKey);

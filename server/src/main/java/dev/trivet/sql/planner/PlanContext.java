@@ -28,6 +28,7 @@ public final class PlanContext {
   private final Set<Column> joinedPlaceholders = new HashSet<>();
   private final Set<Integer> usedSharedIds = new HashSet<>();
   private final List<Integer> replacedSharedIds = new ArrayList<>();
+  private final Set<Column> domainKeys = new HashSet<>();
   private final boolean guardsSubqueries;
   private boolean guardsSharedInputs = true;
   private boolean guardsOperands = true;
@@ -48,6 +49,19 @@ public final class PlanContext {
   boolean requestGuard() {
     guardRequestCount++;
     return guardsSubqueries;
+  }
+
+  void recordDomain(PlanNode domain) {
+    domainKeys.add(domain.outputs().getFirst());
+  }
+
+  /** Returns how many subqueries in {@code plan} have a domain. Their copies do not count. */
+  long countDomains(PlanNode plan) {
+    return Plans.listNodes(plan).stream()
+        .flatMap(node -> node.outputs().stream())
+        .filter(domainKeys::contains)
+        .distinct()
+        .count();
   }
 
   int getGuardRequestCount() {

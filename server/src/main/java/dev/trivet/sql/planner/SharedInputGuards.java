@@ -1,6 +1,5 @@
 package dev.trivet.sql.planner;
 
-import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.JoinType;
@@ -46,7 +45,7 @@ public record SharedInputGuards(PlanContext context) {
     if (!collectDomains(root, sharedId, domains)) {
       return root;
     }
-    return PlanNodes.transformBottomUp(
+    return PlanTraversal.transformBottomUp(
         root,
         node -> {
           if (!isUse(node, sharedId)) {
@@ -68,19 +67,31 @@ public record SharedInputGuards(PlanContext context) {
       return !isUse(plan, sharedId)
           && plan.children().stream().allMatch(child -> collectDomains(child, sharedId, domains));
     }
-    // The last join has the domain of the innermost subquery.
-    PlanNode original = plan.children().getLast();
-    PlanNode domain = removeUses(original, sharedId);
-    domains.add(domain);
+    // A use in nested subqueries is needed only if the domain of each has a row.
+    List<PlanNode> guards = new ArrayList<>();
     for (PlanNode join = plan; !isUse(join, sharedId); join = join.children().getFirst()) {
-      if (!collectDomains(join.children().getLast(), sharedId, domains)) {
+      PlanNode original = join.children().getLast();
+      if (!collectDomains(original, sharedId, domains)) {
         return false;
       }
+      PlanNode domain = removeUses(original, sharedId);
+      // Without the input's rows, an expression could fail that does not fail with them.
+      if (context.mayCopyForGuard(domain)
+          && PlanProperties.isRepeatable(domain)
+          && !(containsUse(original, sharedId) && PlanProperties.canFail(domain))) {
+        guards.add(domain);
+      }
     }
-    // Without the input's rows, an expression could fail that does not fail with them.
-    return context.mayCopyForGuard(domain)
-        && PlanProperties.isRepeatable(domain)
-        && !(containsUse(original, sharedId) && PlanProperties.canFail(domain));
+    guards.stream()
+        .reduce(
+            (left, right) ->
+                Plans.join(
+                    JoinType.INNER,
+                    createGuard(List.of(left)),
+                    createGuard(List.of(right)),
+                    Constant.TRUE))
+        .ifPresent(domains::add);
+    return !guards.isEmpty();
   }
 
   /** Returns a plan that has one row if one of {@code domains} has any. */
@@ -105,7 +116,7 @@ public record SharedInputGuards(PlanContext context) {
             .filter(node -> node instanceof PlanNode.Shared && containsUse(node, sharedId))
             .map(node -> ((PlanNode.Shared) node).id())
             .toList();
-    return PlanNodes.transformBottomUp(
+    return PlanTraversal.transformBottomUp(
         plan,
         node ->
             switch (node) {
@@ -126,9 +137,7 @@ public record SharedInputGuards(PlanContext context) {
         && (isUse(join.left(), sharedId) || isJoinWithDomain(join.left(), sharedId));
   }
 
-  /**
-   * A written DISTINCT has the same form, and an inner join with it restricts a use just as well.
-   */
+  /** A written DISTINCT has the same form, and is a correct but weaker guard. */
   private static boolean isDomain(PlanNode plan) {
     return plan instanceof PlanNode.Shared shared
         ? isDomain(shared.input())
