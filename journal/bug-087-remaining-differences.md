@@ -9,5 +9,7 @@ of a `LEFT JOIN` is fixed with bug 114.
 Rounding at each step could not give PostgreSQL's value either, since the rows are added on many lanes, and it would
 lose far more digits. `OpenBugsTest` shows the difference.
 
-**Not done.** The large runs of the differential tester on the final code, and nodes whose C libraries round
-differently.
+**Runs.** Fresh seeds gave bugs 322 to 324 and cases of 115. The [latest run](../docs/differential-testing.md#the-latest-run) precedes the
+fixes of bugs 324, 394 and 395.
+
+**Not done.** A run on nodes whose C libraries round differently.

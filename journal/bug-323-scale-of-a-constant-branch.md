@@ -10,6 +10,6 @@ so later inserts were rounded differently. The statement's own rows are right.
 **Fix.** It now also folds a `coalesce` whose argument is a constant `CASE`.
 
 **Open.** If the chosen branch is a subquery, the column is a plain `numeric`: joining the subquery rebuilds the branch, whose implicit cast
-then looks like a written one. And Trivet folds conditions that depend on the time zone, which PostgreSQL does not.
+then looks like a written one. And Trivet folds conditions that depend on a setting, such as the time zone or the locale of `to_number` (seed 75012687), which PostgreSQL does not.
 
 **Test.** `folded_types.sql` fails without the fix. `ConstantBranchScaleTest` has the subquery as an expected failure.

@@ -58,6 +58,13 @@ final class FloatText {
     if (Math.abs(value) >= (type.kind() == Kind.REAL ? 0x1p24 : 0x1p53)) {
       decimal = avoidMidpoint(type, value, decimal);
     }
+    if (decimal.precision() == 2 && Math.abs(value) < Float.MIN_NORMAL) {
+      // Java prints two digits of the smallest subnormal values, for which one can suffice.
+      BigDecimal digit = new BigDecimal(value).round(new MathContext(1));
+      if ((type.kind() == Kind.REAL ? digit.floatValue() : digit.doubleValue()) == value) {
+        decimal = digit;
+      }
+    }
     int exponent = decimal.precision() - decimal.scale() - 1;
     if (exponent >= -4 && exponent < getDigitCount(type)) {
       return decimal.toPlainString();
