@@ -142,6 +142,7 @@ final class AttemptRunner {
       }
       new ResultFetcher(runner.transport, request, plan, output, firstBlocks)
           .fetchRows(rowCount, spool);
+      spool.flushBlocks();
     }
   }
 

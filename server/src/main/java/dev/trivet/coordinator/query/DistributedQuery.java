@@ -168,6 +168,9 @@ final class DistributedQuery {
     // First, because an unavailable table is the more useful error.
     changeWorkers();
     crashes.checkLimit();
+    if (failures.lacksDiskSpace(resources.workers())) {
+      throw failure;
+    }
   }
 
   /** Throws {@code error}, unless it may be due to the plan or to the choice of workers. */

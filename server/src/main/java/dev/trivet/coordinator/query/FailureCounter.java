@@ -9,6 +9,8 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Counts the runs of one query that each worker process has ended, and limits the restarts. A
@@ -22,6 +24,9 @@ final class FailureCounter {
   /** Disk errors share one count, because the query itself may fill every disk. */
   private static final int MAX_DISK_FAILURE_COUNT = 12;
 
+  /** The second run on the same workers succeeds if another statement had filled the disk. */
+  private static final int MAX_DISK_FULL_RUN_COUNT = 2;
+
   private static final int MAX_IMMEDIATE_RESTART_COUNT = 12;
 
   /** A run can fail within milliseconds, so the last restarts are spread over 6 s. */
@@ -30,6 +35,10 @@ final class FailureCounter {
   private static final Duration RESTART_DELAY = Duration.ofMillis(250);
 
   private final Map<Long, Integer> countsByIncarnation = new HashMap<>();
+
+  /** For each set of processes, its runs that found a disk full since any other failure. */
+  private final Map<Set<Long>, Integer> diskFullRunCounts = new HashMap<>();
+
   private int diskFailureCount;
   private int delayedRestartCount;
 
@@ -44,6 +53,11 @@ final class FailureCounter {
       if (failure.nodeId.equals(nodeId) || failure.lostPeerIds.contains(nodeId)) {
         counts.accept(countsByIncarnation.merge(worker.incarnation(), 1, Integer::sum));
       }
+    }
+    if (failure.getSqlState() == SqlState.DISK_FULL) {
+      diskFullRunCounts.merge(getIncarnations(workers), 1, Integer::sum);
+    } else {
+      diskFullRunCounts.clear();
     }
     if (failure.getSqlState() == SqlState.DISK_FULL || failure.getSqlState() == SqlState.IO_ERROR) {
       return ++diskFailureCount < MAX_DISK_FAILURE_COUNT
@@ -66,6 +80,15 @@ final class FailureCounter {
         .filter(worker -> getCount(worker) >= UNRELIABLE_FAILURE_COUNT)
         .sorted(Comparator.comparingInt(this::getCount).reversed())
         .toList();
+  }
+
+  /** Returns whether another run on {@code workers} would only fill a disk again. */
+  boolean lacksDiskSpace(List<WorkerStatus> workers) {
+    return diskFullRunCounts.getOrDefault(getIncarnations(workers), 0) >= MAX_DISK_FULL_RUN_COUNT;
+  }
+
+  private static Set<Long> getIncarnations(List<WorkerStatus> workers) {
+    return workers.stream().map(WorkerStatus::incarnation).collect(Collectors.toSet());
   }
 
   private int getCount(WorkerStatus worker) {

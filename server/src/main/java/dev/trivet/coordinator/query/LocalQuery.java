@@ -48,6 +48,7 @@ final class LocalQuery implements FragmentInputs {
     ResultSpool spool = new ResultSpool(optimized.plan(), runner.space, runner.memoryPool);
     try {
       runFragments(optimized.plan(), spool);
+      spool.flushBlocks();
       double elapsedSeconds = runner.clock.getSecondsSince(startNanos);
       return new QueryResult(
           spool,

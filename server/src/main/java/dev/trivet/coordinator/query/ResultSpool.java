@@ -69,6 +69,11 @@ final class ResultSpool implements AutoCloseable {
     };
   }
 
+  /** Waits for all writes, so that a disk's error ends the query before the client has any row. */
+  void flushBlocks() {
+    store.flush();
+  }
+
   long getRowCount() {
     return rowCount.sum();
   }
