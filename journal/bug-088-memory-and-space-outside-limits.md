@@ -17,6 +17,12 @@ grant. That costs the query the attempt, and a spill. Giving the seal the pool's
 spill, and would fail with 53200. A seal that does not fit even an idle pool used to wait while any query held a byte; it now ignores
 queries that hold 1/8 of the pool in all. `MemoryPreemptionTest` shows the first, and `MemoryPoolTest.backgroundWorkDoesNotWaitForSmallQueries` the second.
 
-**Still open.** Oversized rows and
-exchange reserves lie outside the pool. a3b67e70 charged those to the pool, together with speed work on the same
-classes. That change has not been separated and taken over yet. `OversizedRowMemoryTest` is an expected failure.
+**Rows of megabytes in exchanges.** Queues were limited by their number of blocks, and an oversized row is one block: four on each
+edge of a broadcast, and 16 or more for each lane of a local exchange. No budget counted them. `OversizedBlocks` now charges each
+queued block over 512 KiB to the query's grant, and those two queues hold one at a time. The row that a lane is encoding or decoding
+is a batch like any operator's, and a broadcast row that arrives before its attempt has started is charged from that start.
+
+That costs a round trip for each such row of a broadcast, and a query gets 53200 if its queued rows exceed the pool's headroom.
+Twenty joins, aggregates and windows over rows of 1 to 16 MB, on workers of 64 and 256 MB, had the same outcomes before and after.
+a3b67e70 charged the small reserves too, which takes a lock for each message; that part was not taken over.
+`OversizedRowMemoryTest` failed before the fix. `OversizedRowTest` covers each route, and a full pool.

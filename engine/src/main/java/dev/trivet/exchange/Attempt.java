@@ -3,6 +3,7 @@ package dev.trivet.exchange;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Transport;
 import dev.trivet.plan.TaskLayout;
@@ -30,6 +31,7 @@ final class Attempt {
   private final Budgets budgets;
   private final ExchangeOptions options;
   private final IoAccount account;
+  private final OversizedBlocks oversizedBlocks;
   private final List<String> workerIds;
   private final int[] taskWorkers;
   private final int localWorker;
@@ -47,13 +49,15 @@ final class Attempt {
       TaskLayout layout,
       Budgets budgets,
       ExchangeOptions options,
-      IoAccount account) {
+      IoAccount account,
+      MemoryReservation memory) {
     this.transport = transport;
     this.id = id;
     this.layout = layout;
     this.budgets = budgets;
     this.options = options;
     this.account = account;
+    oversizedBlocks = new OversizedBlocks(memory, this::fail);
     Map<String, Integer> workers = new LinkedHashMap<>();
     taskWorkers = new int[layout.getTaskCount()];
     for (int task = 0; task < taskWorkers.length; task++) {
@@ -70,6 +74,10 @@ final class Attempt {
 
   TaskLayout getLayout() {
     return layout;
+  }
+
+  OversizedBlocks getOversizedBlocks() {
+    return oversizedBlocks;
   }
 
   Budgets getBudgets() {
@@ -178,6 +186,7 @@ final class Attempt {
       return;
     }
     linkQueueLength.incrementAndGet();
+    oversizedBlocks.retainBlock(payload);
     transport.sendMessage(
         workerIds.get(worker),
         id,
@@ -185,6 +194,7 @@ final class Attempt {
         payload,
         account,
         () -> {
+          oversizedBlocks.releaseBlock(payload);
           if (linkQueueLength.decrementAndGet() == 0) {
             completionSignal.wakeAll();
           }

@@ -214,7 +214,14 @@ final class DirectRoute implements Channel {
   }
 
   private void addGrantedBlock(int task, byte[] block) {
-    getInbox(task).add(block, () -> reserve.releaseBytes(block.length));
+    attempt.getOversizedBlocks().retainBlock(block);
+    getInbox(task)
+        .add(
+            block,
+            () -> {
+              attempt.getOversizedBlocks().releaseBlock(block);
+              reserve.releaseBytes(block.length);
+            });
   }
 
   private void sendGrant(Header request) {

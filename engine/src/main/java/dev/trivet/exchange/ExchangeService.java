@@ -1,6 +1,7 @@
 package dev.trivet.exchange;
 
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.Clock;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
@@ -58,14 +59,16 @@ public final class ExchangeService {
    * Opens this worker's part of a fragment's exchanges. Every worker of {@code layout} must do so.
    *
    * @param attemptId unique in the cluster for this run of this fragment
+   * @param memory covers the queued oversized rows, until the exchanges are closed
    */
   public FragmentExchanges open(
       long attemptId,
       TaskLayout layout,
       List<ExchangeSpec> specs,
       ExchangeOptions options,
-      IoAccount account) {
-    Attempt attempt = new Attempt(transport, attemptId, layout, budgets, options, account);
+      IoAccount account,
+      MemoryReservation memory) {
+    Attempt attempt = new Attempt(transport, attemptId, layout, budgets, options, account, memory);
     FragmentExchanges exchanges =
         new FragmentExchanges(attempt, specs, () -> closeAttempt(attemptId));
     EarlyArrivals arrivals;

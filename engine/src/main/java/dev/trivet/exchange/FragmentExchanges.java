@@ -74,6 +74,7 @@ public final class FragmentExchanges implements AutoCloseable {
     onClose.run();
     attempt.fail(new TrivetException(SqlState.QUERY_CANCELED, "the fragment was aborted"));
     attempt.closeLeases();
+    attempt.getOversizedBlocks().close();
   }
 
   IoAccount getAccount() {

@@ -7,6 +7,7 @@ import dev.trivet.columnar.Field;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.RowPacker;
+import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.Futures;
 import java.util.Arrays;
 import java.util.List;
@@ -32,11 +33,19 @@ public final class LocalExchange {
   private final int[] keyIndexes;
   private final int batchRowCount;
   private final int blockBytes;
+  private final int maxQueuedBlockCount;
+  private final OversizedBlocks oversizedBlocks;
   private final Inbox[] inboxes;
   private final Semaphore[] freeBlockCounts;
   private final AtomicInteger senderCount = new AtomicInteger();
 
-  public LocalExchange(List<Field> fields, int[] keyIndexes, int laneCount, int batchRowCount) {
+  /** {@code memory} covers the queued oversized rows. */
+  public LocalExchange(
+      List<Field> fields,
+      int[] keyIndexes,
+      int laneCount,
+      int batchRowCount,
+      MemoryReservation memory) {
     this.fields = fields;
     this.keyIndexes = keyIndexes;
     this.batchRowCount = batchRowCount;
@@ -46,7 +55,14 @@ public final class LocalExchange {
     inboxes = new Inbox[targetCount];
     Arrays.setAll(inboxes, _ -> new Inbox(new Signal(() -> {}), laneCount, () -> {}));
     freeBlockCounts = new Semaphore[targetCount];
-    Arrays.setAll(freeBlockCounts, _ -> new Semaphore(2 * SENDER_BUFFER_BYTES / blockBytes));
+    maxQueuedBlockCount = 2 * SENDER_BUFFER_BYTES / blockBytes;
+    Arrays.setAll(freeBlockCounts, _ -> new Semaphore(maxQueuedBlockCount));
+    oversizedBlocks =
+        new OversizedBlocks(
+            memory,
+            error -> {
+              throw error;
+            });
   }
 
   /** Opens one lane's input. Every lane must open one and finish it, even if empty. */
@@ -108,13 +124,20 @@ public final class LocalExchange {
 
     @Override
     public void emitBlock(int target, byte[] block, boolean isLast) {
+      int permitCount = Math.clamp(block.length / blockBytes, 1, maxQueuedBlockCount);
       try {
-        freeBlockCounts[target].acquire();
+        freeBlockCounts[target].acquire(permitCount);
       } catch (InterruptedException e) {
         throw Futures.restoreInterrupt(e);
       }
       sentCounts[target]++;
-      inboxes[target].add(block, freeBlockCounts[target]::release);
+      oversizedBlocks.retainBlock(block);
+      inboxes[target].add(
+          block,
+          () -> {
+            oversizedBlocks.releaseBlock(block);
+            freeBlockCounts[target].release(permitCount);
+          });
     }
   }
 

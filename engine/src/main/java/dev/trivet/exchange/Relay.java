@@ -134,7 +134,11 @@ final class Relay implements Channel {
           new Messenger.Stream(channelId, attempt.getLocalWorker(), edge.worker());
       RelayEdge output =
           new RelayEdge(
-              messenger, stream, window, BufferBudget.RESERVE_BYTES / graph.outputs().size());
+              messenger,
+              attempt.getOversizedBlocks(),
+              stream,
+              window,
+              BufferBudget.RESERVE_BYTES / graph.outputs().size());
       laneInputs
           .values()
           .forEach(lanes -> lanes.forEach(lane -> lane.input.connectOutput(edge, output)));
@@ -217,7 +221,13 @@ final class Relay implements Channel {
   /** For the distributor: hands whole blocks to a local receiver. */
   void deliverBlocks(Inbox inbox, byte[] payload) {
     unreadBytes += payload.length;
-    inbox.add(payload, () -> releaseBytes(payload.length));
+    attempt.getOversizedBlocks().retainBlock(payload);
+    inbox.add(
+        payload,
+        () -> {
+          attempt.getOversizedBlocks().releaseBlock(payload);
+          releaseBytes(payload.length);
+        });
   }
 
   @Override
@@ -256,6 +266,7 @@ final class Relay implements Channel {
     if (input.arrivals.isEmpty()) {
       waitingInputs.add(input);
     }
+    arrival.payloads.forEach(attempt.getOversizedBlocks()::retainBlock);
     input.arrivals.add(arrival);
     input.totalCount = finalCount > 0 ? finalCount : input.totalCount;
     acceptArrivals();
@@ -285,6 +296,7 @@ final class Relay implements Channel {
             Arrival arrival = input.arrivals.remove();
             input.acceptedCount++;
             arrival.payloads.forEach(payload -> distributor.distributeBlocks(payload, input.edges));
+            arrival.payloads.forEach(attempt.getOversizedBlocks()::releaseBlock);
             arrival.onAccept.run();
             checkEnd(input);
           }

@@ -8,6 +8,7 @@ import java.util.Queue;
 /** The sending end of one edge of a {@link Relay}, whose lock guards it. */
 final class RelayEdge {
   private final Messenger messenger;
+  private final OversizedBlocks oversizedBlocks;
   private final Messenger.Stream stream;
   private final int window;
   private final int reserveBytes;
@@ -19,9 +20,18 @@ final class RelayEdge {
   private long heldBytes;
   private boolean ended;
 
+  /** An oversized message fills the window, so its receiver returns its credit at once. */
+  private boolean hasOversizedMessageInFlight;
+
   /** Creates an edge that may end with up to {@code reserveBytes} unconfirmed. */
-  RelayEdge(Messenger messenger, Messenger.Stream stream, int window, int reserveBytes) {
+  RelayEdge(
+      Messenger messenger,
+      OversizedBlocks oversizedBlocks,
+      Messenger.Stream stream,
+      int window,
+      int reserveBytes) {
     this.messenger = messenger;
+    this.oversizedBlocks = oversizedBlocks;
     this.stream = stream;
     this.window = window;
     this.reserveBytes = reserveBytes;
@@ -51,7 +61,7 @@ final class RelayEdge {
   void appendBlocks(byte[] payload, int offset, int length, int messageBytes) {
     heldBytes += length;
     if (length == payload.length && length > messageBytes / 2) {
-      messages.add(payload);
+      queueMessage(payload);
     } else {
       if (buffer.size() > 0 && buffer.size() + length > messageBytes) {
         sealBuffer();
@@ -70,6 +80,7 @@ final class RelayEdge {
 
   void addCredit(int bytes) {
     inFlightCount--;
+    hasOversizedMessageInFlight &= !OversizedBlocks.isOversized(bytes);
     heldBytes -= bytes;
     sendMessages();
   }
@@ -83,23 +94,31 @@ final class RelayEdge {
   }
 
   private void sealBuffer() {
-    messages.add(buffer.size() == 0 ? Reply.NO_PAYLOAD : buffer.toByteArray());
+    queueMessage(buffer.size() == 0 ? Reply.NO_PAYLOAD : buffer.toByteArray());
     buffer = new ByteArrayOutputStream(openInputCount == 0 ? 0 : buffer.size());
   }
 
+  private void queueMessage(byte[] payload) {
+    oversizedBlocks.retainBlock(payload);
+    messages.add(payload);
+  }
+
   private void sendMessages() {
-    while (!messages.isEmpty() && inFlightCount < window) {
+    while (!messages.isEmpty() && inFlightCount < window && !hasOversizedMessageInFlight) {
       byte[] payload = messages.remove();
       sentCount++;
       inFlightCount++;
       ended = openInputCount == 0 && messages.isEmpty();
+      hasOversizedMessageInFlight = OversizedBlocks.isOversized(payload.length);
+      int batchSize = hasOversizedMessageInFlight ? 1 : Math.max(Messenger.MIN_WINDOW, window - 1);
       int lastBatchSize = isComplete() ? Header.NO_CREDIT : 1;
       messenger.sendRows(
           stream.target(),
           stream,
           ended ? sentCount : 0,
-          ended ? lastBatchSize : Math.max(Messenger.MIN_WINDOW, window - 1),
+          ended ? lastBatchSize : batchSize,
           payload);
+      oversizedBlocks.releaseBlock(payload);
     }
   }
 }

@@ -152,6 +152,10 @@ public final class MemoryPool {
     return root != this;
   }
 
+  private long getSmallQueryBytes() {
+    return isGrant() ? (long) (limitBytes * SMALL_QUERY_FRACTION) : 0;
+  }
+
   private void addBytes(long deltaBytes) {
     usedBytes += deltaBytes;
     peakBytes = Math.max(peakBytes, usedBytes);
@@ -181,8 +185,14 @@ public final class MemoryPool {
     }
 
     @Override
+    public boolean tryResizeWorkingSet(long newBytes) {
+      long maxBytes = limitBytes - getSmallQueryBytes();
+      return resizeWithin(newBytes, maxBytes, maxBytes);
+    }
+
+    @Override
     public void resize(long newBytes) {
-      long keptBytes = isGrant() ? (long) (limitBytes * SMALL_QUERY_FRACTION) : 0;
+      long keptBytes = getSmallQueryBytes();
       boolean isSmall = getUsedBytes() - bytes + newBytes <= 2 * keptBytes;
       long maxBytes = isSmall ? limitBytes : limitBytes - keptBytes;
       // A small query outwaits the large ones, which release their memory when they fail.

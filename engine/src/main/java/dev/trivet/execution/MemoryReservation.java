@@ -18,6 +18,11 @@ public interface MemoryReservation extends AutoCloseable {
     return tryResize(bytes);
   }
 
+  /** Like {@link #resize}, but returns false at once if the pool is exhausted. */
+  default boolean tryResizeWorkingSet(long bytes) {
+    return tryResize(bytes);
+  }
+
   long getBytes();
 
   /** Releases the memory. The reservation may be resized again. */

@@ -69,6 +69,7 @@ final class FragmentAttempt implements FragmentInputs {
   private final Map<Integer, byte[]> firstBlocks = new ConcurrentHashMap<>();
   private final AtomicLong outputRowCount = new AtomicLong();
   private final AttemptMonitoring monitoring;
+  private final MemoryPool grant;
   private final FragmentExchanges exchanges;
   private final @Nullable AttemptCheckpoints checkpoints;
 
@@ -88,6 +89,7 @@ final class FragmentAttempt implements FragmentInputs {
     monitoring =
         new AttemptMonitoring(
             analysis.getCounters(), analysis.getThreshold(), account, worker.disks);
+    grant = worker.memoryPool.createGrant(request.options().getGrantBytes());
     exchanges =
         worker.exchanges.open(
             request.attemptId(),
@@ -98,15 +100,17 @@ final class FragmentAttempt implements FragmentInputs {
                 request.options().minDirectBlockBytes(),
                 request.compressesExchanges(),
                 laneCount),
-            account);
+            account,
+            grant.createReservation());
   }
 
   Completed run(CompletableFuture<Void> end) {
-    MemoryPool grant = worker.memoryPool.createGrant(request.options().getGrantBytes());
     worker.transport.addAccount(account);
-    try (exchanges;
-        ExecutionContext context =
-            new ExecutionContext(grant, worker.space, worker.cpu, account, batchRowCount)) {
+    // The exchanges close first, because their reservation is in the grant that the context
+    // releases.
+    try (ExecutionContext context =
+            new ExecutionContext(grant, worker.space, worker.cpu, account, batchRowCount);
+        exchanges) {
       ThreadScope threads = query.beginAttempt(request.attemptId(), end, monitoring);
       worker.preemptor.addAttempt(grant, threads::fail);
       FragmentExecutor executor =

@@ -173,7 +173,7 @@ class ExchangeBudgetTest {
         || senders.stream().anyMatch(thread -> thread.getState() == Thread.State.RUNNABLE));
   }
 
-  private static int countRows(BatchReader reader) {
+  static int countRows(BatchReader reader) {
     int rowCount = 0;
     for (Batch batch = reader.read(); batch != null; batch = reader.read()) {
       rowCount += batch.rowCount();

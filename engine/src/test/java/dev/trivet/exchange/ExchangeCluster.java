@@ -3,6 +3,7 @@ package dev.trivet.exchange;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.execution.MemoryPool;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.TestNetwork;
@@ -21,12 +22,14 @@ import java.util.stream.IntStream;
 
 /** Workers in one process that run a chain of exchanges, each feeding the next. */
 final class ExchangeCluster implements AutoCloseable {
+  static final long POOL_BYTES = 100_000_000;
   static final int BUCKET_COUNT = 64;
   static final int BATCH_ROW_COUNT = 100;
 
   private final TestNetwork network = new TestNetwork();
   private final List<Transport> transports = new ArrayList<>();
   private final List<ExchangeService> services = new ArrayList<>();
+  private final List<MemoryPool> pools = new ArrayList<>();
   private final TaskLayout layout;
   private final int tasksPerWorker;
   private long attemptId;
@@ -40,6 +43,7 @@ final class ExchangeCluster implements AutoCloseable {
     for (int worker = 0; worker < workerCount; worker++) {
       Transport transport = network.addNode("worker-" + worker);
       transports.add(transport);
+      pools.add(new MemoryPool(POOL_BYTES));
       services.add(new ExchangeService(transport, bufferBytes / 3, bufferBytes - bufferBytes / 3));
       taskNodeIds.addAll(Collections.nCopies(tasksPerWorker, transport.getNodeId()));
     }
@@ -80,6 +84,10 @@ final class ExchangeCluster implements AutoCloseable {
     return transports.get(worker);
   }
 
+  MemoryPool getPool(int worker) {
+    return pools.get(worker);
+  }
+
   int getOpenAttemptCount() {
     return services.stream().mapToInt(ExchangeService::getOpenAttemptCount).sum();
   }
@@ -101,7 +109,8 @@ final class ExchangeCluster implements AutoCloseable {
             specs,
             new ExchangeOptions(
                 BATCH_ROW_COUNT, minDirectBlockBytes, compressesBlocks, getLaneCount(worker)),
-            new IoAccount());
+            new IoAccount(),
+            pools.get(worker).createReservation());
   }
 
   /** Sends each task's input through all exchanges. Returns the rows that each task ends with. */

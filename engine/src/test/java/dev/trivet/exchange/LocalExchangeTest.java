@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.execution.MemoryPool;
+import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,9 +19,12 @@ class LocalExchangeTest {
   private static final int LANE_COUNT = 3;
   private static final int ROW_COUNT = 20_000;
 
+  private final MemoryReservation memory = new MemoryPool(0).createReservation();
+
   @Test
   void equalKeysReachOneLane() {
-    LocalExchange exchange = new LocalExchange(TestRows.FIELDS, new int[] {0}, LANE_COUNT, 100);
+    LocalExchange exchange =
+        new LocalExchange(TestRows.FIELDS, new int[] {0}, LANE_COUNT, 100, memory);
     var senders = startSenders(exchange, _ -> ROW_COUNT);
     List<List<String>> lanes = receiveRows(exchange);
     Futures.awaitAll(senders);
@@ -41,7 +46,8 @@ class LocalExchangeTest {
 
   @Test
   void rowsWithoutKeysReachLaneZeroInOrder() {
-    LocalExchange exchange = new LocalExchange(TestRows.FIELDS, new int[0], LANE_COUNT, 100);
+    LocalExchange exchange =
+        new LocalExchange(TestRows.FIELDS, new int[0], LANE_COUNT, 100, memory);
     var senders = startSenders(exchange, lane -> lane == 1 ? ROW_COUNT : 0);
     assertThat(receiveRows(exchange))
         .containsExactly(TestRows.formatRows(openInput(1, ROW_COUNT)), List.of(), List.of());
@@ -50,7 +56,8 @@ class LocalExchangeTest {
 
   @Test
   void closingAllReceiversEndsTheSenders() {
-    LocalExchange exchange = new LocalExchange(TestRows.FIELDS, new int[] {0}, LANE_COUNT, 100);
+    LocalExchange exchange =
+        new LocalExchange(TestRows.FIELDS, new int[] {0}, LANE_COUNT, 100, memory);
     var senders = startSenders(exchange, _ -> ROW_COUNT);
     IntStream.range(0, LANE_COUNT).forEach(lane -> exchange.openReceiver(lane).close());
     assertThat(Futures.awaitAll(senders)).noneMatch(BatchSink::needsInput);

@@ -2,7 +2,6 @@ package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.plan.FragmentStatistics;
 import java.sql.SQLException;
@@ -35,13 +34,7 @@ class OversizedRowMemoryTest extends ClusterFixture {
               Comparator.comparingLong(FragmentStatistics::networkReceivedBytes));
       assertThat(receiver.networkReceivedBytes()).isGreaterThan(ROW_BYTES);
 
-      ExpectedFailure.assertBugShows(
-          88,
-          "peak_memory_bytes",
-          () ->
-              assertThat(receiver.peakMemoryBytes())
-                  .as("peak_memory_bytes")
-                  .isGreaterThan(ROW_BYTES));
+      assertThat(receiver.peakMemoryBytes()).as("peak_memory_bytes").isGreaterThan(ROW_BYTES);
     }
   }
 }

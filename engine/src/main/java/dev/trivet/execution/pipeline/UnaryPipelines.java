@@ -69,7 +69,8 @@ final class UnaryPipelines {
               executor.analysis.getFields(node.input()),
               Column.findIndexes(keys, node.input().outputs()),
               sinks.size(),
-              executor.context.getBatchRowCount());
+              executor.context.getBatchRowCount(),
+              executor.context.createReservation());
       executor.fork(() -> input.run(LaneSinks.wrapEach(sinks, _ -> exchange.openSender())));
       executor.drainReaders(
           IntStream.range(0, sinks.size()).mapToObj(exchange::openReceiver).toList(),
