@@ -10,4 +10,7 @@ its other files were deleted.
 **Fix.** If the directory also lacks a load that it should have, its unused loads are preserved. An own worker that was
 behind then keeps some dead files too.
 
+**What remains** belongs to bug 84. The equal load is byte for byte this cluster's, so its file is still rewritten and
+deleted, and the tester's script still fails on that one file.
+
 **Test.** `LegacyLoadComparisonTest.preservesUnusedLoadsBesideAMatchIfAnExpectedLoadIsMissing` fails without the fix.

@@ -6,6 +6,7 @@ import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.NodeRates;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeState;
@@ -90,11 +91,7 @@ class OpenLoadHostRestartTest extends LoadFixture {
     try (Transaction transaction = beginTransaction(COORDINATOR)) {
       Load load = transaction.beginLoad(tableId, null);
       WriteSummary summary = writeRows(COORDINATOR, load, 0);
-      FIRST_HOST_IDS.forEach(this::startWorker);
-      InProcessCluster.waitUntil(
-          "the host is up", () -> FIRST_HOST_IDS.stream().allMatch(getMembership()::isUp));
-      // A worker that is no member lacks nothing, so it is ready once a round has judged all.
-      waitUntilReady(cluster.addWorker(1));
+      startFirstHostAndAwaitRound();
       assertThat(FIRST_HOST_IDS).noneMatch(this::isReady);
 
       load.finish(summary);
@@ -104,6 +101,24 @@ class OpenLoadHostRestartTest extends LoadFixture {
       transaction.commit();
     }
     assertCommittedRows();
+  }
+
+  @Test
+  void idleTransactionDelaysNoHost() throws SQLException {
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("BEGIN; INSERT INTO t VALUES (1)");
+      startFirstHostAndAwaitRound();
+      ExpectedFailure.assertBugShows(
+          412, "do not match|did not", () -> assertThat(FIRST_HOST_IDS).allMatch(this::isReady));
+    }
+  }
+
+  private void startFirstHostAndAwaitRound() {
+    FIRST_HOST_IDS.forEach(this::startWorker);
+    InProcessCluster.waitUntil(
+        "the host is up", () -> FIRST_HOST_IDS.stream().allMatch(getMembership()::isUp));
+    // A worker that is no member lacks nothing, so it is ready once a round has judged all.
+    waitUntilReady(cluster.addWorker(1));
   }
 
   private void assertCommittedRows() throws SQLException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.io.Disk;
@@ -11,6 +12,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.WriteSummary;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
@@ -83,6 +85,22 @@ class PinnedLoadsTest extends LoadFixture {
       assertThat(Futures.await(rows)).containsExactly("499500");
     } finally {
       testEnd.complete(null);
+    }
+  }
+
+  @Test
+  void runningLoadTakesAnAddedWorkerAsASubstitute() throws SQLException {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    try (Transaction transaction = beginTransaction(COORDINATOR)) {
+      Load load = transaction.beginLoad(tableId, null);
+      WriteSummary summary = writeRows(COORDINATOR, load, 0);
+      new ResizeClient(cluster.getUrl()).addWorkers(List.of(cluster.addWorker(1)));
+      cluster.killNode("worker-0");
+      load.finish(summary);
+      transaction.commit();
+    }
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.assertRows(SUM_QUERY, "499500");
     }
   }
 

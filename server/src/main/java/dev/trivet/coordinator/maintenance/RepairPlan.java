@@ -141,11 +141,12 @@ final class RepairPlan {
     excluded.removeAll(keptIds);
     List<String> chosen = placement.chooseReplicas(bucket, preferred, excluded);
     // This is no deferred move, which would delay the deletions that free the space. The repair of
-    // a lost copy may take all space.
+    // a lost copy may take all space, and so may the separation of two copies on one host.
     if (!holders.isEmpty()
         && current.size() >= placement.getReplicaCount()
         && keptIds.containsAll(current)
-        && !space.hasSpace(listTargets(holders, chosen), load.getSectionBytes())) {
+        && !space.hasSpace(listTargets(holders, chosen), load.getSectionBytes())
+        && !needsSecondHost(bucket, current, excluded)) {
       return;
     }
     preferred.stream().filter(nodeId -> !holders.contains(nodeId)).forEach(laggingNodeIds::add);
@@ -153,6 +154,11 @@ final class RepairPlan {
         && !(holders.isEmpty() && inventory.getSuspectHolders(load.loadId(), bucket).isEmpty())) {
       planCopies(bucket, holders, chosen);
     }
+  }
+
+  private boolean needsSecondHost(int bucket, List<String> current, Set<String> excluded) {
+    return current.stream().allMatch(placement::isMember)
+        && !current.containsAll(placement.chooseReplicas(bucket, current, excluded));
   }
 
   private List<String> listTargets(List<String> holders, List<String> chosen) {

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Load {
   private final Catalog catalog;
-  private final Placement placement;
   private final LoadDefinition definition;
   private final FailureDiagnoser diagnoser;
   private final LastReplicaMaps lastMaps;
@@ -32,7 +31,6 @@ public final class Load {
 
   Load(Transactions transactions, LoadDefinition definition, Placement placement) {
     Table table = definition.table();
-    this.placement = placement;
     this.definition = definition;
     catalog = transactions.getCatalog();
     lastMaps = transactions.getLastReplicaMaps();
@@ -65,7 +63,8 @@ public final class Load {
       throw new IllegalStateException("load " + record.loadId() + " is already finished");
     }
     replicas.sealRows(summary);
-    updateCopies(() -> replicas.restoreCopies(placement));
+    updateCopies(
+        () -> replicas.restoreCopies(Objects.requireNonNull(catalog.getLocalState().placement())));
     definition.onFinish().accept(this, summary.statistics().withSections(replicas.getSections()));
   }
 

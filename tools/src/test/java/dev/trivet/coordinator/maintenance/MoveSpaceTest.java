@@ -7,6 +7,7 @@ import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.ReplicaMaps;
 import dev.trivet.catalog.Table;
 import dev.trivet.io.Clock;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.storage.BucketSet;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.Deletions;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -91,6 +93,33 @@ class MoveSpaceTest {
     assertMoveIsComplete();
   }
 
+  @Test
+  void secondHostGetsItsCopiesAlthoughTheyUseTheReserve() {
+    placement = Placement.create(createNodes(2));
+    storeLoads(5, 0.99);
+    changeNodes(
+        Stream.concat(
+                createNodes(2).stream(), Stream.of(new Placement.Node("other", "other-host", 2)))
+            .toList());
+    assertMoveIsComplete();
+  }
+
+  @Test
+  void replacementOfADeadWorkerRelievesTheFullOnes() {
+    storeLoads(1, 0.65);
+    files.removeIf(file -> file.nodeId.equals("w2"));
+    capacityBytesByNode.remove("w2");
+    resizeCluster(2);
+    resizeCluster(3);
+    ExpectedFailure.assertBugShows(
+        411,
+        "free bytes.*to be greater than",
+        () ->
+            assertThat(getFreeBytes("w0"))
+                .as("free bytes")
+                .isGreaterThan(capacityBytesByNode.get("w0") / 10));
+  }
+
   private static List<Placement.Node> createNodes(int workerCount) {
     return IntStream.range(0, workerCount)
         .mapToObj(index -> new Placement.Node("w" + index, "host", 1))
@@ -135,9 +164,13 @@ class MoveSpaceTest {
     return capacityBytesByNode.get(nodeId) - getUsedBytes(nodeId);
   }
 
-  /** Changes the placement, and runs rounds until one changes nothing. */
   private void resizeCluster(int workerCount) {
-    placement = placement.withNodes(createNodes(workerCount));
+    changeNodes(createNodes(workerCount));
+  }
+
+  /** Changes the placement, and runs rounds until one changes nothing. */
+  private void changeNodes(List<Placement.Node> nodes) {
+    placement = placement.withNodes(nodes);
     long capacityBytes = capacityBytesByNode.get("w0");
     placement
         .getNodeIds()
