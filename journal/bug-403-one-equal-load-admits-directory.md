@@ -11,6 +11,7 @@ its other files were deleted.
 behind then keeps some dead files too.
 
 **What remains** belongs to bug 84. The equal load is byte for byte this cluster's, so its file is still rewritten and
-deleted, and the tester's script still fails on that one file.
+deleted, and the tester's script still fails on that one file. A copy that checks only the other table fails at
+ec874277, and passes now.
 
 **Test.** `LegacyLoadComparisonTest.preservesUnusedLoadsBesideAMatchIfAnExpectedLoadIsMissing` fails without the fix.
