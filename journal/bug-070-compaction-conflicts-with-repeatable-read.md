@@ -2,20 +2,34 @@
 
 **Found by** the reviewer (a model).
 
-**Symptom.** A merge between a transaction's first query and its `UPDATE` failed it, with no other writer.
+**Symptom.** A merge between a transaction's first query and its `UPDATE` or `DELETE` failed it, although no other
+transaction had changed its rows.
 
 **Cause.** Deletions mark rows by position, and the snapshot's loads no longer existed.
 
-**Fix, in part.** Once a row change is registered, no merge of its table commits. If the table's rows and definition
-are then still those of the snapshot, the transaction takes over the table's current loads, which have the same rows
-(`FixedSnapshots`). That costs one more read of the catalog for each such statement.
+**Fix.** Once a row change is registered, no merge of its table commits. If the table's rows and definition are then
+still those of the snapshot, the transaction takes over the table's current loads (`FixedSnapshots`).
 
-**Still open.** If another transaction has also added or deleted rows of the table, the current loads are not the
-snapshot's rows, and a change of a moved row gets 40001 as before. Two options were considered and not built. Deferring
-merges for every open snapshot lets one long export stop a table's compaction, and slow its loads. Translating positions
-needs a stored map for each merge, because a merge sorts. Matching the moved rows by their values was rejected too,
-without a trial: it cannot tell a moved row from one that another transaction has deleted and inserted again, so it would
-replace a needless error with a missed conflict.
+Otherwise the statement marks the snapshot's positions, which its transaction goes on reading, and translates them into
+a second deletion load, which it commits (`RowChange.translateAddresses`, `AddressTranslationBinder`). Values alone
+cannot tell a moved row from one that was deleted and inserted again. So a merge now stores each row's origin: the load
+that inserted or last updated it. Rows with the same origin, label and values can only become fewer. If their count is
+unchanged, nobody has changed one, and they are paired by rank. If it is not, the statement gets 40001. Values are
+compared as text, because equality would pair 0 with -0, or `1 day` with `24 hours`.
 
-**Tests.** `CompactionIsolationTest.repeatableReadUpdatesRowsThatARewriteHasMoved`, and the expected failure
-`repeatableReadUpdatesRowsThatWereMergedWithNewerOnes`.
+**Limit.** Identical rows of one origin have no identity of their own. If two transactions each change some of them,
+which takes a condition such as `random() < 0.5`, and a merge intervenes, they conflict even if the subsets were
+disjoint. No client can tell that from an overlap.
+
+**Options that lost, without a trial.** Deferring merges for every open snapshot lets one long export stop a table's
+compaction. Storing each row's first position too would need no comparison of values, but that column hardly compresses.
+
+**Cost.** Each merged load stores two hidden columns, which queries do not read. The label is constant unless the
+sources have labels. The origin needs about log2(n) bits a row where the rows of n loads interleave (an estimate).
+`StoredColumns` has one more field in catalog format 5. Under `REPEATABLE READ`, each row change reads the catalog up to
+two more times. One that translates scans the replaced loads twice and the newly merged ones once, with all columns, and
+reports a conflict at once instead of at the commit.
+
+**Tests.** `CompactionIsolationTest.repeatableReadUpdatesRowsThatARewriteHasMoved`, and
+`repeatableReadUpdatesRowsThatWereMergedWithNewerOnes`, which fails without the translation. `AddressTranslationTest`
+covers real conflicts before and after the merge, duplicates, labels, splits and altered tables.

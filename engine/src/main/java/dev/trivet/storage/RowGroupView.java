@@ -86,7 +86,7 @@ final class RowGroupView {
     switch (HiddenColumn.values()[column - tableColumnCount]) {
       case LABEL_ID -> Arrays.fill(values, columns.labelId());
       case SECTION_KEY -> Arrays.fill(values, section.getSectionKey(table));
-      case LOAD_ID -> Arrays.fill(values, section.load().loadId());
+      case ORIGIN_ID, LOAD_ID -> Arrays.fill(values, section.load().loadId());
       case WORD_INDEX -> Arrays.setAll(values, row -> (long) getPageWord(page) + row / Long.SIZE);
       case ROW_BITS -> Arrays.setAll(values, row -> 1L << (row % Long.SIZE));
     }

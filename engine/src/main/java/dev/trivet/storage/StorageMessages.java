@@ -24,7 +24,7 @@ public final class StorageMessages {
    * Writes the rows that the loads of {@code source} have in {@code buckets} as the new load {@code
    * loadId}, and syncs it. The source loads stay. The reply leaves out buckets without rows.
    *
-   * @param layout the columns of {@code source}, and possibly {@link HiddenColumn#LABEL_ID}
+   * @param layout the columns of {@code source}, and possibly the stored {@link HiddenColumn}s
    * @param bucketCount that of the new load; a multiple of each source's
    * @param bytesPerSecond the highest rate at which the worker reads the sources
    */

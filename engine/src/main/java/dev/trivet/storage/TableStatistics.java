@@ -117,7 +117,7 @@ public record TableStatistics(
     for (HiddenColumn hidden : HiddenColumn.values()) {
       long distinctCount =
           switch (hidden) {
-            case LABEL_ID, LOAD_ID, SECTION_KEY -> loadCount;
+            case LABEL_ID, ORIGIN_ID, LOAD_ID, SECTION_KEY -> loadCount;
             case WORD_INDEX -> 1 + rowCount / Long.SIZE;
             case ROW_BITS -> Long.SIZE;
           };

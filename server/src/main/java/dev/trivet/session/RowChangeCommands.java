@@ -124,7 +124,7 @@ record RowChangeCommands(StatementContext context, QueryRecord record) {
   /** The query runs once, because a second run could choose other rows. */
   private long updateRows(RowChange change, Target target, BoundQuery query) {
     LoadCommands.reserveStagedBytes(context, target.table.layout());
-    if (!writeLoad(change.beginUpdateLoad(), createRun(target, query))) {
+    if (!writeLoad(context.getSession(), change.beginUpdateLoad(), createRun(target, query))) {
       change.discardLoads();
       return 0;
     }
@@ -135,7 +135,7 @@ record RowChangeCommands(StatementContext context, QueryRecord record) {
   }
 
   private long deleteRows(RowChange change, Function<ResultLoad, QueryResult> run) {
-    if (!writeLoad(change.getDeletionLoad(), run)) {
+    if (!writeLoad(context.getSession(), change.getDeletionLoad(), run)) {
       change.discardLoads();
       return 0;
     }
@@ -147,8 +147,8 @@ record RowChangeCommands(StatementContext context, QueryRecord record) {
   }
 
   /** Returns false, and leaves {@code load} unfinished, if the query has no rows. */
-  private boolean writeLoad(Load load, Function<ResultLoad, QueryResult> run) {
-    try (OpenLoad open = new OpenLoad(context.getSession(), "", load);
+  static boolean writeLoad(SessionState session, Load load, Function<ResultLoad, QueryResult> run) {
+    try (OpenLoad open = new OpenLoad(session, "", load);
         QueryResult result = run.apply(open)) {
       LoadedRows sent = open.getWorkerRows();
       long rowCount = sent == null ? 0 : sent.summary().getRowCount();

@@ -6,6 +6,8 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.coordinator.query.QueryResult;
 import dev.trivet.coordinator.transaction.DeletionQueries;
+import dev.trivet.coordinator.transaction.Load;
+import dev.trivet.sql.binder.BoundQuery;
 import dev.trivet.sql.binder.Parameters;
 import dev.trivet.sql.parser.SqlParser;
 import java.util.HashMap;
@@ -45,9 +47,21 @@ record SqlDeletionQueries(SessionState session) implements DeletionQueries {
     }
   }
 
+  @Override
+  public void translateAddresses(
+      CatalogState state, Table deletions, Table oldRows, Table newRows, Load target) {
+    StatementContext context = createContext(state);
+    BoundQuery words = context.createBinder().bindAddressTranslation(deletions, oldRows, newRows);
+    RowChangeCommands.writeLoad(
+        session, target, load -> QueryCommands.runInternalQuery(context, words, load));
+  }
+
+  private StatementContext createContext(CatalogState state) {
+    return new StatementContext(session, Parameters.ofValues(List.of())).withState(state);
+  }
+
   private QueryResult runQuery(CatalogState state, String sql) {
-    StatementContext context =
-        new StatementContext(session, Parameters.ofValues(List.of())).withState(state);
+    StatementContext context = createContext(state);
     return QueryCommands.runInternalQuery(
         context, context.createBinder().bindQuery(SqlParser.parseQuery(sql)), null);
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.io.Futures;
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.storage.StorageMessages;
 import dev.trivet.storage.StorageMessages.SealedSections;
@@ -59,8 +58,10 @@ class CompactionIsolationTest extends LoadFixture {
     client.execute(BEGIN_READ);
     IntStream.range(1, 8).forEach(this::commitLoad);
     waitForLoadCount(1);
-    ExpectedFailure.assertBugShows(
-        70, "could not serialize access", () -> client.execute(UPDATE + "; COMMIT"));
+    client.execute(UPDATE);
+    client.assertRows("SELECT count(*), sum(id) FROM t", "1000|499455");
+    client.execute("COMMIT");
+    client.assertRows("SELECT count(*), sum(id) FROM t", "8000|31995955");
   }
 
   @ParameterizedTest

@@ -136,12 +136,11 @@ record LoadMerger(
       if (sources.isEmpty()) {
         return false;
       }
-      boolean hasLabels = sources.stream().anyMatch(load -> load.columns().hasLabels());
       Merge merge =
           new Merge(
               snapshot,
               snapshot.getTableVersion(tableId).withLoads(sources),
-              HiddenColumn.extendLayout(table.layout(), hasLabels ? 1 : 0),
+              HiddenColumn.extendLayout(table.layout(), HiddenColumn.STORED_COUNT),
               loadId);
       if (!unaffected.areAllUnaffected()
           && !barrier.awaitLongRowChanges(Duration.ofNanos(clock.getNanoTime() - startNanos))) {
@@ -152,7 +151,7 @@ record LoadMerger(
         return pauseRowChanges(table, barrier, unaffected, pauseIds)
             && merge.commit(
                 unaffected.getDeletionLoadIds(),
-                hasLabels ? StoredColumns.ofStoredLabels(table.layout()) : StoredColumns.IDENTITY,
+                StoredColumns.ofStoredOrigins(table.layout()),
                 List.of(
                     Precondition.SameDefinition.of(table),
                     Precondition.SameDeletions.of(

@@ -11,4 +11,12 @@ public interface DeletionQueries {
 
   /** Returns whether both tables mark some row. */
   boolean hasCommonRow(CatalogState state, Table first, Table second);
+
+  /**
+   * Writes {@code deletions} to {@code target}, with the addresses in {@code newRows} of the rows
+   * that it marks in {@code oldRows}. Omits each row that may have been deleted or updated between
+   * the two. Leaves {@code target} unfinished if no row remains.
+   */
+  void translateAddresses(
+      CatalogState state, Table deletions, Table oldRows, Table newRows, Load target);
 }

@@ -36,6 +36,10 @@ final class ReadSet {
     statementState = committedState;
   }
 
+  CatalogState getStatementState() {
+    return statementState;
+  }
+
   boolean hasStatement() {
     return statementState.version() > 0;
   }

@@ -20,13 +20,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One DELETE or UPDATE: a deletion load that marks the old rows, and for an UPDATE a load of the
  * new ones. The deletion load runs from before the statement's snapshot until the transaction ends,
- * which keeps compaction from changing the rows' addresses.
+ * which keeps compaction from changing the rows' addresses. If the transaction's snapshot is older
+ * and compaction has changed them already, a second deletion load has the current addresses.
  */
 public final class RowChange {
   /**
@@ -36,6 +39,7 @@ public final class RowChange {
   private static final long OWN_TABLE_ID = -1;
 
   private static final long OTHERS_TABLE_ID = -2;
+  private static final long REPLACED_TABLE_ID = -3;
 
   private final Transaction transaction;
   private final Table table;
@@ -49,6 +53,13 @@ public final class RowChange {
   /** For each committed load with changed rows, the deletions that are known to mark other rows. */
   private final Map<Long, Deletions> checkedDeletions = new HashMap<>();
 
+  private @Nullable Load translatedLoad;
+  private @Nullable Translation translation;
+
+  /** What replaces the fields of the same names at the commit. */
+  private record Translation(
+      Load deletionLoad, Map<Long, Long> rowCounts, Map<Long, Deletions> checkedDeletions) {}
+
   /** An internal table, and a state in which it can be queried. */
   public record InternalTable(Table table, CatalogState state) {}
 
@@ -56,14 +67,7 @@ public final class RowChange {
     this.transaction = transaction;
     this.table = Table.createEmpty(table.id(), table.name(), table.layout());
     this.queries = queries;
-    deletionLoad =
-        startLoad(
-            new LoadDefinition(
-                createTarget(Deletions.LAYOUT),
-                null,
-                true,
-                StoredColumns.IDENTITY,
-                (finished, _) -> deletionLoad = finished));
+    deletionLoad = startDeletionLoad(finished -> deletionLoad = finished);
   }
 
   public Load getDeletionLoad() {
@@ -107,16 +111,75 @@ public final class RowChange {
    * @param state that of the statement's open snapshot
    */
   public long stageDeletion(CatalogState state) {
-    Table own = getOwnDeletions();
-    rowCounts =
-        queries.countRows(
-            state.replaceTables(List.of(own), List.of(deletionLoad.getReplicaMap())), own);
+    rowCounts = countRows(state, deletionLoad);
     transaction
         .findCommittedTable(table.id())
         .ifPresent(committed -> checkedDeletions.putAll(committed.getDeletions()));
     checkedDeletions.keySet().retainAll(rowCounts.keySet());
     transaction.stageRowChange(this);
-    return rowCounts.values().stream().mapToLong(Long::longValue).sum();
+    return sumCounts(rowCounts);
+  }
+
+  /**
+   * Finds the marked rows whose loads of {@code fixed} are not in {@code latest}, and throws if
+   * another transaction has changed one. No merge commits meanwhile, because this statement runs.
+   */
+  void translateAddresses(CatalogState fixed, CatalogSnapshot latest) {
+    Set<Long> replacedIds = new HashSet<>(checkedDeletions.keySet());
+    replacedIds.removeAll(latest.getState().getStoredLoads().keySet());
+    if (replacedIds.isEmpty()) {
+      return;
+    }
+    Table seen = transaction.findCommittedTable(table.id()).orElseThrow();
+    Table current = latest.getTable(table.id());
+    Precondition.SameDefinition.of(seen).checkState(latest.getState());
+    Set<Long> seenIds = seen.getDeletions().keySet();
+    Table newRows =
+        selectLoads(
+            current,
+            OTHERS_TABLE_ID,
+            " (merged loads)",
+            load -> load.columns().hasOrigins() && !seenIds.contains(load.loadId()));
+    if (newRows.loads().isEmpty()) {
+      throw createConflict();
+    }
+    Table oldRows =
+        selectLoads(
+            seen,
+            REPLACED_TABLE_ID,
+            " (replaced loads)",
+            load -> replacedIds.contains(load.loadId()));
+    Table own = getOwnDeletions();
+    CatalogState state =
+        latest
+            .getState()
+            .replaceTables(List.of(oldRows, newRows), List.copyOf(fixed.replicaMaps().values()))
+            .replaceTables(List.of(own), List.of(deletionLoad.getReplicaMap()));
+    queries.translateAddresses(
+        state, own, oldRows, newRows, startDeletionLoad(finished -> translatedLoad = finished));
+    if (translatedLoad == null) {
+      throw createConflict();
+    }
+    Map<Long, Long> translatedCounts = countRows(state, translatedLoad);
+    if (sumCounts(translatedCounts) != sumCounts(rowCounts)) {
+      throw createConflict();
+    }
+    // The loads that were not replaced are checked only as of the fixed snapshot.
+    Map<Long, Deletions> deletions = new HashMap<>(current.getDeletions());
+    deletions.putAll(checkedDeletions);
+    deletions.keySet().retainAll(translatedCounts.keySet());
+    translation = new Translation(translatedLoad, translatedCounts, deletions);
+  }
+
+  /** Switches to the current addresses, after which the fixed snapshot cannot be read. */
+  void applyTranslation() {
+    if (translation != null) {
+      transaction.abortLoad(deletionLoad);
+      deletionLoad = translation.deletionLoad;
+      rowCounts = translation.rowCounts;
+      checkedDeletions.clear();
+      checkedDeletions.putAll(translation.checkedDeletions);
+    }
   }
 
   /** Ends a statement that matched no row. */
@@ -136,6 +199,10 @@ public final class RowChange {
           .ifPresent(committed -> loadIds.addAll(committed.getDeletions().keySet()));
     }
     transactions.setAddressedLoadIds(deletionLoad.getRecord().loadId(), loadIds);
+    if (translation != null) {
+      transactions.setAddressedLoadIds(
+          translation.deletionLoad.getRecord().loadId(), translation.rowCounts.keySet());
+    }
   }
 
   long getTableId() {
@@ -199,6 +266,41 @@ public final class RowChange {
   Change createChange() {
     return new Change.DeleteRows(
         table.id(), deletionLoad.getStoredLoad(), deletionLoad.getReplicaMap(), rowCounts);
+  }
+
+  private Load startDeletionLoad(Consumer<Load> onFinish) {
+    return startLoad(
+        new LoadDefinition(
+            createTarget(Deletions.LAYOUT),
+            null,
+            true,
+            StoredColumns.IDENTITY,
+            (finished, _) -> onFinish.accept(finished)));
+  }
+
+  private Map<Long, Long> countRows(CatalogState state, Load load) {
+    Table words = createDeletionTable(OWN_TABLE_ID, table.name(), List.of(load.getStoredLoad()));
+    return queries.countRows(
+        state.replaceTables(List.of(words), List.of(load.getReplicaMap())), words);
+  }
+
+  private static long sumCounts(Map<Long, Long> countsByLoad) {
+    return countsByLoad.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Returns an internal table whose statistics cover the hidden columns. */
+  private static Table selectLoads(
+      Table source, long tableId, String nameSuffix, Predicate<StoredLoad> isSelected) {
+    List<StoredLoad> loads = source.loads().stream().filter(isSelected).toList();
+    return new Table(
+        tableId,
+        source.name() + nameSuffix,
+        source.layout(),
+        loads,
+        source.deletionLoads(),
+        source.statistics().withHiddenColumns(loads.size()),
+        source.rowsVersion(),
+        source.alterationCount());
   }
 
   private Load startLoad(LoadDefinition definition) {

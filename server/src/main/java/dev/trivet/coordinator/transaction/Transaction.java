@@ -285,7 +285,7 @@ public final class Transaction implements AutoCloseable {
         .forEach(this::abortLoad);
   }
 
-  private void abortLoad(Load load) {
+  void abortLoad(Load load) {
     loads.remove(load);
     transactions.abortLoads(List.of(load.getRecord().loadId()));
   }
@@ -309,6 +309,11 @@ public final class Transaction implements AutoCloseable {
 
   /** Throws if another transaction has already committed a change of the same rows. */
   void stageRowChange(RowChange change) {
+    if (repeatableRead) {
+      try (CatalogSnapshot latest = transactions.openStatementSnapshot(null)) {
+        change.translateAddresses(readSet.getStatementState(), latest);
+      }
+    }
     rowChanges.add(change);
     change.releaseOtherLoads(transactions, repeatableRead);
     stagedChanges.add(change::createPrecondition);
@@ -325,6 +330,7 @@ public final class Transaction implements AutoCloseable {
     checkOpen();
     try {
       if (!stagedChanges.isEmpty()) {
+        rowChanges.forEach(RowChange::applyTranslation);
         long version = commitEntry();
         transactions.recordCommit(
             version, loads.stream().filter(Load::isStaged).flatMap(Load::streamHolderIds));

@@ -92,6 +92,15 @@ public final class Binder {
     return bindRows(updatedRows, RowChangeBinder::bindReplacedRows);
   }
 
+  /** See {@link AddressTranslationBinder}. */
+  public BoundQuery bindAddressTranslation(Table deletions, Table oldRows, Table newRows) {
+    Relation rows = new AddressTranslationBinder(context, deletions, oldRows, newRows).bindWords();
+    return createBoundQuery(
+        finishPlan(rows),
+        rows,
+        guarded -> guarded.bindAddressTranslation(deletions, oldRows, newRows));
+  }
+
   private BoundQuery bindRows(Table table, Function<RowChangeBinder, Relation> step) {
     Relation rows = step.apply(new RowChangeBinder(context, table));
     return createBoundQuery(finishPlan(rows), rows, guarded -> guarded.bindRows(table, step));

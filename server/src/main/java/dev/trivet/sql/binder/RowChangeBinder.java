@@ -26,7 +26,7 @@ import java.util.Set;
  * columns.
  */
 record RowChangeBinder(BindContext context, Table table) {
-  private static final int ADDRESS_COLUMN_COUNT = HiddenColumn.COUNT - 1;
+  private static final int ADDRESS_COLUMN_COUNT = HiddenColumn.COUNT - HiddenColumn.STORED_COUNT;
 
   /** The addresses are distinct, so the sum of their bits is their union. */
   private static final String WORDS_QUERY =

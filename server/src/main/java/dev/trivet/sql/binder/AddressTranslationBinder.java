@@ -1,0 +1,122 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.catalog.Table;
+import dev.trivet.columnar.DataType;
+import dev.trivet.sql.parser.SqlParser;
+import dev.trivet.storage.HiddenColumn;
+import dev.trivet.storage.TableLayout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Binds the query that translates a deletion load to the addresses that compaction has given its
+ * rows.
+ *
+ * <p>Rows with the same {@link HiddenColumn#ORIGIN_ID}, label and values are interchangeable, lie in
+ * one load, and can only become fewer. If their count is unchanged, none was deleted or updated, and
+ * they are paired by rank. Otherwise the result omits them.
+ *
+ * @param oldRows the replaced loads; its statistics cover the hidden columns
+ * @param newRows the loads that may have those rows now, with the same layout
+ */
+record AddressTranslationBinder(
+    BindContext context, Table deletions, Table oldRows, Table newRows) {
+  private static final String WORDS_QUERY =
+      """
+      WITH marked AS (
+        SELECT r.* FROM (%s) r JOIN deletions d USING (section_key, load_id, word_index)
+        WHERE r.row_bits & d.row_bits <> 0)
+      SELECT n.section_key, n.load_id, n.word_index, sum(n.row_bits)::bigint, count(*)
+      FROM (%s) o
+      JOIN marked m USING (section_key, load_id, word_index, row_bits)
+      JOIN (%s) n ON n.origin_id = o.origin_id AND n.row_text = o.row_text
+        AND n.duplicate_rank = o.duplicate_rank AND n.duplicate_count = o.duplicate_count
+      GROUP BY 1, 2, 3
+      UNION ALL
+      SELECT * FROM deletions WHERE load_id NOT IN (%s)""";
+
+  /** {@code filter_key} is redundant, but gives the scan a runtime filter. */
+  private static final String RANKS_QUERY =
+      """
+      SELECT *,
+        row_number() OVER (
+          PARTITION BY origin_id, row_text ORDER BY section_key, word_index, row_bits)
+          AS duplicate_rank,
+        count(*) OVER (PARTITION BY origin_id, row_text) AS duplicate_count
+      FROM (%s) r
+      WHERE EXISTS (
+        SELECT 1 FROM marked m WHERE m.origin_id = r.origin_id AND m.row_text = r.row_text
+          AND m.filter_key IS NOT DISTINCT FROM r.filter_key)""";
+
+  private static final String ROWS_QUERY =
+      """
+      SELECT origin_id, %s AS filter_key, concat(label_id, ':'%s) AS row_text,
+        section_key, load_id, word_index, row_bits
+      FROM %s""";
+
+  /** Returns the rows of the translated deletion load. */
+  Relation bindWords() {
+    String sql =
+        WORDS_QUERY.formatted(
+            formatRowsQuery("marked_loads"),
+            RANKS_QUERY.formatted(formatRowsQuery("old_rows")),
+            RANKS_QUERY.formatted(formatRowsQuery("new_rows")),
+            oldRows.loads().stream()
+                .map(load -> Long.toString(load.loadId()))
+                .collect(Collectors.joining(", ")));
+    // Each scan of rows has one use, so that it is not materialized.
+    Map<String, Relation> scans =
+        Map.of(
+            "deletions", bindSharedScan(deletions, deletions.layout()),
+            "marked_loads", bindRows(oldRows),
+            "old_rows", bindRows(oldRows),
+            "new_rows", bindRows(newRows));
+    return new QueryBinder(context)
+        .bindQuery(SqlParser.parseQuery(sql), Scope.EMPTY.withCommonTables(scans));
+  }
+
+  private String formatRowsQuery(String relationName) {
+    TableLayout layout = oldRows.layout();
+    List<DataType> types = layout.getTypes();
+    return ROWS_QUERY.formatted(
+        layout.keyIndexes().isEmpty() ? "label_id" : getColumnName(layout.keyIndexes().getFirst()),
+        IntStream.range(0, types.size())
+            .mapToObj(index -> formatArguments(getColumnName(index), types.get(index)))
+            .collect(Collectors.joining()),
+        relationName);
+  }
+
+  /**
+   * Returns arguments of {@code concat} that encode a value unambiguously. Unlike equality, the text
+   * distinguishes 0 from -0, and 1.0 from 1.00. A NULL has no length prefix.
+   */
+  private static String formatArguments(String columnName, DataType type) {
+    String arguments = ", octet_length(%1$s::text), ':', %1$s::text".formatted(columnName);
+    return type.storesPadding()
+        ? ", octet_length(%s), ':'%s".formatted(columnName, arguments)
+        : arguments;
+  }
+
+  /** Names the table's columns by index, because a user's column may have a hidden one's name. */
+  private Relation bindRows(Table table) {
+    Relation rows =
+        bindSharedScan(table, HiddenColumn.extendLayout(table.layout(), HiddenColumn.COUNT));
+    List<String> names = new ArrayList<>(rows.names());
+    for (int index = 0; index < table.layout().columns().size(); index++) {
+      names.set(index, getColumnName(index));
+    }
+    return rows.withNames(names);
+  }
+
+  private Relation bindSharedScan(Table table, TableLayout layout) {
+    return Relation.of(
+        context.getPlans().share(new RelationBinder(context).bindScan(table, layout).plan()));
+  }
+
+  private static String getColumnName(int index) {
+    return "column_" + index;
+  }
+}
