@@ -3,6 +3,7 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.io.Futures;
 import dev.trivet.pgwire.SqlClient;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -203,6 +204,49 @@ class AddressTranslationTest {
     mergeLoads();
     client.execute("DELETE FROM t WHERE id = 1; COMMIT");
     other.assertRows("SELECT id FROM t WHERE id > 0", "2");
+  }
+
+  @Test
+  void rowMayHaveTheMaximumSize() throws SQLException {
+    other.execute("CREATE TABLE t AS SELECT id, repeat('x', 4194000) v FROM generate_series(1, 2) id");
+    client.execute(BEGIN_READ);
+    mergeLoads();
+    client.execute("DELETE FROM t WHERE id = 1; COMMIT");
+    other.assertRows("SELECT id FROM t WHERE id > 0", "2");
+  }
+
+  /** Each session alternately increments its own row and the shared row 5. */
+  @Test
+  void concurrentIncrementsAreNotLost() throws SQLException {
+    other.execute("CREATE TABLE t AS SELECT id, 0 AS v FROM generate_series(1, 5) id");
+    List<Integer> counts =
+        Futures.awaitAll(
+            IntStream.range(1, 5)
+                .mapToObj(id -> Futures.supplyAsync(() -> incrementRows(id)))
+                .toList());
+    int sharedCount = counts.stream().mapToInt(Integer::intValue).sum();
+    other.assertRows(SELECT_ROWS, "1|4", "2|4", "3|4", "4|4", "5|" + sharedCount);
+  }
+
+  /** Returns the count of committed increments of the shared row. */
+  private static int incrementRows(int ownId) {
+    int sharedCount = 0;
+    for (int i = 0; i < 8; i++) {
+      int id = i % 2 == 0 ? ownId : 5;
+      try (SqlClient updater = new SqlClient(cluster.connect());
+          SqlClient inserter = new SqlClient(cluster.connect())) {
+        updater.execute(BEGIN_READ);
+        String value = updater.selectRows("SELECT v FROM t WHERE id = " + id).getFirst();
+        for (int j = 0; j < 4; j++) {
+          inserter.execute("INSERT INTO t VALUES (0, 0)");
+        }
+        updater.execute("UPDATE t SET v = %s + 1 WHERE id = %d; COMMIT".formatted(value, id));
+        sharedCount += id == ownId ? 0 : 1;
+      } catch (SQLException e) {
+        assertThat(List.of(id, e.getSQLState())).as(e.getMessage()).isEqualTo(List.of(5, CONFLICT));
+      }
+    }
+    return sharedCount;
   }
 
   private void createTableAndBeginRead() throws SQLException {
