@@ -18,15 +18,32 @@ as sources too. If no listed copy has a block, they search the last 64 MB of the
 index, which starts the section's entry on every replica (`SectionEntrySearch`). The chunk offsets follow it. The section
 is then suspect like any other, and each block is verified against the partner's checksums.
 
-**Still open.** The unit is a checksummed block. If the restarted worker's entry of that very section is damaged too, or
-its file has format 1, nothing locates its blocks; the file is retained. Nor is there an index to search for once both
-workers have restarted with damaged directories. A search for a block by its checksum was rejected without a trial: 32
-bits match by chance about once in 4 GB of offsets, so it could turn an error into wrong rows.
+If that entry is lost too, the worker recomputes the block's offset (`RetainedBlockReader`). A file's layout follows from
+the indexes of its sections, and repair has by then copied or requested them all. An attempt has at most four candidates: a
+seal's or a copy's order of chunks, with all of the worker's sections of the load or those that no other old file has.
+The partner's checksum decides, so a wrong candidate passes as rarely as a damaged block does in any read.
 
-**Cost.** The inventory has two more fields, and workers have one more request.
+**Still open.** In these cases queries fail with an error, and the files are retained.
+
+- The same block is damaged on both replicas. No fix is possible in general, because the bytes no longer exist.
+- No replica has a verified index of the section: both workers have restarted with its entry or their directories
+  damaged. The entries could be parsed and compared between the replicas, but only the directory says to which bucket an
+  entry belongs, and the catalog has no checksums of sections. A section under the wrong bucket passes all its checksums,
+  yet gives wrong joins and takes another section's deletions. Not attempted for that reason. A safe fix needs the bucket
+  and a checksum in each entry, which no existing file has. Damage to nothing but the trailers' length, versions or
+  magic number could be undone safely with the directory's checksum; that was not built.
+- The entry is lost and the layout cannot be recomputed: sections have moved to or from the worker since it wrote the
+  file, several of its files of the load are unreadable, or `memory_bytes` has changed and the file has several column
+  buffers. Trying every offset was rejected without a trial: 32 bits match by chance about once in 4 GB of offsets, so it
+  could turn an error into wrong rows. The layout of format 1 could be recomputed too, but was not, since compaction
+  rewrites those files.
+
+**Cost.** The inventory has two more fields, and workers have two more requests. A worker keeps the index of each
+section that it could not repair in memory, outside its accounting.
 
 **Tests.** `ScrubberTest.sectionsCountAgainOnceTheirReadErrorHasEnded`,
 `DiskFailureTest.aCopyCombinesTheIntactBlocksOfOneChunk` and `ReplicaSafetyTest.repairCombinesTwoSuspectReplicas`.
 `RetainedFileTest.repairUsesTheBlocksOfAFileWithADamagedDirectory` fails without the search, and
 `DiskFailureTest.aCopyUsesAStripedFileWhoseTrailerIsMegabytesFromItsEnd` covers two disks.
-`OpenStorageBugsTest.repairUsesTheBlocksOfASectionWithoutItsEntryAfterARestart` is an expected failure.
+`RetainedBlockReaderTest` and `RetainedFileTest.repairUsesTheBlocksOfASectionWithoutItsEntryAfterARestart` cover lost
+entries. `OpenStorageBugsTest.repairRestoresASectionAfterBothDirectoriesAreDamaged` is an expected failure.

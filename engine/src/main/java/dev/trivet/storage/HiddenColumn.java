@@ -6,8 +6,8 @@ import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
- * The BIGINT columns that a scan can read after those of the table. All but the first two form a row's
- * <em>address</em>, which is valid until its load is compacted.
+ * The BIGINT columns that a scan can read after those of the table. All but the first two form a
+ * row's <em>address</em>, which is valid until its load is compacted.
  */
 public enum HiddenColumn {
   /** The id of the first load that has the row's load label, or 0. */

@@ -46,6 +46,9 @@ final class ReplicaReader {
   /** Has a worker search its retained files for a section, with the index of another replica. */
   record RecoverSection(SectionLocation location) implements Request<Void> {}
 
+  /** Asks for one block from a {@link RetainedBlockReader}, as the payload. */
+  record ReadRetainedBlock(SectionLocation location, SliceAddress block) implements Request<Void> {}
+
   /** Tests that a worker is not frozen. */
   record Probe() implements Request<Boolean> {}
 
@@ -60,11 +63,13 @@ final class ReplicaReader {
   private final HistoryFile historyFile;
   private final RecentFailures<String> unreachableNodes = new RecentFailures<>();
   private final PeerReadWindows windows;
+  private final RetainedBlockReader retainedBlocks;
 
   ReplicaReader(Transport transport, SectionStore store, HistoryFile historyFile, Sizing sizing) {
     this.transport = transport;
     this.store = store;
     this.historyFile = historyFile;
+    retainedBlocks = new RetainedBlockReader(store, sizing.getColumnBufferBytes());
     windows =
         new PeerReadWindows(
             sizing.getReadAheadBytes(),
@@ -73,6 +78,9 @@ final class ReplicaReader {
     transport.registerOnEventLoop(GetReadAheadBytes.class, _ -> sizing.getReadAheadBytes());
     transport.registerOnEventLoop(Probe.class, _ -> true);
     transport.registerAction(RecoverSection.class, request -> recoverSection(request.location));
+    transport.registerWithPayload(
+        ReadRetainedBlock.class,
+        call -> Reply.ofPayload(serveRetainedBlock(call.request(), call.account())));
     transport.registerWithPayload(ReadIndex.class, call -> serveIndex(call.request()));
     transport.registerWithPayload(
         ReadChunks.class, call -> Reply.ofPayload(serveChunks(call.request(), call.account())));
@@ -102,12 +110,7 @@ final class ReplicaReader {
   byte[] readSlices(
       SectionLocation location, List<Slice> slices, IoAccount account, BooleanSupplier isCanceled) {
     int length = slices.stream().mapToInt(Slice::getLength).sum();
-    List<SliceAddress> addresses =
-        slices.stream()
-            .map(
-                slice ->
-                    new SliceAddress(slice.rowGroup().getNumber(), slice.column(), slice.blocks()))
-            .toList();
+    List<SliceAddress> addresses = slices.stream().map(ReplicaReader::createAddress).toList();
     ReadSlices request = new ReadSlices(location.loadId(), location.bucket(), addresses);
     List<String> nodeIds =
         location.nodeIds().stream()
@@ -152,6 +155,30 @@ final class ReplicaReader {
     for (String nodeId : location.nodeIds()) {
       var _ = call(nodeId, new RecoverSection(location), account);
     }
+  }
+
+  /** Returns the verified bytes of {@code block} from a retained file that lacks its entry. */
+  byte[] readRetainedBlock(SectionLocation location, Slice block, IoAccount account) {
+    ReadRetainedBlock request = new ReadRetainedBlock(location, createAddress(block));
+    return readFromAnyNode(
+        location,
+        nodeId -> {
+          byte[] data = call(nodeId, request, account).payload();
+          Slice.verifyAll(List.of(block), data);
+          return data;
+        });
+  }
+
+  private static SliceAddress createAddress(Slice slice) {
+    return new SliceAddress(slice.rowGroup().getNumber(), slice.column(), slice.blocks());
+  }
+
+  private byte[] serveRetainedBlock(ReadRetainedBlock request, IoAccount account) {
+    historyFile.checkClusterConfirmed();
+    SectionLocation location = request.location;
+    SectionIndex index = readIndex(location, account).index();
+    return retainedBlocks.readSlice(
+        location.loadId(), location.bucket(), index, request.block, account);
   }
 
   /** One search runs at a time, which bounds their memory. */

@@ -166,7 +166,16 @@ final class SectionCopier {
       }
     }
     replicas.requestRecovery(location, account);
-    return replicas.readSlices(location, List.of(block), account, () -> false);
+    try {
+      return replicas.readSlices(location, List.of(block), account, () -> false);
+    } catch (TrivetException e) {
+      if (!isDamagedOrAbsent(e)) {
+        throw e;
+      }
+      // The first error names the damage on each replica.
+      return DiskSet.tryRead(() -> replicas.readRetainedBlock(location, block, account))
+          .orElseThrow(() -> e);
+    }
   }
 
   /** A source with a retained file reports SNAPSHOT_TOO_OLD for a section that it has deleted. */

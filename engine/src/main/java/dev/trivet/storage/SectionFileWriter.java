@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SectionFileWriter implements AutoCloseable {
   /** The heap that a buffered chunk takes beside its bytes. */
-  private static final int CHUNK_OVERHEAD_BYTES = 48;
+  static final int CHUNK_OVERHEAD_BYTES = 48;
 
   /** A buffered chunk, and the offsets of its column in its section. */
   private record Chunk(byte[] bytes, LongStream.Builder offsets) {}

@@ -126,10 +126,15 @@ final class SectionStore {
   /** Adds the sections of earlier processes that have become readable since the start. */
   void retryRecovery(IoAccount account) {
     for (StripedFile file : recovery.findFiles()) {
-      if (file.fileId() <= lastRecoveredFileId && !settledFileIds.contains(file.fileId())) {
+      if (isRecovered(file) && !settledFileIds.contains(file.fileId())) {
         addRecoveredFile(file, recovery.readContents(file, account));
       }
     }
+  }
+
+  /** Returns whether an earlier process wrote {@code file}. */
+  boolean isRecovered(StripedFile file) {
+    return file.fileId() <= lastRecoveredFileId;
   }
 
   /** Returns a section even if it is corrupt, because its other blocks may be intact. */

@@ -22,7 +22,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Under REPEATABLE READ, a change of merged rows fails only if another transaction changed them. */
+/**
+ * Under REPEATABLE READ, a change of merged rows fails only if another transaction changed them.
+ */
 class AddressTranslationTest {
   private static final String BEGIN_READ =
       "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t";
@@ -146,7 +148,8 @@ class AddressTranslationTest {
           timestamptz | '2020-01-01 00:00:00Z' | '2020-01-01 00:00:00.000001Z'
           """)
   void similarValuesAreDistinguished(String type, String first, String second) throws SQLException {
-    String delete = "DELETE FROM t WHERE id = 1 AND concat(v, v IS NULL) = concat(%1$s::%2$s, %1$s::%2$s IS NULL)";
+    String delete =
+        "DELETE FROM t WHERE id = 1 AND concat(v, v IS NULL) = concat(%1$s::%2$s, %1$s::%2$s IS NULL)";
     other.execute("CREATE TABLE t (id int, v %s)".formatted(type));
     other.execute("INSERT INTO t VALUES (1, %s), (1, %s)".formatted(first, second));
     client.execute(BEGIN_READ);
@@ -208,7 +211,8 @@ class AddressTranslationTest {
 
   @Test
   void rowMayHaveTheMaximumSize() throws SQLException {
-    other.execute("CREATE TABLE t AS SELECT id, repeat('x', 4194000) v FROM generate_series(1, 2) id");
+    other.execute(
+        "CREATE TABLE t AS SELECT id, repeat('x', 4194000) v FROM generate_series(1, 2) id");
     client.execute(BEGIN_READ);
     mergeLoads();
     client.execute("DELETE FROM t WHERE id = 1; COMMIT");

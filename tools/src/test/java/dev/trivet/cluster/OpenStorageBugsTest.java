@@ -21,8 +21,8 @@ import org.junit.jupiter.api.Test;
 class OpenStorageBugsTest extends LoadFixture {
   private static final String DATA_FILE_PATTERN = ".*/loads/.*\\.data";
 
-  /** Covers the first section's chunk, and no section's entry. */
-  private static final int TRUNCATED_FILE_BYTES = 256;
+  /** The trailer, and the last byte of the directory. */
+  private static final int REMOVED_BYTES = 21;
 
   /** Keeps the default failure timeout, because no test needs a node to be declared down. */
   @BeforeEach
@@ -33,14 +33,16 @@ class OpenStorageBugsTest extends LoadFixture {
   }
 
   @Test
-  void repairUsesTheBlocksOfASectionWithoutItsEntryAfterARestart() throws IOException {
+  void repairRestoresASectionAfterBothDirectoriesAreDamaged() throws IOException {
     StoredLoad load = getState().getStoredLoads().values().iterator().next();
     int firstBucket = load.buckets().stream().min().orElseThrow();
-    Path file = listFiles("worker-1", DATA_FILE_PATTERN).getFirst();
-    cluster.killNode("worker-1");
-    flipBytes("worker-0", DATA_FILE_PATTERN, 0);
-    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), TRUNCATED_FILE_BYTES));
-    cluster.startNode("worker-1");
+    cluster.getWorkerIds().forEach(cluster::killNode);
+    for (String workerId : cluster.getWorkerIds()) {
+      Path file = listFiles(workerId, DATA_FILE_PATTERN).getFirst();
+      byte[] bytes = Files.readAllBytes(file);
+      Files.write(file, Arrays.copyOf(bytes, bytes.length - REMOVED_BYTES));
+    }
+    cluster.getWorkerIds().forEach(cluster::startNode);
     waitForConnection("worker-1", "worker-0");
     CopySections request =
         new CopySections(
@@ -49,7 +51,7 @@ class OpenStorageBugsTest extends LoadFixture {
 
     assertBugShows(
         6,
-        "worker-0=wrong checksum.*worker-1=the node does not store the section",
+        "worker-0=the node does not store the section.*worker-1=the node does not store the section",
         () -> Futures.await(transport.call("worker-1", request)));
   }
 

@@ -58,4 +58,22 @@ class RetainedFileTest extends LoadFixture {
     cluster.killNode("worker-1");
     assertLoads(0);
   }
+
+  /** The remaining bytes cover the first sections' chunks, and no section's entry. */
+  @Test
+  void repairUsesTheBlocksOfASectionWithoutItsEntryAfterARestart() throws IOException {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    Path file = listFiles("worker-1", DATA_FILE_PATTERN).getFirst();
+    cluster.killNode("worker-1");
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 256));
+    for (int offset = 0; offset < 128; offset += 16) {
+      flipBytes("worker-0", DATA_FILE_PATTERN, offset);
+    }
+    restartNode("worker-1");
+
+    waitForExactlyTwoCopies();
+    cluster.killNode("worker-1");
+    assertLoads(0);
+  }
 }

@@ -15,9 +15,9 @@ import java.util.stream.IntStream;
  * Binds the query that translates a deletion load to the addresses that compaction has given its
  * rows.
  *
- * <p>Rows with the same {@link HiddenColumn#ORIGIN_ID}, label and values are interchangeable, lie in
- * one load, and can only become fewer. If their count is unchanged, none was deleted or updated, and
- * they are paired by rank. Otherwise the result omits them.
+ * <p>Rows with the same {@link HiddenColumn#ORIGIN_ID}, label and values are interchangeable, lie
+ * in one load, and can only become fewer. If their count is unchanged, none was deleted or updated,
+ * and they are paired by rank. Otherwise the result omits them.
  *
  * @param oldRows the replaced loads; its statistics cover the hidden columns
  * @param newRows the loads that may have those rows now, with the same layout
@@ -90,8 +90,8 @@ record AddressTranslationBinder(
   }
 
   /**
-   * Returns arguments of {@code concat} that encode a value unambiguously. Unlike equality, the text
-   * distinguishes 0 from -0, and 1.0 from 1.00. A NULL has no length prefix.
+   * Returns arguments of {@code concat} that encode a value unambiguously. Unlike equality, the
+   * text distinguishes 0 from -0, and 1.0 from 1.00. A NULL has no length prefix.
    */
   private static String formatArguments(String columnName, DataType type) {
     String arguments = ", octet_length(%1$s::text), ':', %1$s::text".formatted(columnName);
