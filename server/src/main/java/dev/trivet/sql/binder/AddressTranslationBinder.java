@@ -24,20 +24,6 @@ import java.util.stream.IntStream;
  */
 record AddressTranslationBinder(
     BindContext context, Table deletions, Table oldRows, Table newRows) {
-  private static final String WORDS_QUERY =
-      """
-      WITH marked AS (
-        SELECT r.* FROM (%s) r JOIN deletions d USING (section_key, load_id, word_index)
-        WHERE r.row_bits & d.row_bits <> 0)
-      SELECT n.section_key, n.load_id, n.word_index, sum(n.row_bits)::bigint, count(*)
-      FROM (%s) o
-      JOIN marked m USING (section_key, load_id, word_index, row_bits)
-      JOIN (%s) n ON n.origin_id = o.origin_id AND n.row_text = o.row_text
-        AND n.duplicate_rank = o.duplicate_rank AND n.duplicate_count = o.duplicate_count
-      GROUP BY 1, 2, 3
-      UNION ALL
-      SELECT * FROM deletions WHERE load_id NOT IN (%s)""";
-
   /** {@code filter_key} is redundant, but gives the scan a runtime filter. */
   private static final String RANKS_QUERY =
       """
@@ -51,22 +37,28 @@ record AddressTranslationBinder(
         SELECT 1 FROM marked m WHERE m.origin_id = r.origin_id AND m.row_text = r.row_text
           AND m.filter_key IS NOT DISTINCT FROM r.filter_key)""";
 
-  private static final String ROWS_QUERY =
-      """
-      SELECT origin_id, %s AS filter_key, concat(label_id, ':'%s) AS row_text,
-        section_key, load_id, word_index, row_bits
-      FROM %s""";
-
   /** Returns the rows of the translated deletion load. */
   Relation bindWords() {
     String sql =
-        WORDS_QUERY.formatted(
-            formatRowsQuery("marked_loads"),
-            RANKS_QUERY.formatted(formatRowsQuery("old_rows")),
-            RANKS_QUERY.formatted(formatRowsQuery("new_rows")),
-            oldRows.loads().stream()
-                .map(load -> Long.toString(load.loadId()))
-                .collect(Collectors.joining(", ")));
+        """
+        WITH marked AS (
+          SELECT r.* FROM (%s) r JOIN deletions d USING (section_key, load_id, word_index)
+          WHERE r.row_bits & d.row_bits <> 0)
+        SELECT n.section_key, n.load_id, n.word_index, sum(n.row_bits)::bigint, count(*)
+        FROM (%s) o
+        JOIN marked m USING (section_key, load_id, word_index, row_bits)
+        JOIN (%s) n ON n.origin_id = o.origin_id AND n.row_text = o.row_text
+          AND n.duplicate_rank = o.duplicate_rank AND n.duplicate_count = o.duplicate_count
+        GROUP BY 1, 2, 3
+        UNION ALL
+        SELECT * FROM deletions WHERE load_id NOT IN (%s)"""
+            .formatted(
+                formatRowsQuery("marked_loads"),
+                RANKS_QUERY.formatted(formatRowsQuery("old_rows")),
+                RANKS_QUERY.formatted(formatRowsQuery("new_rows")),
+                oldRows.loads().stream()
+                    .map(load -> Long.toString(load.loadId()))
+                    .collect(Collectors.joining(", ")));
     // Each scan of rows has one use, so that it is not materialized.
     Map<String, Relation> scans =
         Map.of(
@@ -81,12 +73,18 @@ record AddressTranslationBinder(
   private String formatRowsQuery(String relationName) {
     TableLayout layout = oldRows.layout();
     List<DataType> types = layout.getTypes();
-    return ROWS_QUERY.formatted(
-        layout.keyIndexes().isEmpty() ? "label_id" : getColumnName(layout.keyIndexes().getFirst()),
-        IntStream.range(0, types.size())
-            .mapToObj(index -> formatArguments(getColumnName(index), types.get(index)))
-            .collect(Collectors.joining()),
-        relationName);
+    return """
+        SELECT origin_id, %s AS filter_key, concat(label_id, ':'%s) AS row_text,
+          section_key, load_id, word_index, row_bits
+        FROM %s"""
+        .formatted(
+            layout.keyIndexes().isEmpty()
+                ? "label_id"
+                : getColumnName(layout.keyIndexes().getFirst()),
+            IntStream.range(0, types.size())
+                .mapToObj(index -> formatArguments(getColumnName(index), types.get(index)))
+                .collect(Collectors.joining()),
+            relationName);
   }
 
   /**
