@@ -36,9 +36,19 @@ ping. A closing transport now refuses handshakes; `TransportTest.closingNodeAcce
 
 ## A corrupt spool
 
-Not changed. A spool can be damaged after the client has some of its rows, so no check before the first row prevents the error. Running the
-query again does not help either: its rows may come in another order, or differ. A second copy would be on the same disk, which can fail
-whole. The client gets only rows with valid checksums, and then 58030 in place of a completion, as from a PostgreSQL
-server whose disk fails during a result. `QueryRecoveryTest.corruptResultSpoolFailsTheStatement` tests that.
+**Cause.** A spool can be damaged after the client has some of its rows, so no check before the first row prevents the error. Running the
+query again does not help either: its rows may come in another order, or differ.
+
+**Fix.** `ParityBlockStore` writes the XOR of every 16 blocks to a second file, and a read restores one unreadable block of those.
+Adjacent blocks are in different stripes.
+
+**Cost.** About 1/16 more disk space for a result over 4 MB, up to twice the space if a few rows of megabytes dominate it, and two blocks of
+memory while it is written.
+
+**What remains.** Two damaged blocks of one stripe, a truncated file or a failed disk. The client then gets only rows with valid checksums,
+and 58030 in place of a completion, as from a PostgreSQL server whose disk fails during a result.
+
+**Test.** `QueryRecoveryTest.damagedSectorOfAResultSpoolIsRestored` includes the case that was an expected failure, and
+`ParityBlockStoreTest` damages each sector in turn. `corruptResultSpoolFailsTheStatement` now damages 50 sectors.
 
 `queryOutlastsCrashesThatAnotherStatementCauses` and `resultIsCompleteOnceItsFirstRowIsSent` are expected failures for the two remaining limits.

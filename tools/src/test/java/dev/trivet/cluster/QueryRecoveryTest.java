@@ -320,7 +320,18 @@ class QueryRecoveryTest extends ClusterFixture {
     ExpectedFailure.assertBugShows(93, "wrong checksum", this::readCorruptResultSpool);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"INVERT_BYTE", "ZERO_SECTOR", "MISDIRECT_SECTOR"})
+  void damagedSectorOfAResultSpoolIsRestored(FileCorruption corruption) throws SQLException {
+    readResultSpool(corruption, 1);
+  }
+
+  /** Damages more sectors than the parity can restore. */
   private void readCorruptResultSpool() throws SQLException {
+    readResultSpool(FileCorruption.ZERO_SECTOR, 50);
+  }
+
+  private void readResultSpool(FileCorruption corruption, int corruptionCount) throws SQLException {
     startCluster(1, 1);
     try (Connection connection = cluster.connect();
         Statement statement = connection.createStatement()) {
@@ -328,12 +339,17 @@ class QueryRecoveryTest extends ClusterFixture {
       statement.setFetchSize(10_000);
       ResultSet rows =
           statement.executeQuery("SELECT md5(i::TEXT) FROM generate_series(1, 200000) i");
-      assertThat(listTemporaryFiles("coordinator-0"))
-          .singleElement()
-          .matches(file -> FileCorruption.ZERO_SECTOR.corruptFile(file, new Random(0)));
+      Path dataFile = listTemporaryFiles("coordinator-0").getFirst();
+      Random random = new Random(0);
+      for (int index = 0; index < corruptionCount; index++) {
+        assertThat(corruption.corruptFile(dataFile, random)).isTrue();
+      }
+      int rowCount = 0;
       while (rows.next()) {
         assertThat(rows.getString(1)).hasSize(32).doesNotContain("\0");
+        rowCount++;
       }
+      assertThat(rowCount).isEqualTo(200_000);
     }
   }
 

@@ -39,7 +39,7 @@ class TemporaryDiskTest extends ClusterFixture {
       statement.setFetchSize(1000);
       ResultSet rows = statement.executeQuery("SELECT md5(i::text) FROM " + source + " i");
       assertThat(rows.next()).isTrue();
-      Path spool = listFiles("coordinator-0", ".*/temporary/\\d+").getFirst();
+      Path spool = listFiles("coordinator-0", ".*/temporary/1").getFirst();
       assertThat(Files.size(spool)).isGreaterThan(200_000L * 32 - RESIDENT_SPOOL_BYTES);
     }
   }

@@ -5,8 +5,8 @@ import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.execution.BlockDecoder;
 import dev.trivet.execution.BlockEncoder;
-import dev.trivet.execution.BlockStore;
 import dev.trivet.execution.MemoryPool;
+import dev.trivet.execution.ParityBlockStore;
 import dev.trivet.execution.TemporarySpace;
 import dev.trivet.execution.sort.LimitSink;
 import dev.trivet.io.IoAccount;
@@ -26,8 +26,7 @@ final class ResultSpool implements AutoCloseable {
   private final QueryPlan plan;
   private final List<Column> fragmentColumns;
   private final int[] resultIndexes;
-  private final IoAccount account = new IoAccount();
-  private final BlockStore store;
+  private final ParityBlockStore store;
   private final LongAdder rowCount = new LongAdder();
   private final LongAccumulator readerBytes = new LongAccumulator(Math::max, 0);
 
@@ -38,13 +37,12 @@ final class ResultSpool implements AutoCloseable {
     this.plan = plan;
     fragmentColumns = plan.fragments().getLast().root().outputs();
     resultIndexes = Column.findIndexes(plan.resultColumns(), fragmentColumns);
-    store = new BlockStore(space, memoryPool.createGrant(RESIDENT_BYTES).createReservation(), 1);
+    store = new ParityBlockStore(space, memoryPool.createGrant(RESIDENT_BYTES), new IoAccount());
   }
 
   /** Returns the sink for all rows, which applies the result's offset and limit. */
   BatchSink openSink() {
-    return new LimitSink(
-        plan.offset(), plan.limit(), openEncoder(block -> store.append(block, account)));
+    return new LimitSink(plan.offset(), plan.limit(), openEncoder(store::appendBlock));
   }
 
   /** Encodes a part of the result on any thread, and returns the step that appends it. */
@@ -54,7 +52,7 @@ final class ResultSpool implements AutoCloseable {
     batches.forEach(encoder::accept);
     encoder.finish();
     return () -> {
-      blocks.forEach(block -> store.append(block, account));
+      blocks.forEach(store::appendBlock);
       return true;
     };
   }
@@ -65,13 +63,13 @@ final class ResultSpool implements AutoCloseable {
     rowCount.add(totalRowCount);
     return block -> {
       readerBytes.accumulate(BlockEncoder.getMaxReaderBytes(block));
-      store.append(block, account);
+      store.appendBlock(block);
     };
   }
 
   /** Waits for all writes, so that a disk's error ends the query before the client has any row. */
   void flushBlocks() {
-    store.flush();
+    store.finishWrites();
   }
 
   long getRowCount() {
@@ -84,9 +82,9 @@ final class ResultSpool implements AutoCloseable {
 
   BatchReader openReader() {
     if (!hasCopiedBlocks) {
-      return BlockDecoder.open(Column.getTypes(plan.resultColumns()), store, 1, account);
+      return openDecoder(plan.resultColumns());
     }
-    BatchReader decoder = BlockDecoder.open(Column.getTypes(fragmentColumns), store, 1, account);
+    BatchReader decoder = openDecoder(fragmentColumns);
     return () -> {
       Batch batch = decoder.read();
       return batch == null ? null : batch.selectColumns(resultIndexes);
@@ -96,6 +94,11 @@ final class ResultSpool implements AutoCloseable {
   @Override
   public void close() {
     store.close();
+  }
+
+  private BatchReader openDecoder(List<Column> columns) {
+    return new BlockDecoder(
+        Column.getTypes(columns), store.getBlockCount(), 1, store::readBlockAsync);
   }
 
   private BatchSink openEncoder(Consumer<byte[]> consumer) {
