@@ -101,6 +101,7 @@ class AmbiguousTextTest extends LoadTestBase {
       client.execute("CREATE TABLE " + name + " AS SELECT 1 a");
       loadFiles("--create", "--replace", name, writeFile("rows.csv", "a\n2\n"));
       client.assertRows("TABLE " + name, "2");
+      client.execute("DROP TABLE " + name);
     }
   }
 
@@ -108,6 +109,7 @@ class AmbiguousTextTest extends LoadTestBase {
   void createsATableWithTheNameOfASystemTable() throws IOException, SQLException {
     loadFiles("--create", "loads", writeFile("rows.csv", "a\n2\n"));
     client.assertRows("TABLE loads", "2");
+    client.execute("DROP TABLE loads");
   }
 
   @Test

@@ -23,12 +23,13 @@ class DataFrameMetadataTest extends LoadTestBase {
   @Test
   void loadsANamedRangeIndexAsAColumn() throws SQLException {
     Path file = writeIndexedFile("\"Order ID\"", -29_899);
-    loadFiles("--create", "indexed", file);
-    client.assertRows("SELECT count(*) FROM indexed WHERE order_id = 100 - 3 * value", "10000");
+    loadFiles("--create", "pandas_indexed", file);
+    client.assertRows(
+        "SELECT count(*) FROM pandas_indexed WHERE order_id = 100 - 3 * value", "10000");
     client.execute("CREATE TABLE narrow_index (order_id numeric(3), value int)");
     assertThat(failLoad("narrow_index", file)).contains("row 368", "order_id", "-1001");
-    client.execute("CREATE TABLE unindexed (value int)");
-    assertThat(failLoad("unindexed", file)).contains("Order ID", "--skip-unknown-columns");
+    client.execute("CREATE TABLE pandas_unindexed (value int)");
+    assertThat(failLoad("pandas_unindexed", file)).contains("Order ID", "--skip-unknown-columns");
   }
 
   @Test
@@ -45,12 +46,17 @@ class DataFrameMetadataTest extends LoadTestBase {
   void loadsDurationsOfAnyUnitAsIntervals() throws SQLException {
     Path seconds = writeArrowValue("s", SECONDS_SCHEMA, -90);
     loadFiles(
-        "--create", "durations", seconds, writeArrowValue("ns", NANOSECONDS_SCHEMA, 1_500_000));
+        "--create",
+        "arrow_durations",
+        seconds,
+        writeArrowValue("ns", NANOSECONDS_SCHEMA, 1_500_000));
     client.assertRows(
-        "SELECT value::text FROM durations ORDER BY durations.value", "-00:01:30", "00:00:00.0015");
-    assertThat(failLoad("durations", writeArrowValue("ns", NANOSECONDS_SCHEMA, 1)))
+        "SELECT value::text FROM arrow_durations ORDER BY arrow_durations.value",
+        "-00:01:30",
+        "00:00:00.0015");
+    assertThat(failLoad("arrow_durations", writeArrowValue("ns", NANOSECONDS_SCHEMA, 1)))
         .contains("nanoseconds");
-    assertThat(failLoad("durations", writeArrowValue("s", SECONDS_SCHEMA, 1L << 60)))
+    assertThat(failLoad("arrow_durations", writeArrowValue("s", SECONDS_SCHEMA, 1L << 60)))
         .contains("out of range");
   }
 
@@ -65,8 +71,10 @@ class DataFrameMetadataTest extends LoadTestBase {
   void refusesPeriods() throws SQLException {
     String metadata = "{\"columns\": [{\"field_name\": \"value\", \"numpy_type\": \"period[M]\"}]}";
     Path file = writeAnnotatedFile("period", "SELECT 648::bigint AS value", "pandas", metadata);
-    assertThat(failLoad("--create", "periods", file)).contains("\"value\" has pandas periods");
-    assertThat(failLoad("--create", "periods", writeArrowValue("period", PERIOD_SCHEMA, 648)))
+    assertThat(failLoad("--create", "pandas_periods", file))
+        .contains("\"value\" has pandas periods");
+    assertThat(
+            failLoad("--create", "pandas_periods", writeArrowValue("period", PERIOD_SCHEMA, 648)))
         .contains("has pandas periods");
   }
 
