@@ -16,3 +16,5 @@ operand. `ScriptTesterTest.reportsAMissingErrorThatPostgresqlRaisesUnderEveryPla
 **The test of 105363f.** `CatalogRecoveryTest.coordinatorWithPurgedLogRecoversFromUnreadableSnapshots` still passes without that commit's
 check, because the later `HistoryGuard` refuses the same log. Without both, it does not pass: the coordinator never recovers, the test
 gives up after 60 s, and the cluster's shutdown then hangs.
+
+`ScriptTesterTest.reportsAMissingErrorBesideAnUnrelatedConditional` shows the remaining case, as an expected failure.

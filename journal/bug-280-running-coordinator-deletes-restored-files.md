@@ -15,3 +15,5 @@ start, so they look like old disks and catch up.
 
 **Test.** `ForeignDirectoryTest.coordinatorThatRunsDuringARestoreDeletesNoRestoredFile`. It fails without the fix. The
 tester's script passes.
+
+`ForeignDirectoryTest.coordinatorThatRanDuringTheBackupDeletesNoRestoredFile` shows the remaining case, as an expected failure.

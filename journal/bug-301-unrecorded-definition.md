@@ -13,3 +13,5 @@ catalog that lost it.
 is still acknowledged, so that workers need not run for DDL. The leader records it when they return.
 
 **Test.** `PartialFailureTest.definitionIsRecordedOnTwoWorkersAlthoughTheFirstOnesAreSlow`. It fails without the fix.
+
+`CoordinatorRollbackTest.lostDefinitionIsNoticedAlthoughNoWorkerRan` shows the remaining case, as an expected failure.

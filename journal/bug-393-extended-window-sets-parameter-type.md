@@ -10,3 +10,5 @@
 still follow the windows, so a parameter that both use can get another numeric type than PostgreSQL's `bigint`.
 
 **Test.** The last part of `parameter_types.sql`, which fails without the fix.
+
+`LimitParameterTypeTest` shows the remaining case, as an expected failure.

@@ -7,6 +7,7 @@ import dev.trivet.benchmark.Jdbc;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.raft.RestartGuard;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.knownbugs.ExpectedFailure;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -27,9 +28,7 @@ class CoordinatorRollbackTest extends LoadFixture {
     commitLoad(0);
     executeSql("CREATE VIEW constants AS SELECT 1");
     // A copy of the running coordinator, so that the statement is all that it lacks.
-    copyDirectory(
-        directory.resolve(COORDINATOR + "/disk-0/catalog"),
-        directory.resolve(COORDINATOR + ".old/disk-0/catalog"));
+    saveRunningCatalog();
     executeSql(lostStatement);
     cluster.cutPower(cluster.getNodeIds());
     restoreDisks(COORDINATOR);
@@ -107,6 +106,30 @@ class CoordinatorRollbackTest extends LoadFixture {
     executeSql("CALL trivet.retire_workers('worker-0', 'worker-1')");
     commitLoad(0);
     assertLoads(0);
+  }
+
+  @Test
+  void lostDefinitionIsNoticedAlthoughNoWorkerRan() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    cluster.getWorkerIds().forEach(cluster::killNode);
+    saveRunningCatalog();
+    executeSql("DROP TABLE t");
+    cluster.killNode(COORDINATOR);
+    restoreDisks(COORDINATOR);
+    cluster.getNodeIds().forEach(cluster::startNode);
+    cluster.waitUntilReady();
+
+    ExpectedFailure.assertBugShows(
+        301,
+        "Expecting code to raise",
+        () -> assertThatThrownBy(() -> executeSql("TABLE t")).isInstanceOf(SQLException.class));
+  }
+
+  private void saveRunningCatalog() throws IOException {
+    copyDirectory(
+        directory.resolve(COORDINATOR + "/disk-0/catalog"),
+        directory.resolve(COORDINATOR + ".old/disk-0/catalog"));
   }
 
   private void assertScansFail(SqlState expected, String... coordinatorIds) {

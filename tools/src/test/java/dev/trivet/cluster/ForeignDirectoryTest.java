@@ -8,6 +8,7 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.Change;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.knownbugs.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -164,6 +165,18 @@ class ForeignDirectoryTest extends LoadFixture {
     List<Path> files = restoreWorkers(cluster.getWorkerIds());
 
     startWorkersAndAssertKept(files);
+  }
+
+  @Test
+  void coordinatorThatRanDuringTheBackupDeletesNoRestoredFile() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    waitForMaintenanceRounds();
+    backUpNodes(cluster.getWorkerIds());
+    executeSql("DROP TABLE t");
+    List<Path> files = restoreWorkers(cluster.getWorkerIds());
+
+    ExpectedFailure.assertBugShows(280, "did not.*\\.data", () -> startWorkersAndAssertKept(files));
   }
 
   @Test

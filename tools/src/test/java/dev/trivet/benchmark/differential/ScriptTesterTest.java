@@ -11,6 +11,7 @@ import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.execution.aggregation.AggregateFunctions;
 import dev.trivet.execution.window.WindowFunctions;
 import dev.trivet.expression.FunctionRegistry;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.loader.SqlUrl;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -69,13 +70,24 @@ class ScriptTesterTest {
   @Test
   @Tag("external")
   void reportsAMissingErrorThatPostgresqlRaisesUnderEveryPlan() throws IOException, SQLException {
+    assertMissingErrorIsReported("abs(%s)");
+  }
+
+  @Test
+  @Tag("external")
+  void reportsAMissingErrorBesideAnUnrelatedConditional() {
+    ExpectedFailure.assertBugShows(
+        96, "EVALUATION_ORDER", () -> assertMissingErrorIsReported("abs(%s) + coalesce(id, 0)"));
+  }
+
+  private void assertMissingErrorIsReported(String template) throws IOException, SQLException {
     try (PostgresServer server = PostgresServer.start();
         PostgresServer otherServer = PostgresServer.start();
         ScriptRunner runner = new ScriptRunner(otherServer.connect(), server.connect())) {
       runner.createTables(grammar, new ScriptGenerator(grammar, 0).generateTables());
       Script empty = new Script("'UTC'", Sql.EMPTY);
       Script failing =
-          empty.createProbe(Script.markCall(Sql.of("abs(%s)", Script.markCall(Sql.of("1 / id")))));
+          empty.createProbe(Script.markCall(Sql.of(template, Script.markCall(Sql.of("1 / id")))));
       Comparison missingError =
           new Comparison(
               Kind.MISSING_ERROR,
