@@ -3,7 +3,6 @@ package dev.trivet.exchange;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Transport;
 import dev.trivet.plan.TaskLayout;
@@ -50,7 +49,7 @@ final class Attempt {
       Budgets budgets,
       ExchangeOptions options,
       IoAccount account,
-      MemoryReservation memory) {
+      ExchangeMemory memory) {
     this.transport = transport;
     this.id = id;
     this.layout = layout;

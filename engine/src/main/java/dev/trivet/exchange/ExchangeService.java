@@ -1,7 +1,6 @@
 package dev.trivet.exchange;
 
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.Clock;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
@@ -67,7 +66,7 @@ public final class ExchangeService {
       List<ExchangeSpec> specs,
       ExchangeOptions options,
       IoAccount account,
-      MemoryReservation memory) {
+      ExchangeMemory memory) {
     Attempt attempt = new Attempt(transport, attemptId, layout, budgets, options, account, memory);
     FragmentExchanges exchanges =
         new FragmentExchanges(attempt, specs, () -> closeAttempt(attemptId));

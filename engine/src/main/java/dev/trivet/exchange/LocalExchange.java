@@ -7,7 +7,6 @@ import dev.trivet.columnar.Field;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.RowPacker;
-import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.Futures;
 import java.util.Arrays;
 import java.util.List;
@@ -45,7 +44,7 @@ public final class LocalExchange {
       int[] keyIndexes,
       int laneCount,
       int batchRowCount,
-      MemoryReservation memory) {
+      ExchangeMemory memory) {
     this.fields = fields;
     this.keyIndexes = keyIndexes;
     this.batchRowCount = batchRowCount;

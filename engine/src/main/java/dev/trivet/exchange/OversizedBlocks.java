@@ -2,7 +2,6 @@ package dev.trivet.exchange;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.execution.MemoryReservation;
 import java.util.IdentityHashMap;
 import java.util.function.Consumer;
 
@@ -13,14 +12,14 @@ import java.util.function.Consumer;
 final class OversizedBlocks {
   private static final int MAX_UNCHARGED_BYTES = 512 << 10;
 
-  private final MemoryReservation memory;
+  private final ExchangeMemory memory;
   private final Consumer<TrivetException> onFailure;
   private final IdentityHashMap<byte[], Integer> referenceCounts = new IdentityHashMap<>(0);
   private long totalBytes;
   private boolean closed;
 
   /** {@code onFailure} must end the query. It runs if {@code memory} cannot cover a block. */
-  OversizedBlocks(MemoryReservation memory, Consumer<TrivetException> onFailure) {
+  OversizedBlocks(ExchangeMemory memory, Consumer<TrivetException> onFailure) {
     this.memory = memory;
     this.onFailure = onFailure;
   }

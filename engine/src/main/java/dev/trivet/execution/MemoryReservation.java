@@ -1,7 +1,9 @@
 package dev.trivet.execution;
 
+import dev.trivet.exchange.ExchangeMemory;
+
 /** One operator's share of a worker's memory pool. */
-public interface MemoryReservation extends AutoCloseable {
+public interface MemoryReservation extends ExchangeMemory {
   /** Sets the size if the query's grant allows it. On false, the operator must spill or flush. */
   boolean tryResize(long bytes);
 
@@ -11,6 +13,7 @@ public interface MemoryReservation extends AutoCloseable {
    * @throws dev.trivet.columnar.TrivetException with OUT_OF_MEMORY if the pool stays exhausted for
    *     2 s
    */
+  @Override
   void resize(long bytes);
 
   /** Like {@link #tryResize}, but may use the headroom. For a peak that involves no waiting. */
@@ -19,10 +22,12 @@ public interface MemoryReservation extends AutoCloseable {
   }
 
   /** Like {@link #resize}, but returns false at once if the pool is exhausted. */
+  @Override
   default boolean tryResizeWorkingSet(long bytes) {
     return tryResize(bytes);
   }
 
+  @Override
   long getBytes();
 
   /** Releases the memory. The reservation may be resized again. */
