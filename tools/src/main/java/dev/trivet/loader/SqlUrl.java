@@ -95,6 +95,14 @@ public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
     } else if (socketTimeoutSeconds <= 0) {
       PGProperty.SOCKET_TIMEOUT.set(driverProperties, DEFAULT_LOGIN_TIMEOUT_SECONDS);
     }
+    // pgjdbc spends one connectTimeout on all hosts, so a silent one would leave the next 1 ms.
+    long connectSeconds = PGProperty.CONNECT_TIMEOUT.getInt(driverProperties);
+    if (connectSeconds > 0) {
+      long otherHostCount = jdbcUrl.chars().filter(character -> character == ',').count();
+      connectSeconds += otherHostCount * PGProperty.SOCKET_TIMEOUT.getInt(driverProperties);
+      PGProperty.CONNECT_TIMEOUT.set(
+          driverProperties, Math.clamp(connectSeconds, 1, Integer.MAX_VALUE / 1000));
+    }
     Connection connection = DriverManager.getConnection(jdbcUrl, driverProperties);
     connection.setNetworkTimeout(
         Runnable::run, Math.clamp(socketTimeoutSeconds * 1000L, 0, Integer.MAX_VALUE));

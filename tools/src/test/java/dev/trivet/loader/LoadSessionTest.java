@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketAddress;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -13,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.SocketFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +31,55 @@ class LoadSessionTest extends LoadTestBase {
           SqlUrl.parse(url + "?connect_timeout=5&sslmode=disable&loginTimeout=25").connect()) {
         assertThat(connection.getNetworkTimeout()).isZero();
       }
+    }
+  }
+
+  @Test
+  void secondHostHasTimeForItsHandshake() throws IOException, SQLException {
+    try (ServerSocket frozen = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      String url =
+          cluster.getUrl().replace("@", "@127.0.0.1:" + frozen.getLocalPort() + ",")
+              + "?connect_timeout=5&sslmode=disable&socketFactory="
+              + DistantSocketFactory.class.getName();
+      try (Connection connection = SqlUrl.parse(url).connect()) {
+        assertThat(connection.isValid(0)).isTrue();
+      }
+    }
+  }
+
+  /** Simulates a network on which a TCP handshake takes 10 ms. */
+  public static final class DistantSocketFactory extends SocketFactory {
+    @Override
+    public Socket createSocket() {
+      return new Socket() {
+        @Override
+        public void connect(SocketAddress endpoint, int timeoutMillis) throws IOException {
+          if (timeoutMillis < 10) {
+            throw new SocketTimeoutException("timeoutMillis=" + timeoutMillis);
+          }
+          super.connect(endpoint, timeoutMillis);
+        }
+      };
+    }
+
+    @Override
+    public Socket createSocket(String host, int port) {
+      throw new UnsupportedOperationException("pgjdbc creates only unconnected sockets");
+    }
+
+    @Override
+    public Socket createSocket(String host, int port, InetAddress localHost, int localPort) {
+      throw new UnsupportedOperationException("pgjdbc creates only unconnected sockets");
+    }
+
+    @Override
+    public Socket createSocket(InetAddress host, int port) {
+      throw new UnsupportedOperationException("pgjdbc creates only unconnected sockets");
+    }
+
+    @Override
+    public Socket createSocket(InetAddress host, int port, InetAddress localHost, int localPort) {
+      throw new UnsupportedOperationException("pgjdbc creates only unconnected sockets");
     }
   }
 
