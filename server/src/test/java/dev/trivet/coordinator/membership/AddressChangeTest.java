@@ -2,6 +2,8 @@ package dev.trivet.coordinator.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Transport;
@@ -39,6 +41,7 @@ class AddressChangeTest {
         new MembershipService(
             coordinator, new Timing(INTERVAL, TIMEOUT, INTERVAL, TIMEOUT, TIMEOUT), 1)) {
       registerWorker(original).take();
+      original.close();
       BlockingQueue<SetAddresses> requests = registerWorker(replacement);
 
       for (int index = 0; index < 4; index++) {
@@ -63,12 +66,17 @@ class AddressChangeTest {
             48_000_000,
             false);
     HeartbeatReply reply = null;
-    for (int sequence = 1; sequence <= 2; sequence++) {
-      reply =
-          Futures.await(
-              worker.call(
-                  "coordinator",
-                  new Heartbeat(description, 0, sequence, null, true, false, reply)));
+    for (int sequence = 1, replyCount = 0; replyCount < 2; sequence++) {
+      Heartbeat heartbeat = new Heartbeat(description, 0, sequence, null, true, false, reply);
+      try {
+        reply = Futures.await(worker.call("coordinator", heartbeat));
+        replyCount++;
+      } catch (TrivetException error) {
+        // A failed dial of the previous process ends the new session too. A worker then retries.
+        assertThat(error.getSqlState()).isEqualTo(SqlState.CONNECTION_FAILURE);
+        reply = null;
+        replyCount = 0;
+      }
     }
     return requests;
   }
